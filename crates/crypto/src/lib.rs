@@ -1,0 +1,9 @@
+//! BLAKE3 hashes and Ed25519 signatures under the ZIP-215 rules, by which a batch check and a single
+//! check always agree. Every hash and every signature names its purpose.
+
+mod bytes;
+mod hash;
+mod signature;
+
+pub use hash::{Digest, HashDomain};
+pub use signature::{Context, PublicKey, Purpose, SecretKey, Signature, SignatureBatch};

@@ -1,0 +1,121 @@
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+
+use crate::Digest;
+use crate::bytes::byte_string;
+
+byte_string!(
+    /// An Ed25519 public key.
+    PublicKey,
+    32
+);
+byte_string!(
+    /// An Ed25519 signature.
+    Signature,
+    64
+);
+
+/// What a signature is for, so that none made for one purpose serves another.
+#[derive(Clone, Copy, Debug)]
+#[repr(u8)]
+pub enum Purpose {
+    Submission = 1,
+    Statement = 2,
+    Approval = 3,
+    Mark = 4,
+    Genesis = 5,
+}
+
+/// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of
+/// the network or the epoch.
+#[derive(Clone, Copy, Debug)]
+pub struct Context([u8; 37]);
+
+impl Context {
+    pub fn new(purpose: Purpose, scope: &Digest) -> Self {
+        let mut bytes = [0; 37];
+        bytes[..4].copy_from_slice(b"SWY1");
+        bytes[4] = purpose as u8;
+        bytes[5..].copy_from_slice(&scope.0);
+        Self(bytes)
+    }
+
+    /// The exact bytes that plain Ed25519 signs for `message`.
+    pub fn signed_bytes(&self, message: &[u8]) -> Vec<u8> {
+        [&[self.0.len() as u8], &self.0[..], message].concat()
+    }
+}
+
+/// An Ed25519 private key: the one seam through which anything is signed.
+#[derive(Clone)]
+pub struct SecretKey(signing::SigningKey);
+
+impl SecretKey {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(decode(seed))
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().as_ref().try_into().expect("a public key has 32 bytes"))
+    }
+
+    pub fn sign(&self, context: &Context, message: &[u8]) -> Signature {
+        Signature(self.0.sign(&context.0, message).as_ref().try_into().expect("a signature has 64 bytes"))
+    }
+}
+
+impl PublicKey {
+    #[must_use]
+    pub fn verifies(&self, context: &Context, message: &[u8], signature: &Signature) -> bool {
+        decode::<signing::VerifyingKey>(&self.0).verify(&context.0, message, &decode(&signature.0))
+    }
+
+    /// Whether this is no point on the curve, or one of small order, for which anyone can sign.
+    pub fn is_weak(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
+    }
+}
+
+/// Signatures to check together, which costs about a quarter of checking each alone.
+pub struct SignatureBatch<'a> {
+    context: Context,
+    items: Vec<(signing::VerifyingKey, signing::Signature, &'a [u8])>,
+}
+
+impl<'a> SignatureBatch<'a> {
+    pub fn new(context: Context, capacity: usize) -> Self {
+        Self { context, items: Vec::with_capacity(capacity) }
+    }
+
+    pub fn push(&mut self, key: &PublicKey, message: &'a [u8], signature: &Signature) {
+        self.items.push((decode(&key.0), decode(&signature.0), message));
+    }
+
+    /// Whether every signature is good. The weights are random, but the verdict does not depend on them.
+    #[must_use]
+    pub fn all_valid(&self) -> bool {
+        let namespace = &self.context.0[..];
+        match self.items.as_slice() {
+            [] => true,
+            [(key, signature, message)] => key.verify(namespace, message, signature),
+            items => signing::VerifyingKey::verify_batch(
+                &mut rand::rng(),
+                items,
+                |_, (public_key, signature, message)| BatchEntry {
+                    namespace,
+                    message,
+                    public_key,
+                    signature,
+                },
+                &Sequential,
+            ),
+        }
+    }
+}
+
+fn decode<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(commonware_codec::Copying(bytes)).expect("the length is fixed by the type")
+}

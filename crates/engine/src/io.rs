@@ -1,0 +1,120 @@
+//! What goes into the engine and what comes out. Slow work leaves as a job and returns as an input.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_protocol::{Protocol, Recipient};
+use switchyard_types::*;
+
+use crate::budget::Budget;
+use crate::wire::{Lane, Request};
+
+pub struct Config {
+    pub me: ValidatorId,
+    /// Signs only in epochs that list its public key for `me`.
+    pub key: SecretKey,
+    pub protocols: Vec<Protocol>,
+    pub budget: Budget,
+    /// How many [`Output::Check`] jobs may run at once.
+    pub verifiers: usize,
+    /// Unpredictable, and new at each start.
+    pub nonce: u128,
+    /// The operator's word that this disk is current, in place of the last peer's answer in a crash epoch.
+    pub vouched: bool,
+    /// This machine's clock at the start.
+    pub wall_clock: Timestamp,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    /// One whole frame from an authenticated peer.
+    Frame { from: ValidatorId, frame: Bytes },
+    /// Both lanes to the peer are up, or one has gone down. All links start down.
+    Link { peer: ValidatorId, up: bool },
+    /// This machine's clock, about once a second.
+    WallClock(Timestamp),
+    /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
+    Submit(Verified<Batch>),
+    /// Asks how high a read of the latest state must be. Tokens must rise.
+    Read { token: u64 },
+    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].
+    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>> },
+    /// Answers [`LedgerJob::Execute`].
+    Executed(Arc<Execution>),
+    /// The write with this ticket, and all before it, are on disk.
+    Durable { ticket: u64 },
+    /// Answers [`Output::Serve`] with encoded messages for the peer, perhaps none.
+    Served { peer: ValidatorId, frames: Vec<Bytes> },
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// May be dropped if the link is down or its queue is full.
+    Send {
+        to: Recipient,
+        lane: Lane,
+        frame: Bytes,
+    },
+    Check {
+        job: u64,
+        batches: Vec<Batch>,
+    },
+    /// Run strictly in order.
+    Ledger(LedgerJob),
+    /// Appended strictly in order. With a ticket, sync and answer [`Input::Durable`]. If a write or a sync
+    /// fails, stop the validator.
+    Write {
+        records: Vec<Record>,
+        ticket: Option<u64>,
+    },
+    /// A peer's request for history, to be answered from disk.
+    Serve {
+        peer: ValidatorId,
+        request: Request,
+    },
+    /// These blocks are final. The same commit has gone to the ledger and to the log just before.
+    Committed(Arc<Commit>),
+    /// This validator no longer tries to have its batch ordered. Unless `sent`, no peer has seen it.
+    Dropped {
+        batch: BatchId,
+        reason: DropReason,
+        sent: bool,
+    },
+    /// Settles all reads up to `token`: the state at `height` or later is fresh, or with none, this
+    /// validator is behind.
+    ReadSettled {
+        token: u64,
+        height: Option<Height>,
+    },
+    /// The validator must stop serving and exit. The engine outputs nothing more.
+    Halt(Halt),
+}
+
+#[derive(Debug)]
+pub enum LedgerJob {
+    /// Undo whatever was executed after the proposal's parent, then execute it.
+    Execute { proposal: Proposal, batches: Vec<Batch> },
+    /// Its steps are the oldest uncommitted ones that are executed and not undone. If it ends the epoch,
+    /// forget the rest: the next parent is the new epoch's id.
+    Commit(Arc<Commit>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DropReason {
+    /// Too much is waiting already.
+    Busy,
+    /// This validator is recovering or catching up.
+    Behind,
+    /// It was not ordered within the lifetime of an id.
+    TimedOut,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Halt {
+    #[error("this validator computed {computed} for block {height}, but the network certified {certified}")]
+    Diverged { height: Height, computed: Digest, certified: Digest },
+    #[error("epoch {epoch} has two conflicting certificates: more validators are faulty than it tolerates")]
+    Fork { epoch: EpochNumber, certificates: Box<[Certificate; 2]> },
+    #[error("epoch {epoch} runs the protocol {protocol:?}, which this version lacks: upgrade it")]
+    UnknownProtocol { epoch: EpochNumber, protocol: String },
+}

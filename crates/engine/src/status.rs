@@ -1,0 +1,73 @@
+//! One validator's view of itself and its peers, for operators.
+
+use serde::{Deserialize, Serialize};
+use switchyard_types::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", tag = "phase")]
+pub enum Phase {
+    /// Waits for its peers' reports, or for the blocks that they hold.
+    Recovering {
+        reports: usize,
+        reports_needed: usize,
+    },
+    /// May have forgotten a vote, so it only follows until a new epoch readmits it.
+    Following {
+        reason: String,
+    },
+    Voting,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub validator: ValidatorId,
+    /// Connected, and heard from lately.
+    pub live: bool,
+    pub voting: bool,
+    /// By its own word.
+    pub height: Height,
+    pub round_trip_us: Option<u64>,
+    /// Its clock less the network's.
+    pub clock_skew_us: i64,
+    pub version: String,
+    pub protocols: Vec<String>,
+    /// Messages of its that broke a rule.
+    pub offences: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub proposals_made: u64,
+    pub leader_changes: u64,
+    pub batches_fetched: u64,
+    /// Frames dropped for want of room in their sender's share, or for being too far ahead.
+    pub frames_dropped: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EngineStatus {
+    pub phase: Phase,
+    pub height: Height,
+    pub epoch: EpochNumber,
+    pub protocol: String,
+    pub model: FaultModel,
+    pub leader: Option<ValidatorId>,
+    pub round: Round,
+    pub pending_switch: Option<Switch>,
+    /// The number that the next motion must carry.
+    pub motions: u64,
+    pub quorum: usize,
+    /// Live voting validators, this one included.
+    pub voters: usize,
+    /// The height that enough peers claim for one of them to be honest.
+    pub network_height: Height,
+    /// How long work has waited with nothing certified; zero when idle.
+    pub waiting_us: u64,
+    /// The median of the validators' clocks.
+    pub network_time: Timestamp,
+    /// The engine's terms of the buffer cap, by owner.
+    pub buffered_bytes: Vec<(String, usize)>,
+    pub peers: Vec<PeerStatus>,
+    pub evidence: Vec<Equivocation>,
+    pub counters: Counters,
+}

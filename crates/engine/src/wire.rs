@@ -1,0 +1,188 @@
+//! The messages between validators. A frame is one Borsh-encoded [`Message`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_types::*;
+
+/// Peers compare it when they connect.
+pub const WIRE_VERSION: u16 = 1;
+
+/// The most bytes of batches that one request asks for.
+pub const FETCH_BYTES_MAX: usize = BATCH_BYTES_MAX;
+/// A stretch ends at the first certificate past this many bytes of batches,
+pub const STRETCH_BATCH_BYTES: usize = 4 << 20;
+/// or past this many bytes of proposals.
+pub const STRETCH_PROPOSAL_BYTES: usize = 64 << 10;
+
+/// Each lane has its own connection and queues, so that votes never wait behind bodies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Votes,
+    Bulk,
+}
+
+impl Lane {
+    pub const fn frame_bytes_max(self) -> usize {
+        match self {
+            Self::Votes => 64 << 10,
+            Self::Bulk => BATCH_BYTES_MAX + (16 << 10),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The sender's own vote or seal.
+    Vote {
+        epoch: EpochNumber,
+        statement: Statement,
+        signature: Signature,
+        mark: SignedMark,
+    },
+    /// For the epoch's module.
+    Note {
+        epoch: EpochNumber,
+        note: WireNote,
+        mark: Option<SignedMark>,
+    },
+    /// The sender's own batch, or one that was asked for.
+    Batch(Batch),
+    Heartbeat(Box<Heartbeat>),
+    Request(Request),
+    /// Asks for a proposal and its ancestors beyond `after`.
+    FetchProposal {
+        proposal: ProposalId,
+        after: Sequence,
+    },
+    /// Consecutive proposals, oldest first, and perhaps the certificate of the last. The proposals of a
+    /// long [`Stretch`] come in several messages, newest first, and only the first has the certificate.
+    Proposals {
+        epoch: EpochNumber,
+        proposals: Vec<Proposal>,
+        certificate: Option<Certificate>,
+    },
+    /// The sender no longer holds the history that was asked for.
+    Pruned,
+    /// The sender has started, and signs nothing until enough peers report.
+    Hello {
+        nonce: u128,
+    },
+    Report(Box<Report>),
+    /// Asks how far the receiver has sealed, for a read of the latest state.
+    Probe {
+        nonce: u128,
+    },
+    Sealed {
+        nonce: u128,
+        height: Height,
+    },
+}
+
+/// A request that may need the disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// The certified proposals of `epoch` that follow `after`.
+    Stretch { epoch: EpochNumber, after: Sequence },
+    /// Batches of the proposal at `sequence`. Each is answered with its own message.
+    Batches { epoch: EpochNumber, sequence: Sequence, batches: Vec<BatchId> },
+}
+
+/// A module's note before its signatures are checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WireNote {
+    pub body: Vec<u8>,
+    pub votes: Vec<Vote>,
+    pub quorums: Vec<Quorum>,
+    pub proposals: Vec<Proposal>,
+}
+
+/// A mark that its validator's log has reached. Peers keep the newest, unchecked, and show it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedMark {
+    pub mark: Mark,
+    pub signature: Signature,
+}
+
+/// How far a validator's certified chain reaches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub epoch: EpochNumber,
+    pub sequence: Sequence,
+    pub height: Height,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub position: Position,
+    pub voting: bool,
+    pub mark: Option<SignedMark>,
+    pub wall_clock: Timestamp,
+    /// The sender's monotonic clock.
+    pub sent: Time,
+    /// The receiver's last `sent`, plus how long the sender has held it: the rest is the round trip.
+    pub echo: Option<Time>,
+    /// The round trip within which the sender reaches nearly all its peers, in microseconds.
+    pub reach_us: u32,
+    /// Batches that the sender holds and has not seen proposed in good time.
+    pub overdue: Vec<BatchId>,
+    /// Validators whose batches the sender lately had to fetch.
+    pub withholders: ValidatorSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub nonce: u128,
+    /// False if the sender may have forgotten its votes, in which case the report does not count.
+    pub intact: bool,
+    pub position: Position,
+    /// The newest mark of the asker's that the sender has seen.
+    pub your_mark: Option<SignedMark>,
+    pub version: String,
+    pub protocols: Vec<String>,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    pub fn decode(frame: &[u8]) -> std::io::Result<Self> {
+        borsh::from_slice(frame)
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Batch(_) | Self::Proposals { .. } | Self::Pruned => Lane::Bulk,
+            _ => Lane::Votes,
+        }
+    }
+
+    /// The messages that carry `stretch`, each of which fits a frame.
+    pub fn of_stretch(epoch: EpochNumber, stretch: Stretch) -> Vec<Self> {
+        let Stretch { mut proposals, certificate } = stretch;
+        let mut certificate = Some(certificate);
+        let mut messages = Vec::new();
+        while !proposals.is_empty() {
+            let proposals = take_newest(&mut proposals);
+            messages.push(Self::Proposals { epoch, proposals, certificate: certificate.take() });
+        }
+        messages
+    }
+}
+
+/// An upper bound on the encoded size of `proposal`.
+pub fn proposal_bytes(proposal: &Proposal) -> usize {
+    80 + proposal.memo.len() + proposal.batches.len() * size_of::<BatchRef>()
+}
+
+/// Takes as many proposals off the end as fit one frame beside a certificate.
+pub(crate) fn take_newest(proposals: &mut Vec<Proposal>) -> Vec<Proposal> {
+    let mut bytes = 0;
+    let fits = |proposal: &&Proposal| {
+        bytes += proposal_bytes(proposal);
+        bytes <= BATCH_BYTES_MAX - (8 << 10)
+    };
+    let count = proposals.iter().rev().take_while(fits).count();
+    proposals.split_off(proposals.len() - count)
+}

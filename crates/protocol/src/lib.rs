@@ -1,0 +1,182 @@
+//! The interface between the core and an ordering protocol.
+//!
+//! A [`Module`] is a synchronous, deterministic state machine that picks one chain of proposals. It has no
+//! I/O, clock, keys or heights, and lives for one epoch. Its one guarantee: *a quorum of seals of one
+//! proposal in one round makes that proposal and all its ancestors final.* Its one duty: to keep going
+//! until everything that it has voted for or sealed is certified, or lost to a certified rival.
+//!
+//! The core checks signatures, tallies and repeats votes, moves and stores the data behind proposals,
+//! executes them, catches up by certificate, and watches for dead and censoring leaders. Notes may be
+//! lost, repeated or reordered, so a module repeats those that matter.
+
+use std::time::Duration;
+
+pub use switchyard_types::{
+    Anchor, Claim, Committee, Digest, FaultModel, KINDS_MAX, Proposal, ProposalId, Quorum, Round, Sequence,
+    Slot, Statement, Time, ValidatorId, ValidatorSet, Verified, Vote, encode,
+};
+
+/// The most uncertified proposals that a leader should have in a row.
+pub const PIPELINE_DEPTH_MAX: u64 = 64;
+pub const NOTE_BODY_BYTES_MAX: usize = 1 << 10;
+pub const NOTE_QUORUMS_MAX: usize = 2;
+pub const NOTE_PROPOSALS_MAX: usize = 1;
+
+/// A protocol as the list of modules holds it.
+#[derive(Clone, Copy, Debug)]
+pub struct Protocol {
+    pub name: &'static str,
+    pub model: FaultModel,
+    pub start: fn(Start) -> Box<dyn Module>,
+}
+
+pub struct Start {
+    pub now: Time,
+    pub me: ValidatorId,
+    pub committee: Committee,
+    /// Leads from the epoch's start, with no election.
+    pub first_leader: ValidatorId,
+    /// Stands for proposal 0, in round 0.
+    pub origin: ProposalId,
+    pub anchor: Anchor,
+    /// This epoch's last durable checkpoint, which may be older than the anchor. With none, this validator
+    /// has sent nothing in this epoch that waited for the disk.
+    pub saved: Option<Note>,
+    /// The only source of randomness.
+    pub seed: u64,
+}
+
+pub trait Module: Send {
+    /// An error blames the sender of the event's note, and must leave the state as it was.
+    fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour>;
+
+    fn status(&self) -> Status;
+
+    /// All that must survive a crash. After a step that calls [`Host::sign`], [`Host::vote`], [`Host::seal`]
+    /// or [`Host::persist`], the core saves it, and holds back what depends on it until it is durable.
+    fn checkpoint(&self) -> Note;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// Who should be proposing, if anyone.
+    pub leader: Option<ValidatorId>,
+    pub round: Round,
+    /// When the module next wants [`Event::Timer`].
+    pub timer: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A peer's note. A validator does not get its own.
+    Note(ValidatorId, Note),
+    /// A quorum has cast the same [`Host::vote`]. Given once for each slot, in no particular order.
+    Quorum(Verified<Quorum>),
+    /// The proposal, its ancestors and all their batches are held and checked, and will be on disk before
+    /// any later vote leaves. Given once for each proposal, parents first, and not for those that were on
+    /// disk at the start.
+    Ready(Proposal),
+    /// This proposal is certified, perhaps far beyond what the module knew. The core has forgotten its
+    /// ancestors and all that does not descend from it.
+    Certified(Anchor),
+    /// [`Status::timer`] has passed. Also the first event that a module gets.
+    Timer,
+    /// [`Host::is_due`] may have become true.
+    Work,
+    /// This leader is unreachable or silent, neglects work that a quorum holds, or is badly placed.
+    /// Repeated about every 50 ms while that holds. It is one validator's opinion.
+    Suspect(ValidatorId),
+}
+
+/// One shape for wire and disk. The core has checked the signatures, for this epoch, and that each quorum
+/// is one. The module checks what they say, and who signed the votes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Note {
+    pub body: Vec<u8>,
+    /// At most one more than there are validators.
+    pub votes: Vec<Verified<Vote>>,
+    pub quorums: Vec<Verified<Quorum>>,
+    pub proposals: Vec<Proposal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    One(ValidatorId),
+    Others,
+}
+
+/// Whether a note depends on what this validator has asked to remember.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// Once the checkpoint and the ready proposals, as of the end of this step, are durable.
+    WhenDurable,
+    /// At once. The core still holds back a note with a vote of this validator's that is not yet durable.
+    Now,
+}
+
+/// How well a validator would lead, from here. Ordered from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// Voting, and among the closest to all the others.
+    Central,
+    Live,
+    /// Unreachable, silent, not voting, or lately caught lying or neglecting work.
+    Unfit,
+}
+
+/// What the core does for a module.
+pub trait Host {
+    /// Signs `statement` for use in a note. Gives the same vote if asked twice, and none if another
+    /// statement has been signed for that slot, or one of that kind for a later slot before a restart.
+    fn sign(&mut self, statement: Statement) -> Option<Verified<Vote>>;
+
+    /// Signs `statement` as [`Self::sign`] does, and sends it to every validator's tally, this one's too.
+    /// Its sequence must be its subject's. The core repeats it while nothing is certified.
+    fn vote(&mut self, statement: Statement);
+
+    /// Seals an accepted proposal in `round`, once it is ready, executed and on disk. Seals match only if
+    /// they name the same proposal and round, so seal every proposal rather than only the newest.
+    fn seal(&mut self, proposal: ProposalId, round: Round);
+
+    /// Saves the checkpoint although nothing was signed.
+    fn persist(&mut self);
+
+    fn send(&mut self, to: Recipient, note: Note, release: Release);
+
+    /// Whether there is work for a child of `parent`, and the pace and the pipeline allow one now.
+    fn is_due(&self, parent: ProposalId) -> bool;
+
+    /// Builds a child of `parent`, empty if there is no work or no room, and accepts it. [`Event::Ready`]
+    /// follows. None unless `parent` is ready.
+    fn propose(&mut self, parent: ProposalId, round: Round, memo: Vec<u8>) -> Option<Proposal>;
+
+    /// Obtains what `proposal` lacks, ancestors too, and executes it ahead of the decision. One that stays
+    /// unready for some seconds is forgotten, until it is accepted again.
+    fn accept(&mut self, proposal: Proposal);
+
+    /// Accepts a proposal that is known only by its id, such as a quorum's subject.
+    fn fetch(&mut self, proposal: ProposalId, sequence: Sequence);
+
+    /// An accepted proposal, or an ancestor of one, that is beyond the anchor.
+    fn proposal(&self, proposal: ProposalId) -> Option<&Proposal>;
+
+    /// True of the anchor too.
+    fn is_ready(&self, proposal: ProposalId) -> bool;
+
+    /// Whether a fresh proposal's time is close enough to the network's for a Byzantine voter to accept it.
+    fn is_timely(&self, proposal: &Proposal) -> bool;
+
+    fn standing(&self, validator: ValidatorId) -> Standing;
+
+    /// The measured round trip within which a quorum answers this validator, queueing included.
+    fn round_trip(&self) -> Duration;
+}
+
+/// A note that no honest validator sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misbehaviour {
+    #[error("the note cannot be decoded, or lacks a part")]
+    Malformed,
+    #[error("the note breaks the rule that {rule}")]
+    BrokenRule { rule: &'static str },
+}

@@ -1,0 +1,98 @@
+//! Submissions as they travel between validators.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use switchyard_crypto::{HashDomain, SignatureBatch};
+
+use crate::limits::BATCH_BYTES_MAX;
+use crate::*;
+
+const BATCH: HashDomain = HashDomain::new("switchyard 1 batch");
+
+/// Names a batch. The size is part of the name, so room can be set aside before it is fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BatchId {
+    pub digest: Digest,
+    pub bytes: u32,
+}
+
+/// Encoded submissions, end to end. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    id: BatchId,
+    bytes: Bytes,
+}
+
+impl Batch {
+    pub fn new(bytes: Bytes) -> Result<Self, SubmissionError> {
+        if !(1..=BATCH_BYTES_MAX).contains(&bytes.len()) {
+            return Err(SubmissionError::Size { bytes: bytes.len() });
+        }
+        Ok(Self { id: BatchId { digest: BATCH.hash(&bytes), bytes: bytes.len() as u32 }, bytes })
+    }
+
+    pub fn of(submissions: &[Submission]) -> Result<Self, SubmissionError> {
+        Self::new(submissions.iter().flat_map(encode).collect())
+    }
+
+    pub fn id(&self) -> BatchId {
+        self.id
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Each submission with its encoding. Stops at the first malformed one; a checked batch has none.
+    pub fn submissions(&self) -> impl Iterator<Item = (Submission, &[u8])> {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let start = Some(rest).filter(|rest| !rest.is_empty())?;
+            let submission = Submission::read(&mut rest).ok()?;
+            Some((submission, &start[..start.len() - rest.len()]))
+        })
+    }
+
+    /// Checks the form and the signature of every submission, all batches at once, and keeps the good
+    /// batches if some are bad. The verdicts are in the order given.
+    pub fn check_all(network: &NetworkId, batches: &[Batch]) -> Vec<Option<Verified<Batch>>> {
+        let together = all_valid(network, batches);
+        let alone = |batch| batches.len() > 1 && all_valid(network, std::slice::from_ref(batch));
+        batches.iter().map(|batch| (together || alone(batch)).then(|| Verified::new(batch.clone()))).collect()
+    }
+
+    pub fn check(self, network: &NetworkId) -> Option<Verified<Batch>> {
+        all_valid(network, std::slice::from_ref(&self)).then(|| Verified::new(self))
+    }
+}
+
+fn all_valid(network: &NetworkId, batches: &[Batch]) -> bool {
+    let bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
+    let mut signatures = SignatureBatch::new(Submission::context(network), bytes / 128);
+    let mut bytes_read = 0;
+    for (submission, encoding) in batches.iter().flat_map(Batch::submissions) {
+        signatures.push(&submission.key, &encoding[Submission::CONTENT_OFFSET..], &submission.signature);
+        bytes_read += encoding.len();
+    }
+    bytes_read == bytes && signatures.all_valid()
+}
+
+impl BorshSerialize for Batch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.bytes[..].serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let length = u32::deserialize_reader(reader)? as usize;
+        if length > BATCH_BYTES_MAX {
+            return Err(io::Error::other(SubmissionError::Size { bytes: length }));
+        }
+        let mut bytes = vec![0; length];
+        reader.read_exact(&mut bytes)?;
+        Self::new(bytes.into()).map_err(io::Error::other)
+    }
+}

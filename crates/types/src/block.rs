@@ -1,0 +1,138 @@
+//! Blocks: submissions in order, with what became of them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use switchyard_crypto::HashDomain;
+
+use crate::*;
+
+const HEADER: HashDomain = HashDomain::new("switchyard 1 header");
+const ENTRY: HashDomain = HashDomain::new("switchyard 1 entry");
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub height: Height,
+    pub parent: Digest,
+    pub epoch: EpochNumber,
+    /// Never less than the parent's.
+    pub time: Timestamp,
+    /// The proposal that it was cut from.
+    pub sequence: Sequence,
+    /// Its place among that proposal's blocks, from 0.
+    pub part: u32,
+    /// How many submissions it holds.
+    pub entries: u32,
+    /// The sum of their weights.
+    pub transfers: u32,
+    pub entries_root: Digest,
+    pub state_root: Digest,
+    /// Rises whenever a switch is scheduled, is cancelled or takes effect.
+    pub motions: u64,
+    pub pending_switch: Option<Switch>,
+    /// A rejoin or a new validator key is waiting for the epoch to end.
+    pub epoch_ending: bool,
+    /// Present in an epoch's last header only.
+    pub next_epoch: Option<Box<EpochConfig>>,
+}
+
+impl Header {
+    pub fn hash(&self) -> Digest {
+        HEADER.hash_value(self)
+    }
+
+    /// Whether the next proposal makes a block even if it is empty.
+    pub fn wants_successor(&self) -> bool {
+        self.pending_switch.is_some() || self.epoch_ending
+    }
+}
+
+/// The ledger's final word on one transfer or order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Settled,
+    InsufficientFunds,
+    UnknownAccount,
+    Frozen,
+    ZeroAmount,
+    Opened(AccountId),
+    /// The key is of small order, or is already a validator's.
+    WeakKey,
+    /// The account is another member's.
+    NotHeld,
+    /// No more accounts can be opened.
+    LedgerFull,
+    /// A Byzantine quorum has not approved the motion.
+    NotApproved,
+    /// The motion's number has been used.
+    Lapsed,
+    /// The protocol is unknown or is running, or has another fault model.
+    UnsuitableProtocol,
+    /// The switch's height is not far enough ahead.
+    HeightPassed,
+    SwitchPending,
+    NoSuchSwitch,
+    /// This validator ended an epoch too recently.
+    TooSoon,
+}
+
+impl Outcome {
+    pub fn is_success(self) -> bool {
+        matches!(self, Self::Settled | Self::Opened(_))
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Settled | Self::Opened(_) => "settled",
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::UnknownAccount => "unknown_account",
+            Self::Frozen => "frozen",
+            Self::ZeroAmount => "zero_amount",
+            Self::WeakKey => "weak_key",
+            Self::NotHeld => "not_held",
+            Self::LedgerFull => "ledger_full",
+            Self::NotApproved => "not_approved",
+            Self::Lapsed => "lapsed",
+            Self::UnsuitableProtocol => "unsuitable_protocol",
+            Self::HeightPassed => "height_passed",
+            Self::SwitchPending => "switch_pending",
+            Self::NoSuchSwitch => "no_such_switch",
+            Self::TooSoon => "too_soon",
+        }
+    }
+}
+
+/// A leaf of a block's Merkle tree.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub submission: Submission,
+    /// The place of its first transfer in the block.
+    pub index: u32,
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Entry {
+    pub fn hash(&self) -> Digest {
+        ENTRY.hash_value(self)
+    }
+
+    /// The same hash, from the submission's encoding. `scratch` saves an allocation.
+    pub fn hash_parts(submission: &[u8], index: u32, outcomes: &[Outcome], scratch: &mut Vec<u8>) -> Digest {
+        scratch.clear();
+        scratch.extend_from_slice(submission);
+        BorshSerialize::serialize(&(index, outcomes), scratch).expect("writing to memory cannot fail");
+        ENTRY.hash(scratch)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub header: Header,
+    pub entries: Vec<Entry>,
+}
+
+impl Block {
+    pub fn tree(&self) -> MerkleTree {
+        MerkleTree::new(self.entries.iter().map(Entry::hash).collect())
+    }
+}

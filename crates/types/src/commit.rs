@@ -1,0 +1,107 @@
+//! Executed proposals, and the runs of them that a certificate makes final.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+/// What execution did with one submission. Only `Included` uses up its id or name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fate {
+    Included,
+    /// The same id or name, with the same contents, is in the block at `first`.
+    Duplicate {
+        first: Height,
+    },
+    /// The same id or name, with other contents, is in the block at `first`.
+    Conflict {
+        first: Height,
+    },
+    /// Block time is past its window. It may have been included within the window.
+    Late,
+    /// Block time has not reached its window.
+    Early,
+    /// A debited account does not exist.
+    UnknownPayer,
+    /// The key does not own all that the submission acts on.
+    Unauthorised,
+    /// The part before it has not been included.
+    OutOfOrder,
+    /// The table of ids, or the member's quota of names, is full.
+    Full,
+}
+
+/// The result of executing one proposal: a pure function of the chain up to it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Execution {
+    pub proposal: ProposalId,
+    /// At least one if the proposal names a batch or its parent block wants a successor; none once the
+    /// epoch has ended.
+    pub headers: Vec<Header>,
+    /// One for each submission of the proposal, in order, as far as the end of the epoch.
+    pub fates: Vec<Fate>,
+    /// Those of the included submissions, end to end.
+    pub outcomes: Vec<Outcome>,
+    /// How many of the proposal's batches were executed whole. The rest go back to the pool.
+    pub batches_used: u32,
+    /// One for each header, when fresh from the ledger; empty when read from disk.
+    #[borsh(skip)]
+    pub trees: Vec<MerkleTree>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Step {
+    pub proposal: Proposal,
+    /// In the proposal's order.
+    pub batches: Vec<Batch>,
+    pub execution: Arc<Execution>,
+}
+
+impl Step {
+    /// Panics unless the execution is that of these batches.
+    pub fn blocks(&self) -> Vec<Block> {
+        let submissions = self.batches.iter().flat_map(Batch::submissions).zip(&self.execution.fates);
+        let mut included = submissions.filter(|(_, fate)| **fate == Fate::Included);
+        let mut outcomes = self.execution.outcomes.iter().copied();
+        let block = |header: &Header| {
+            let mut next_index = 0;
+            let entry = |((submission, _), _): ((Submission, &[u8]), &Fate)| {
+                let (index, weight) = (next_index, submission.content.weight());
+                next_index += weight as u32;
+                Entry { submission, index, outcomes: outcomes.by_ref().take(weight).collect() }
+            };
+            let entries: Vec<_> = included.by_ref().take(header.entries as usize).map(entry).collect();
+            assert_eq!(next_index, header.transfers, "block {} does not match its batches", header.height);
+            Block { header: header.clone(), entries }
+        };
+        self.execution.headers.iter().map(block).collect()
+    }
+}
+
+/// The steps from one certificate, exclusive, to the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub epoch: EpochNumber,
+    /// Never empty. The last is the certificate's subject.
+    pub steps: Vec<Step>,
+    pub certificate: Certificate,
+}
+
+impl Commit {
+    pub fn headers(&self) -> impl DoubleEndedIterator<Item = &Header> {
+        self.steps.iter().flat_map(|step| &step.execution.headers)
+    }
+
+    /// The proof that the block at `height`, and those after it in this commit, are final.
+    pub fn finality(&self, height: Height) -> Option<Finality> {
+        let headers: Vec<_> = self.headers().skip_while(|header| header.height != height).cloned().collect();
+        (!headers.is_empty()).then(|| Finality { headers, certificate: self.certificate.clone() })
+    }
+
+    /// Present if this commit ends its epoch.
+    pub fn handoff(&self) -> Option<Handoff> {
+        let last = self.headers().next_back().filter(|header| header.next_epoch.is_some())?;
+        Some(Handoff { header: last.clone(), certificate: self.certificate.clone() })
+    }
+}

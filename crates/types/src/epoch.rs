@@ -1,0 +1,168 @@
+//! Stretches of the chain under one protocol and one set of keys.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use switchyard_crypto::{Context, HashDomain, Purpose};
+
+use crate::*;
+
+const EPOCH: HashDomain = HashDomain::new("switchyard 1 epoch");
+
+/// Ordered by the size of the quorum.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum FaultModel {
+    Crash,
+    Byzantine,
+}
+
+/// The arithmetic of quorums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Committee {
+    size: usize,
+}
+
+impl Committee {
+    pub fn new(size: usize) -> Self {
+        assert!((1..=limits::VALIDATORS_MAX).contains(&size), "a network cannot have {size} validators");
+        Self { size }
+    }
+
+    pub fn size(self) -> usize {
+        self.size
+    }
+
+    /// How many liars a Byzantine epoch survives.
+    pub fn liars_max(self) -> usize {
+        (self.size - 1) / 3
+    }
+
+    pub fn quorum(self, model: FaultModel) -> usize {
+        match model {
+            FaultModel::Crash => self.size / 2 + 1,
+            FaultModel::Byzantine => (self.size + self.liars_max()) / 2 + 1,
+        }
+    }
+
+    pub fn validators(self) -> impl Iterator<Item = ValidatorId> + Clone {
+        (0..self.size as u16).map(ValidatorId)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochConfig {
+    pub number: EpochNumber,
+    pub protocol: String,
+    pub model: FaultModel,
+    pub validators: Vec<PublicKey>,
+    /// Whoever proposed the last block before it.
+    pub first_leader: ValidatorId,
+    /// Validators that vote again from this epoch on.
+    pub rejoined: Vec<Rejoin>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Epoch {
+    /// Hashes the last header before it, which holds its configuration and descends from the genesis.
+    pub id: Digest,
+    pub config: EpochConfig,
+    pub first_height: Height,
+}
+
+impl Epoch {
+    /// The epoch that follows `last`, if that header ends one.
+    pub fn after(last: &Header) -> Option<Self> {
+        let config = last.next_epoch.as_deref()?.clone();
+        Some(Self { id: EPOCH.hash(&last.hash().0), config, first_height: last.height.next() })
+    }
+
+    pub fn committee(&self) -> Committee {
+        Committee::new(self.config.validators.len())
+    }
+
+    pub fn quorum(&self) -> usize {
+        self.committee().quorum(self.config.model)
+    }
+
+    /// The parent of the epoch's first proposal.
+    pub fn origin(&self) -> Anchor {
+        Anchor { id: self.id, sequence: Sequence(0), round: Round(0), memo: Vec::new() }
+    }
+
+    pub(crate) fn context(&self) -> Context {
+        Context::new(Purpose::Statement, &self.id)
+    }
+}
+
+/// An epoch's last header with its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handoff {
+    pub header: Header,
+    pub certificate: Certificate,
+}
+
+/// Every epoch so far, each proved by the one before, back to the genesis.
+#[derive(Clone, Debug)]
+pub struct EpochChain {
+    network: NetworkId,
+    epochs: Vec<Epoch>,
+    handoffs: Vec<Handoff>,
+}
+
+impl EpochChain {
+    pub fn new(genesis: &Genesis) -> Self {
+        let header = genesis.header();
+        let first = Epoch::after(&header).expect("the genesis names the first epoch");
+        Self { network: header.parent, epochs: vec![first], handoffs: Vec::new() }
+    }
+
+    pub fn network(&self) -> &NetworkId {
+        &self.network
+    }
+
+    pub fn current(&self) -> &Epoch {
+        self.epochs.last().expect("there is always a first epoch")
+    }
+
+    pub fn get(&self, epoch: EpochNumber) -> Result<&Epoch, ProofError> {
+        let index = epoch.0.checked_sub(1).and_then(|index| usize::try_from(index).ok());
+        index.and_then(|index| self.epochs.get(index)).ok_or(ProofError::UnknownEpoch { epoch })
+    }
+
+    /// The handoff at index `i` ends epoch `i + 1`.
+    pub fn handoffs(&self) -> &[Handoff] {
+        &self.handoffs
+    }
+
+    /// Checks `handoff`, and adds the next epoch unless it is known already.
+    pub fn extend(&mut self, handoff: &Handoff) -> Result<(), ProofError> {
+        let Handoff { header, certificate } = handoff;
+        self.get(header.epoch)?.check_certificate(header, certificate)?;
+        let next = Epoch::after(header)
+            .filter(|next| next.config.number == header.epoch.next())
+            .filter(|next| next.config.validators.len() == self.current().config.validators.len())
+            .ok_or(ProofError::NotClosing { height: header.height })?;
+        match self.get(next.config.number) {
+            Ok(known) if *known == next => {}
+            Ok(_) => return Err(ProofError::BrokenChain),
+            Err(_) => {
+                self.epochs.push(next);
+                self.handoffs.push(handoff.clone());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! What Switchyard signs, sends and stores, and the checks on it. Binary encodings are Borsh.
+//! Only this crate can make a [`Verified`] value.
+
+mod batch;
+mod block;
+mod commit;
+mod epoch;
+mod genesis;
+mod ids;
+pub mod limits;
+mod merkle;
+mod proposal;
+mod receipt;
+mod record;
+mod statement;
+mod submission;
+mod switch;
+mod verified;
+
+pub use batch::*;
+pub use block::*;
+pub use commit::*;
+pub use epoch::*;
+pub use genesis::*;
+pub use ids::*;
+pub use merkle::*;
+pub use proposal::*;
+pub use receipt::*;
+pub use record::*;
+pub use statement::*;
+pub use submission::*;
+pub use switch::*;
+pub use switchyard_crypto::{Digest, PublicKey, SecretKey, Signature};
+pub use verified::Verified;
+
+/// The Borsh encoding of `value`.
+pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}

@@ -1,0 +1,23 @@
+//! Limits on which all validators of a network must agree.
+
+use std::time::Duration;
+
+pub const VALIDATORS_MAX: usize = 256;
+pub const BLOCK_TRANSFERS_MAX: usize = 2_000;
+pub const SUBMISSION_TRANSFERS_MAX: usize = BLOCK_TRANSFERS_MAX;
+pub const REFERENCE_BYTES_MAX: usize = 35;
+pub const NAME_BYTES_MAX: usize = 64;
+pub const PROTOCOL_NAME_BYTES_MAX: usize = 32;
+
+/// Holds the largest submission.
+pub const BATCH_BYTES_MAX: usize = 128 << 10;
+pub const PROPOSAL_BATCHES_MAX: usize = 512;
+/// The most bytes of batches that one proposal names.
+pub const PROPOSAL_BYTES_MAX: usize = 2 << 20;
+pub const MEMO_BYTES_MAX: usize = 1 << 10;
+
+/// How long before the time in its id a submission can be ordered.
+pub const ID_EARLY_MAX: Duration = Duration::from_secs(5);
+/// How long after the time in its id a submission can be ordered.
+pub const ID_LATE_MAX: Duration = Duration::from_secs(60);
+pub const NAME_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
