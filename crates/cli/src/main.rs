@@ -1,0 +1,52 @@
+//! The `switchyard` command.
+
+// Shared pieces land before the commands that use them.
+#![allow(dead_code)]
+
+mod commands;
+mod failure;
+mod options;
+mod report;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::failure::Failure;
+use crate::report::Report;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A consensus engine for settlement networks, whose protocol can be switched while it runs.
+#[derive(Parser)]
+#[command(name = "switchyard", version, after_help = EXIT_STATUSES)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    /// Print one JSON object on standard output, for errors too
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+const EXIT_STATUSES: &str = "Exit status: 0 done; 1 refused or wrong; 2 bad usage or input; \
+    3 not now, and nothing was sent; 4 sent, but the outcome is unknown.";
+
+fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
+            return Failure::input("usage", error.render().to_string().trim_end()).print(true);
+        }
+        Err(error) => error.exit(),
+    };
+    match run(cli.command) {
+        Ok(report) => report.print(cli.json),
+        Err(failure) => failure.print(cli.json),
+    }
+}
+
+fn run(command: commands::Command) -> Result<Report, Failure> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(|error| Failure::not_now("system", error))?.block_on(command.run())
+}
