@@ -1,0 +1,63 @@
+//! A key file holds an Ed25519 seed in hexadecimal and a newline, and only its owner may read it.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use switchyard_types::SecretKey;
+
+use crate::file::{FileError, read_text};
+
+/// Writes a new random key. Never replaces a file.
+pub fn generate(path: &Path) -> Result<SecretKey, FileError> {
+    let seed = rand::random();
+    write(path, &seed).map(|()| SecretKey::from_seed(&seed))
+}
+
+/// Never replaces a file.
+pub fn write(path: &Path, seed: &[u8; 32]) -> Result<(), FileError> {
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", hex::encode(seed))?;
+        file.sync_all()
+    };
+    create().map_err(|error| FileError::new(path, error))
+}
+
+pub fn read(path: &Path) -> Result<SecretKey, FileError> {
+    read_seed(path).map(|seed| SecretKey::from_seed(&seed))
+}
+
+pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
+    let seed = hex::FromHex::from_hex(read_text(path)?.trim())
+        .map_err(|_| FileError::new(path, "not a key file, which holds 64 hexadecimal digits"))?;
+    let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode();
+    if mode & 0o077 != 0 {
+        return Err(FileError::new(path, "other users can read or change this key: run `chmod 600` on it"));
+    }
+    Ok(seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_read_back_and_never_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        let key = generate(&path).unwrap();
+        assert!(generate(&path).is_err());
+        assert_eq!(read(&path).unwrap().public_key(), key.public_key());
+    }
+
+    #[test]
+    fn a_key_that_others_can_read_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        generate(&path).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        assert!(read_seed(&path).unwrap_err().reason.contains("chmod 600"));
+    }
+}

@@ -1,0 +1,160 @@
+//! The `--net` folder: the genesis, and where the validators listen.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use switchyard_types::limits::VALIDATORS_MAX;
+use switchyard_types::*;
+
+use crate::file::{FileError, read_text, write_text};
+
+/// Where one validator listens, each as `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Addresses {
+    pub peer: String,
+    pub api: String,
+    pub http: String,
+}
+
+impl Addresses {
+    /// Three ports in a row, from `peer_port`.
+    pub fn consecutive(host: &str, peer_port: u16) -> Self {
+        let address = |offset| format!("{host}:{}", u32::from(peer_port) + offset);
+        Self { peer: address(0), api: address(1), http: address(2) }
+    }
+}
+
+/// PEM files for TLS to the validators' client APIs. In `network.toml`, paths start from its folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credentials {
+    /// The authorities that sign the validators' API certificates.
+    pub ca: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AddressFile {
+    tls: Option<Credentials>,
+    validators: Vec<Addresses>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Network {
+    pub genesis: Genesis,
+    /// One for each member of the genesis, in its order.
+    pub validators: Vec<Addresses>,
+    pub tls: Option<Credentials>,
+}
+
+impl Network {
+    pub const GENESIS_FILE: &str = "genesis.json";
+    pub const ADDRESS_FILE: &str = "network.toml";
+
+    pub fn new(genesis: Genesis, validators: Vec<Addresses>) -> Self {
+        assert_eq!(genesis.members.len(), validators.len(), "each member has one validator");
+        Self { genesis, validators, tls: None }
+    }
+
+    pub fn load(folder: &Path) -> Result<Self, FileError> {
+        let genesis = read_genesis(&folder.join(Self::GENESIS_FILE))?;
+        let path = folder.join(Self::ADDRESS_FILE);
+        let AddressFile { tls, validators } =
+            toml::from_str(&read_text(&path)?).map_err(|error| FileError::new(&path, error))?;
+        let (listed, members) = (validators.len(), genesis.members.len());
+        if listed != members {
+            let reason = format!("it lists {listed} validators, and the genesis has {members} members");
+            return Err(FileError::new(&path, reason));
+        }
+        let tls = tls.map(|tls| Credentials {
+            ca: folder.join(tls.ca),
+            certificate: folder.join(tls.certificate),
+            key: folder.join(tls.key),
+        });
+        Ok(Self { genesis, validators, tls })
+    }
+
+    /// Writes both files into an existing folder.
+    pub fn save(&self, folder: &Path) -> Result<(), FileError> {
+        let path = folder.join(Self::ADDRESS_FILE);
+        let file = AddressFile { tls: self.tls.clone(), validators: self.validators.clone() };
+        write_text(&path, &toml::to_string(&file).map_err(|error| FileError::new(&path, error))?)?;
+        let genesis = serde_json::to_string_pretty(&self.genesis).expect("a genesis is plain data");
+        write_text(&folder.join(Self::GENESIS_FILE), &(genesis + "\n"))
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.genesis.committee()
+    }
+
+    /// The member that holds `account`, if the genesis says.
+    pub fn member_of(&self, account: AccountId) -> Option<ValidatorId> {
+        match self.genesis.test {
+            Some(test) => (account.0 < test.accounts)
+                .then(|| ValidatorId((account.0 as usize % self.validators.len()) as u16)),
+            None => self.genesis.accounts.get(account.0 as usize).map(|account| account.member),
+        }
+    }
+}
+
+pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u32,
+    }
+    let text = read_text(path)?;
+    let not_genesis = |error| FileError::new(path, format!("not a genesis file: {error}"));
+    let Versioned { version } = serde_json::from_str(&text).map_err(not_genesis)?;
+    if version != GENESIS_VERSION {
+        let reason = format!("its version is {version}, and this release reads version {GENESIS_VERSION}");
+        return Err(FileError::new(path, reason));
+    }
+    let genesis: Genesis = serde_json::from_str(&text).map_err(not_genesis)?;
+    let members = genesis.members.len();
+    if !(1..=VALIDATORS_MAX).contains(&members) {
+        return Err(FileError::new(
+            path,
+            format!("a network has 1 to {VALIDATORS_MAX} members, not {members}"),
+        ));
+    }
+    Ok(genesis)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn saved() -> (tempfile::TempDir, Network) {
+        let test = TestNetwork { seed: 1, accounts: 10, opening_balance: 5 };
+        let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(7));
+        let addresses = (0..4).map(|index| Addresses::consecutive("127.0.0.1", 7000 + 3 * index)).collect();
+        let (folder, network) = (tempfile::tempdir().unwrap(), Network::new(genesis, addresses));
+        network.save(folder.path()).unwrap();
+        (folder, network)
+    }
+
+    #[test]
+    fn a_saved_network_loads_unchanged() {
+        let (folder, network) = saved();
+        let loaded = Network::load(folder.path()).unwrap();
+        assert_eq!((loaded.genesis, loaded.validators), (network.genesis, network.validators));
+    }
+
+    #[test]
+    fn a_missing_address_is_an_error() {
+        let (folder, mut network) = saved();
+        network.validators.pop();
+        network.save(folder.path()).unwrap();
+        assert!(Network::load(folder.path()).unwrap_err().reason.contains("lists 3 validators"));
+    }
+
+    #[test]
+    fn a_later_version_is_refused_by_its_number() {
+        let (folder, _) = saved();
+        write_text(&folder.path().join(Network::GENESIS_FILE), r#"{"version": 2, "new": 1}"#).unwrap();
+        assert!(Network::load(folder.path()).unwrap_err().reason.contains("version is 2"));
+    }
+}
