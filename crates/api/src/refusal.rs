@@ -1,0 +1,59 @@
+//! Refusals as gRPC statuses.
+
+use std::fmt;
+
+use prost::Message;
+use tonic::metadata::MetadataValue;
+use tonic::{Code, Status};
+
+use crate::{Cause, Refusal};
+
+const TRAILER: &str = "switchyard-refusal-bin";
+
+impl Cause {
+    /// The name that commands print, such as `not_found`.
+    pub fn name(self) -> String {
+        self.as_str_name().trim_start_matches("CAUSE_").to_lowercase()
+    }
+
+    pub fn code(self) -> Code {
+        match self {
+            Self::Busy | Self::Full => Code::ResourceExhausted,
+            Self::Behind => Code::Unavailable,
+            Self::Pruned => Code::OutOfRange,
+            Self::NotFound => Code::NotFound,
+            Self::Malformed | Self::TooLarge | Self::BadSignature => Code::InvalidArgument,
+            Self::Conflict => Code::AlreadyExists,
+            Self::Expired | Self::Early | Self::UnknownPayer | Self::OutOfOrder => Code::FailedPrecondition,
+            Self::Unauthorised => Code::PermissionDenied,
+            Self::OutcomeUnknown | Self::Unspecified => Code::Unknown,
+        }
+    }
+}
+
+impl Refusal {
+    pub fn new(cause: Cause, height: u64, detail: impl Into<String>) -> Self {
+        Self { cause: cause.into(), detail: detail.into(), height }
+    }
+
+    /// None if the call failed in transport, which says nothing of a submission's fate.
+    pub fn from_status(status: &Status) -> Option<Self> {
+        Self::decode(status.metadata().get_bin(TRAILER)?.to_bytes().ok()?).ok()
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.cause().name(), self.detail)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+impl From<Refusal> for Status {
+    fn from(refusal: Refusal) -> Self {
+        let mut status = Self::new(refusal.cause().code(), refusal.to_string());
+        status.metadata_mut().insert_bin(TRAILER, MetadataValue::from_bytes(&refusal.encode_to_vec()));
+        status
+    }
+}
