@@ -17,3 +17,7 @@ pub const REPLY_BYTES_MAX: usize = 64 << 20;
 pub const STREAM_FINALITIES_KEPT: usize = 256;
 /// The most handoffs in one reply.
 pub const REPLY_HANDOFFS_MAX: usize = 128;
+/// The most accounts in one read.
+pub const READ_ACCOUNTS_MAX: usize = 10_000;
+/// The most accounts in one read with proofs.
+pub const READ_PROOFS_MAX: usize = 1_000;
