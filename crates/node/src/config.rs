@@ -1,0 +1,118 @@
+//! `config.toml`: one validator's own settings. What all validators must agree on is in the genesis.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use switchyard_engine::budget::CAP_BYTES_DEFAULT;
+use switchyard_types::ValidatorId;
+
+use crate::NodeError;
+
+pub const CONFIG_FILE: &str = "config.toml";
+
+/// Relative paths start at the folder that holds the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub validator: ValidatorId,
+    pub genesis: PathBuf,
+    pub key: PathBuf,
+    /// How far this validator has signed. It belongs with the key, not with the data.
+    pub mark: PathBuf,
+    pub data: PathBuf,
+    pub pid: PathBuf,
+    /// Every validator's `host:port` in the order of the genesis, this one's included.
+    pub peers: Vec<String>,
+    #[serde(default = "buffer_cap_mib_default")]
+    pub buffer_cap_mib: u32,
+    /// Threads that check clients' signatures in peers' batches.
+    #[serde(default = "verifiers_default")]
+    pub verifiers: NonZeroUsize,
+    /// Prunes history beyond this size. Without it, history is kept whole.
+    pub retain_history_mib: Option<NonZeroU64>,
+    pub listen: Listen,
+    /// Required unless the API listens on loopback or this is a test network.
+    pub api_tls: Option<ApiTls>,
+    pub test: Option<TestSettings>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub peer: SocketAddr,
+    pub api: SocketAddr,
+    pub http: SocketAddr,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiTls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// The authorities whose clients are admitted.
+    pub client_authority: PathBuf,
+}
+
+/// Refused unless the genesis is that of a test network.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TestSettings {
+    /// Each account's public key, 32 bytes each. Without it the validator derives them.
+    pub account_keys: Option<PathBuf>,
+    /// A wide-area network to emulate.
+    pub wan: Option<PathBuf>,
+}
+
+fn buffer_cap_mib_default() -> u32 {
+    (CAP_BYTES_DEFAULT >> 20) as u32
+}
+
+fn verifiers_default() -> NonZeroUsize {
+    NonZeroUsize::new(3).expect("3 is not zero")
+}
+
+impl Config {
+    /// The default settings, with the validator's own files beside `config.toml`.
+    pub fn new(validator: ValidatorId, genesis: PathBuf, peers: Vec<String>, listen: Listen) -> Self {
+        Self {
+            validator,
+            genesis,
+            key: "validator.key".into(),
+            mark: "mark".into(),
+            data: "data".into(),
+            pid: "pid".into(),
+            peers,
+            buffer_cap_mib: buffer_cap_mib_default(),
+            verifiers: verifiers_default(),
+            retain_history_mib: None,
+            listen,
+            api_tls: None,
+            test: None,
+        }
+    }
+
+    /// Reads the file and resolves its paths.
+    pub fn load(path: &Path) -> Result<Self, NodeError> {
+        let text = std::fs::read_to_string(path).map_err(NodeError::file("read the configuration", path))?;
+        let config: Self = toml::from_str(&text).map_err(NodeError::content("configuration", path))?;
+        Ok(config.within(path.parent().expect("a file has a folder")))
+    }
+
+    pub fn buffer_cap_bytes(&self) -> usize {
+        (self.buffer_cap_mib as usize) << 20
+    }
+
+    pub(crate) fn within(mut self, folder: &Path) -> Self {
+        let own = [&mut self.genesis, &mut self.key, &mut self.mark, &mut self.data, &mut self.pid];
+        let tls = self.api_tls.iter_mut();
+        let tls = tls.flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]);
+        let test = self.test.iter_mut().flat_map(|test| test.account_keys.iter_mut().chain(&mut test.wan));
+        for path in own.into_iter().chain(tls).chain(test) {
+            *path = folder.join(&path);
+        }
+        self
+    }
+}

@@ -1,0 +1,6 @@
+//! Authenticated links between validators.
+
+#[expect(dead_code)]
+mod wan;
+
+pub use wan::{Wan, WanError};
