@@ -9,12 +9,15 @@
 //! executes them, catches up by certificate, and watches for dead and censoring leaders. Notes may be
 //! lost, repeated or reordered, so a module repeats those that matter.
 
+mod toolkit;
+
 use std::time::Duration;
 
 pub use switchyard_types::{
     Anchor, Claim, Committee, Digest, FaultModel, KINDS_MAX, Proposal, ProposalId, Quorum, Round, Sequence,
     Slot, Statement, Time, ValidatorId, ValidatorSet, Verified, Vote, encode,
 };
+pub use toolkit::*;
 
 /// The most uncertified proposals that a leader should have in a row.
 pub const PIPELINE_DEPTH_MAX: u64 = 64;

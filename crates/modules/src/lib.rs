@@ -1,0 +1,8 @@
+//! The one list of ordering protocols. No other crate names a module.
+
+use switchyard_protocol::Protocol;
+
+/// Every protocol that this build can run. The first is the default.
+pub fn all() -> Vec<Protocol> {
+    vec![switchyard_pbft::PROTOCOL]
+}

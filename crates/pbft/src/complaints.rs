@@ -1,0 +1,43 @@
+//! Who wants to leave the view, and for where.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+/// A complaint lapses unless it is repeated, so that passing doubts never add up to a view change.
+const LIFETIME: Duration = RESEND_INTERVAL_MAX.saturating_mul(2);
+
+/// Each validator's newest complaint.
+pub struct Complaints {
+    committee: Committee,
+    newest: Vec<Option<(Time, Verified<Vote>)>>,
+}
+
+impl Complaints {
+    pub fn new(committee: Committee) -> Self {
+        Self { committee, newest: vec![None; committee.size()] }
+    }
+
+    pub fn record(&mut self, now: Time, complaint: Verified<Vote>) {
+        let newest = &mut self.newest[complaint.signer.index()];
+        if newest.as_ref().is_none_or(|(_, known)| wish(known) <= wish(&complaint)) {
+            *newest = Some((now, complaint));
+        }
+    }
+
+    /// The furthest view beyond `view` that enough validators want to reach or pass, with their complaints.
+    /// Opinions differ, but everyone who has heard the same complaints picks the same view.
+    pub fn summons(&self, now: Time, view: Round) -> Option<(Round, Vec<Verified<Vote>>)> {
+        let current =
+            self.newest.iter().flatten().filter(|(at, vote)| now - *at < LIFETIME && wish(vote) > view);
+        let mut complaints: Vec<_> = current.map(|(_, vote)| vote).collect();
+        complaints.sort_by_key(|vote| Reverse(wish(vote)));
+        let enough = complaints.get(..=self.committee.liars_max())?;
+        Some((wish(enough.last()?), enough.iter().copied().cloned().collect()))
+    }
+}
+
+fn wish(complaint: &Vote) -> Round {
+    complaint.statement.slot.round
+}

@@ -1,0 +1,52 @@
+//! PBFT (Castro and Liskov, 1999) over a chain of proposals: pre-prepare, prepare and commit under a stable
+//! leader. A *lock* is the highest prepare quorum that a validator holds, by view and then by sequence.
+//!
+//! # Rules
+//!
+//! 1. **Prepare in order.** Prepare only the child of your *tip*, proposed in your view by its leader. That
+//!    child becomes your tip.
+//! 2. **Follow quorums.** A proposal with a prepare quorum in your view may replace a tip that is not beyond
+//!    it. One from a later view takes you into that view. A certificate proves such a quorum.
+//! 3. **Commit.** Commit a proposal only on its prepare quorum in your view, and raise your lock first.
+//! 4. **Leave together.** A complaint names a view to go to, and binds nobody. Leave your view only for one
+//!    that more validators than can lie have asked to reach or pass.
+//! 5. **Claim.** On leaving, sign your lock for the new leader, and hand over its quorum.
+//! 6. **Start from the highest lock.** A new view's first tip is the subject of a prepare quorum at least as
+//!    high as every claim in a quorum of claims for exactly that view.
+//!
+//! # Safety
+//!
+//! *One view's prepare quorums lie on one chain.* Take the lowest quorum B that does not descend from some
+//! other, A, at or below it. An honest validator prepared both, A first. From A its tip moved only to
+//! children (1) and to quorums between the two (2), which descend from A. So B does too.
+//!
+//! *Later views keep what was committed.* Let a quorum commit P in view v. Any quorum of claims for a later
+//! view includes an honest validator that committed P, and so claims P or higher (3, 5). The first tip is
+//! then a prepare quorum no lower than P's (6), which descends from P: by the above if it is of view v, and
+//! by induction on views otherwise. All that honest validators prepare in the view descends from such a tip.
+//!
+//! The view, tip and lock are in the checkpoint, so a restart changes none of this. Rule 4 is for liveness:
+//! whoever leaves a view holds the complaints that make everyone else leave it too.
+//!
+//! # Departures from the paper
+//!
+//! - Proposals are chained by hash, so one lock stands for every open slot. A new view carries one quorum
+//!   and prepares nothing again: its first proposal, empty if need be, settles all its ancestors.
+//! - Pre-prepares are not signed. Links are authenticated, and nobody passes one on.
+//! - The core's certificates take the place of checkpoints and water marks.
+//! - Views may be skipped, to reach a leader that is alive and central.
+
+mod complaints;
+mod notes;
+mod ordering;
+mod replica;
+mod rules;
+mod view_change;
+
+use switchyard_protocol::{FaultModel, Protocol};
+
+pub const PROTOCOL: Protocol = Protocol {
+    name: "pbft",
+    model: FaultModel::Byzantine,
+    start: |start| Box::new(replica::Replica::new(start)),
+};

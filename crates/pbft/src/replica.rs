@@ -1,0 +1,199 @@
+//! One validator's state, its events and its timers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+use crate::complaints::Complaints;
+use crate::notes::{Body, Place, Saved};
+use crate::view_change::ViewChange;
+
+/// Generous, because the core reports a dead or idle leader sooner.
+const STALL_SLACK: Duration = Duration::from_millis(500);
+const STALL_ROUND_TRIPS: u32 = 4;
+
+pub struct Replica {
+    pub me: ValidatorId,
+    pub committee: Committee,
+    first_leader: ValidatorId,
+    pub origin: ProposalId,
+    pub anchor: Place,
+
+    pub view: Round,
+    /// None until the view has started.
+    pub tip: Option<Place>,
+    pub lock: Option<Verified<Quorum>>,
+    pub wished: Round,
+    /// Why this validator entered the view, until the view starts.
+    pub summons: Vec<Verified<Vote>>,
+
+    /// The leader's first proposal for each sequence beyond the tip.
+    pub offers: BTreeMap<Sequence, ProposalId>,
+    pub complaints: Complaints,
+    /// Each validator's newest view change to a view that this one leads.
+    pub view_changes: Vec<Option<ViewChange>>,
+    /// The note with which this validator started the view, if it did.
+    pub new_view: Option<Note>,
+
+    pub entered_at: Time,
+    /// How many views in a row were soon left, whether or not they certified anything.
+    pub short_views: u32,
+    /// Views entered since the last certificate.
+    pub failures: u32,
+    pub quiet_until: Time,
+    /// Present while something waits for a certificate.
+    pub wait: Option<Wait>,
+    resumed: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Wait {
+    resend_at: Time,
+    complain_at: Time,
+}
+
+impl Replica {
+    pub fn new(start: Start) -> Self {
+        let fresh = Saved { view: Round(0), tip: Some(Place::of_lock(None, start.origin)), wished: Round(0) };
+        let mut note = start.saved.unwrap_or_else(|| Note::of(&fresh));
+        let saved: Saved = note.read().expect("the checkpoint is this module's own");
+        let mut replica = Self {
+            me: start.me,
+            committee: start.committee,
+            first_leader: start.first_leader,
+            origin: start.origin,
+            anchor: Place::of_anchor(&start.anchor),
+            view: saved.view,
+            tip: saved.tip,
+            lock: note.quorums.pop(),
+            wished: saved.wished,
+            summons: note.votes,
+            offers: BTreeMap::new(),
+            complaints: Complaints::new(start.committee),
+            view_changes: vec![None; start.committee.size()],
+            new_view: None,
+            entered_at: start.now,
+            short_views: 0,
+            failures: 0,
+            quiet_until: start.now,
+            wait: None,
+            resumed: false,
+        };
+        replica.follow(start.now, replica.anchor);
+        replica
+    }
+
+    pub fn leader_of(&self, view: Round) -> ValidatorId {
+        let size = self.committee.size() as u64;
+        ValidatorId(((u64::from(self.first_leader.0) + view.0 % size) % size) as u16)
+    }
+
+    pub fn leader(&self) -> ValidatorId {
+        self.leader_of(self.view)
+    }
+
+    pub fn locked(&self) -> Place {
+        Place::of_lock(self.lock.as_ref(), self.origin)
+    }
+
+    fn on_note(
+        &mut self,
+        now: Time,
+        sender: ValidatorId,
+        note: Note,
+        host: &mut dyn Host,
+    ) -> Result<(), Misbehaviour> {
+        match note.read()? {
+            Body::PrePrepare => self.on_pre_prepare(now, sender, &note, host),
+            Body::Complaint => self.on_complaint(now, sender, &note, host),
+            Body::Summons { view } => self.on_summons(now, view, note, host),
+            Body::ViewChange => self.on_view_change(sender, &note, host),
+            Body::NewView { view } => self.on_new_view(now, sender, view, &note, host),
+        }
+    }
+
+    fn on_certified(&mut self, now: Time, anchor: Place) {
+        self.anchor = anchor;
+        self.follow(now, anchor);
+        if anchor.view == self.view {
+            self.failures = 0;
+            self.wait = None;
+        }
+    }
+
+    fn on_timer(&mut self, now: Time, host: &mut dyn Host) {
+        if !std::mem::replace(&mut self.resumed, true) {
+            self.resume(now, host);
+        }
+        let Some(wait) = &mut self.wait else { return };
+        if now < wait.resend_at {
+            return;
+        }
+        let is_stalled = now >= wait.complain_at;
+        let until_complaint = if is_stalled { Duration::MAX } else { wait.complain_at - now };
+        wait.resend_at = now + resend_interval(host).min(until_complaint);
+        self.resend(host);
+        if is_stalled {
+            self.complain(now, host);
+        }
+    }
+
+    /// Picks up what a restart interrupted.
+    fn resume(&mut self, now: Time, host: &mut dyn Host) {
+        if self.tip.is_none() {
+            self.send_view_change(host);
+        } else if let Some(lock) = self.lock.clone() {
+            self.on_prepared(now, lock, host);
+        }
+    }
+
+    fn resend(&mut self, host: &mut dyn Host) {
+        match self.tip {
+            None => {
+                self.send_summons(host);
+                self.send_view_change(host);
+            }
+            Some(tip) if self.leader() == self.me => self.resend_lead(tip, host),
+            Some(_) => {}
+        }
+    }
+
+    fn watch(&mut self, now: Time, host: &dyn Host) {
+        if self.tip.is_some_and(|tip| tip.view == self.view && tip.sequence <= self.anchor.sequence) {
+            self.wait = None;
+        } else if self.wait.is_none() {
+            let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
+            self.wait = Some(Wait { resend_at: now + resend_interval(host), complain_at: now + timeout });
+        }
+    }
+}
+
+impl Module for Replica {
+    fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
+        match event {
+            Event::Note(sender, note) => self.on_note(now, sender, note, host)?,
+            Event::Quorum(quorum) => self.on_quorum(now, quorum, host),
+            Event::Certified(anchor) => self.on_certified(now, Place::of_anchor(&anchor)),
+            Event::Timer => self.on_timer(now, host),
+            Event::Suspect(leader) if leader == self.leader() => self.complain(now, host),
+            Event::Suspect(_) | Event::Ready(_) | Event::Work => {}
+        }
+        self.prepare(host);
+        self.propose(host);
+        self.watch(now, host);
+        Ok(())
+    }
+
+    fn status(&self) -> Status {
+        Status { leader: Some(self.leader()), round: self.view, timer: self.wait.map(|wait| wait.resend_at) }
+    }
+
+    fn checkpoint(&self) -> Note {
+        Note {
+            votes: self.summons.clone(),
+            quorums: self.lock.iter().cloned().collect(),
+            ..Note::of(&Saved { view: self.view, tip: self.tip, wished: self.wished })
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The numbered rules of the crate's documentation.
+
+use switchyard_protocol::*;
+
+use crate::notes::{self, COMPLAINT, Place, VIEW_CHANGE};
+
+/// Rule 1.
+pub fn may_prepare(view: Round, leader: ValidatorId, tip: Place, proposal: &Proposal) -> bool {
+    proposal.round == view
+        && proposal.proposer == leader
+        && proposal.parent == tip.id
+        && proposal.sequence == tip.sequence.next()
+}
+
+/// Rule 2.
+pub fn may_follow(view: Round, tip: Option<Place>, prepared: Place) -> bool {
+    prepared.view > view || (prepared.view == view && tip.is_none_or(|tip| prepared.sequence >= tip.sequence))
+}
+
+/// Rule 3.
+pub fn may_commit(view: Round, lock: Place, prepared: Place) -> bool {
+    prepared.view == view && lock.rank() >= prepared.rank()
+}
+
+/// Rule 4.
+pub fn is_summons(committee: Committee, view: Round, complaints: &[Verified<Vote>]) -> bool {
+    let asks = |slot: Slot| slot.kind == COMPLAINT && slot.round >= view;
+    complaints.iter().all(|vote| asks(vote.statement.slot)) && signers(complaints) > committee.liars_max()
+}
+
+/// Rule 5.
+pub fn is_proved_claim(claim: &Statement, lock: Place) -> bool {
+    *claim == notes::view_change(claim.slot.round, lock) && lock.view < claim.slot.round
+}
+
+/// Rule 6.
+pub fn may_start_view(committee: Committee, view: Round, claims: &[Verified<Vote>], base: Place) -> bool {
+    let is_covered = |Statement { slot, claim, .. }: Statement| {
+        (slot.kind, slot.round) == (VIEW_CHANGE, view)
+            && matches!(claim, Claim::Lock { round, sequence } if (round, sequence) <= base.rank())
+    };
+    base.view < view
+        && claims.iter().all(|vote| is_covered(vote.statement))
+        && signers(claims) >= committee.quorum(FaultModel::Byzantine)
+}
+
+fn signers(votes: &[Verified<Vote>]) -> usize {
+    votes.iter().map(|vote| vote.signer).collect::<ValidatorSet>().len()
+}

@@ -1,0 +1,39 @@
+//! Small things that every module needs.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+impl Note {
+    /// A note with only a body.
+    pub fn of(body: &impl BorshSerialize) -> Self {
+        Self { body: encode(body), ..Self::default() }
+    }
+
+    pub fn read<T: BorshDeserialize>(&self) -> Result<T, Misbehaviour> {
+        borsh::from_slice(&self.body).map_err(|_| Misbehaviour::Malformed)
+    }
+}
+
+/// Blames a note's sender for breaking `rule` unless it `holds`.
+pub fn require(holds: bool, rule: &'static str) -> Result<(), Misbehaviour> {
+    if holds { Ok(()) } else { Err(Misbehaviour::BrokenRule { rule }) }
+}
+
+/// Where backing off ends, unless the network itself is slower than that.
+const BACKOFF_MAX: Duration = Duration::from_secs(3);
+
+/// `timeout`, a quarter longer for each failure in a row. Doubling would outlast the fault.
+pub fn backed_off(timeout: Duration, failures: u32) -> Duration {
+    (timeout.saturating_mul(failures.saturating_add(4)) / 4).min(BACKOFF_MAX.max(timeout.saturating_mul(2)))
+}
+
+/// The longest that [`resend_interval`] gets.
+pub const RESEND_INTERVAL_MAX: Duration = Duration::from_secs(1);
+
+/// How long to wait for a note to take effect before sending it again.
+pub fn resend_interval(host: &dyn Host) -> Duration {
+    (Duration::from_millis(100) + 2 * host.round_trip()).min(RESEND_INTERVAL_MAX)
+}
