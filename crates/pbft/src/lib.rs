@@ -32,6 +32,7 @@
 //!
 //! - Proposals are chained by hash, so one lock stands for every open slot. A new view carries one quorum
 //!   and prepares nothing again: its first proposal, empty if need be, settles all its ancestors.
+//! - The commit vote is the seal, so a commit quorum is already a certificate.
 //! - Pre-prepares are not signed. Links are authenticated, and nobody passes one on.
 //! - The core's certificates take the place of checkpoints and water marks.
 //! - Views may be skipped, to reach a leader that is alive and central.

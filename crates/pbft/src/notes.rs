@@ -6,7 +6,6 @@ use switchyard_protocol::*;
 pub const PREPARE: u8 = 1;
 pub const COMPLAINT: u8 = 2;
 pub const VIEW_CHANGE: u8 = 3;
-pub const COMMIT: u8 = 4;
 
 /// A note's body. The rest is in its votes, quorums and proposals.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

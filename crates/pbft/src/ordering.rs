@@ -100,20 +100,6 @@ impl Replica {
             .then_some(lock)
     }
 
-    pub fn on_quorum(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {
-        match quorum.statement.slot.kind {
-            PREPARE => self.on_prepared(now, quorum, host),
-            notes::COMMIT => {
-                let committed = Place::of_quorum(&quorum);
-                if committed.sequence > self.anchor.sequence {
-                    host.fetch(committed.id, committed.sequence);
-                    host.seal(committed.id, Round(0));
-                }
-            }
-            _ => {}
-        }
-    }
-
     pub fn on_prepared(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {
         let prepared = Place::of_quorum(&quorum);
         // An older view's quorum must not raise the lock: the claim for this view is already signed.
@@ -128,7 +114,7 @@ impl Replica {
         }
         if rules::may_commit(self.view, self.locked(), prepared) {
             host.fetch(prepared.id, prepared.sequence);
-            host.vote(prepared.vote(notes::COMMIT));
+            host.seal(prepared.id, self.view);
         }
     }
 

@@ -173,7 +173,7 @@ impl Module for Replica {
     fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, note, host)?,
-            Event::Quorum(quorum) => self.on_quorum(now, quorum, host),
+            Event::Quorum(quorum) => self.on_prepared(now, quorum, host),
             Event::Certified(anchor) => self.on_certified(now, Place::of_anchor(&anchor)),
             Event::Timer => self.on_timer(now, host),
             Event::Suspect(leader) if leader == self.leader() => self.complain(now, host),
