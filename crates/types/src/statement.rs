@@ -107,6 +107,8 @@ pub enum ProofError {
     BrokenChain,
     #[error("the submission and its outcomes are not in block {height}")]
     NotIncluded { height: Height },
+    #[error("the account's proof does not lead to the state root of block {height}")]
+    WrongState { height: Height },
     #[error("the two statements do not conflict")]
     NoConflict,
 }

@@ -1,0 +1,163 @@
+//! The accounts, and the rules for moving money between them.
+
+use std::hint::black_box;
+use std::sync::Arc;
+
+use switchyard_types::*;
+
+use crate::column::{Column, Undo};
+
+const BALANCE_BYTES: usize = Table::BALANCES.cell_bytes;
+const HOLDER_BYTES: usize = Table::HOLDERS.cell_bytes;
+
+/// Pages of 64 KiB.
+pub type Balances = Column<BALANCE_BYTES, { Table::BALANCES.leaf_bytes() }, 4>;
+/// Pages of 36 KiB.
+pub type Holders = Column<HOLDER_BYTES, { Table::HOLDERS.leaf_bytes() }, 3>;
+
+#[derive(Default)]
+pub struct AccountsUndo {
+    pub balances: Undo<BALANCE_BYTES>,
+    pub holders: Undo<HOLDER_BYTES>,
+}
+
+impl AccountsUndo {
+    pub fn bytes(&self) -> usize {
+        self.balances.bytes() + self.holders.bytes()
+    }
+}
+
+/// The balances always add up to the genesis's total, which fits 64 bits.
+pub struct Accounts {
+    pub count: u32,
+    pub balances: Balances,
+    pub holders: Holders,
+}
+
+/// Cuts a run of cells into pages, and pads the last with zeros.
+struct Pager {
+    page_bytes: usize,
+    open: Vec<u8>,
+    pages: Vec<Arc<[u8]>>,
+}
+
+impl Pager {
+    fn new(page_bytes: usize) -> Self {
+        Self { page_bytes, open: Vec::with_capacity(page_bytes), pages: Vec::new() }
+    }
+
+    fn push(&mut self, cell: &[u8]) {
+        self.open.extend_from_slice(cell);
+        if self.open.len() == self.page_bytes {
+            self.pages.push(self.open[..].into());
+            self.open.clear();
+        }
+    }
+
+    fn finish(mut self) -> Vec<Arc<[u8]>> {
+        if !self.open.is_empty() {
+            self.open.resize(self.page_bytes, 0);
+            self.pages.push(self.open.into());
+        }
+        self.pages
+    }
+}
+
+impl Accounts {
+    pub fn new(accounts: impl Iterator<Item = Account>) -> Self {
+        let (mut balances, mut holders) = (Pager::new(Balances::PAGE_BYTES), Pager::new(Holders::PAGE_BYTES));
+        let (mut count, mut total) = (0, 0_u64);
+        for account in accounts {
+            assert!(count < ACCOUNTS_MAX, "a ledger holds up to {ACCOUNTS_MAX} accounts");
+            total = total.checked_add(account.balance).expect("a checked genesis has a total that fits");
+            balances.push(&account.balance.to_le_bytes());
+            holders.push(&account.holder_cell());
+            count += 1;
+        }
+        Self::from_pages(count, balances.finish(), holders.finish())
+    }
+
+    pub fn from_pages(count: u32, balances: Vec<Arc<[u8]>>, holders: Vec<Arc<[u8]>>) -> Self {
+        let balances = Balances::new(Table::BALANCES, balances);
+        Self { count, balances, holders: Holders::new(Table::HOLDERS, holders) }
+    }
+
+    pub fn get(&self, id: AccountId) -> Option<Account> {
+        (id.0 < self.count).then(|| Account::from_cells(self.balances.get(id), self.holders.get(id)))
+    }
+
+    /// Pulls the transfers' accounts into the cache. These loads overlap, unlike those of the real work.
+    pub fn warm(&self, transfers: &[Transfer]) {
+        let touch = |id: AccountId| {
+            let holder = self.holders.get(id);
+            self.balances.get(id)[0] ^ holder[0] ^ holder[HOLDER_BYTES - 1]
+        };
+        let ids = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+        black_box(ids.filter(|id| id.0 < self.count).fold(0, |sum, id| sum ^ touch(id)));
+    }
+
+    pub fn transfer(&mut self, transfer: &Transfer) -> Outcome {
+        let Transfer { from, to, amount, .. } = *transfer;
+        let (Some(payer), Some(payee)) = (self.get(from), self.get(to)) else {
+            return Outcome::UnknownAccount;
+        };
+        if amount == 0 {
+            return Outcome::ZeroAmount;
+        }
+        if payer.frozen || payee.frozen {
+            return Outcome::Frozen;
+        }
+        let Some(left) = payer.balance.checked_sub(amount) else { return Outcome::InsufficientFunds };
+        if from != to {
+            let credited = payee.balance.checked_add(amount).expect("no balance exceeds the total");
+            self.balances.set(from, left.to_le_bytes());
+            self.balances.set(to, credited.to_le_bytes());
+        }
+        Outcome::Settled
+    }
+
+    pub fn open(&mut self, member: ValidatorId, key: PublicKey) -> Outcome {
+        if key.is_weak() {
+            return Outcome::WeakKey;
+        }
+        if self.count == ACCOUNTS_MAX {
+            return Outcome::LedgerFull;
+        }
+        let id = AccountId(self.count);
+        self.balances.set(id, [0; BALANCE_BYTES]);
+        self.holders.set(id, Account { member, key, balance: 0, frozen: false }.holder_cell());
+        self.count += 1;
+        Outcome::Opened(id)
+    }
+
+    pub fn freeze(&mut self, member: ValidatorId, id: AccountId, frozen: bool) -> Outcome {
+        self.amend(member, id, |account| Account { frozen, ..account })
+    }
+
+    pub fn rekey(&mut self, member: ValidatorId, id: AccountId, key: PublicKey) -> Outcome {
+        if key.is_weak() {
+            return Outcome::WeakKey;
+        }
+        self.amend(member, id, |account| Account { key, ..account })
+    }
+
+    fn amend(&mut self, member: ValidatorId, id: AccountId, change: impl Fn(Account) -> Account) -> Outcome {
+        let Some(account) = self.get(id) else { return Outcome::UnknownAccount };
+        if account.member != member {
+            return Outcome::NotHeld;
+        }
+        self.holders.set(id, change(account).holder_cell());
+        Outcome::Settled
+    }
+
+    pub fn close_block(&mut self) -> AccountsUndo {
+        AccountsUndo { balances: self.balances.close_block(), holders: self.holders.close_block() }
+    }
+
+    /// Undoes the newest block, before which there were `count` accounts.
+    pub fn undo(&mut self, undo: &AccountsUndo, count: u32) {
+        self.balances.undo(&undo.balances, count);
+        self.holders.undo(&undo.holders, count);
+        self.count = count;
+    }
+}

@@ -1,0 +1,200 @@
+//! Executes one proposal, and cuts it into blocks.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::sync::Arc;
+
+use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
+use switchyard_types::*;
+
+use crate::admission::Admission;
+use crate::memo::Candidate;
+use crate::register::Stamp;
+use crate::state::{State, Version};
+
+/// About how many transfers are decoded, and pulled into the cache, before the first of them is applied.
+const LOOKAHEAD_TRANSFERS: usize = 128;
+/// Checking approvals is slow, so a member's further motions in the block are [`Outcome::TooSoon`].
+const UNAPPROVED_MOTIONS_MAX: usize = 4;
+
+struct OpenBlock {
+    stamp: Stamp,
+    leaves: Vec<Digest>,
+    transfers: usize,
+    /// The sender of each motion that lacked its approvals.
+    unapproved: Vec<ValidatorId>,
+}
+
+impl OpenBlock {
+    fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
+        let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
+        state.forget(stamp.time);
+        Self { stamp, leaves: Vec::new(), transfers: 0, unapproved: Vec::new() }
+    }
+}
+
+pub struct Cutter<'a> {
+    state: &'a mut State,
+    versions: &'a mut VecDeque<Version>,
+    proposal: &'a Proposal,
+    block: OpenBlock,
+    execution: Execution,
+    scratch: Vec<u8>,
+}
+
+pub fn execution_without_blocks(proposal: &Proposal) -> Execution {
+    Execution {
+        proposal: proposal.id(),
+        headers: Vec::new(),
+        fates: Vec::new(),
+        outcomes: Vec::new(),
+        batches_used: 0,
+        trees: Vec::new(),
+    }
+}
+
+fn newest(versions: &VecDeque<Version>) -> &Header {
+    &versions.back().expect("there is always a version").header
+}
+
+impl<'a> Cutter<'a> {
+    pub fn new(state: &'a mut State, versions: &'a mut VecDeque<Version>, proposal: &'a Proposal) -> Self {
+        let block = OpenBlock::after(newest(versions), proposal, state);
+        let execution = execution_without_blocks(proposal);
+        Self { state, versions, proposal, block, execution, scratch: Vec::new() }
+    }
+
+    /// Makes at least one block.
+    pub fn run(mut self, batches: &[Batch]) -> Execution {
+        let mut candidates = (0..).zip(batches).flat_map(|(number, batch)| {
+            batch.submissions().map(move |(submission, bytes)| (number, Candidate::new(submission, bytes)))
+        });
+        let mut window = Vec::new();
+        while self.look_ahead(&mut candidates, &mut window) {
+            for (batch, candidate) in &window {
+                let Some(fate) = self.decide(candidate) else {
+                    return Execution { batches_used: *batch, ..self.execution };
+                };
+                self.execution.fates.push(fate);
+            }
+        }
+        self.close_block(true);
+        Execution { batches_used: batches.len() as u32, ..self.execution }
+    }
+
+    /// Fills `window` anew, unless no candidate is left.
+    fn look_ahead<'b>(
+        &self,
+        candidates: &mut impl Iterator<Item = (u32, Candidate<'b>)>,
+        window: &mut Vec<(u32, Candidate<'b>)>,
+    ) -> bool {
+        window.clear();
+        let mut transfers = 0;
+        while transfers < LOOKAHEAD_TRANSFERS
+            && let Some(next) = candidates.next()
+        {
+            transfers += next.1.submission.content.weight();
+            window.push(next);
+        }
+        let State { accounts, ids, .. } = &*self.state;
+        window.iter().for_each(|(_, candidate)| accounts.warm(candidate.submission.content.transfers()));
+        black_box(
+            window.iter().filter_map(|(_, candidate)| ids.find(&candidate.id_key, &ids.extent())).count(),
+        );
+        !window.is_empty()
+    }
+
+    /// None if the epoch ends before the submission.
+    fn decide(&mut self, candidate: &Candidate) -> Option<Fate> {
+        let admission = match self.state.admit(candidate, self.block.stamp.time) {
+            Ok(admission) => admission,
+            Err(fate) => return Some(fate),
+        };
+        if self.block.transfers + candidate.submission.content.weight() > BLOCK_TRANSFERS_MAX {
+            self.close_block(false);
+            let parent = newest(self.versions);
+            if parent.next_epoch.is_some() {
+                return None;
+            }
+            self.block = OpenBlock::after(parent, self.proposal, self.state);
+        }
+        self.include(candidate, admission);
+        Some(Fate::Included)
+    }
+
+    fn include(&mut self, candidate: &Candidate, admission: Admission) {
+        self.state.remember(candidate, admission, self.block.stamp);
+        let start = self.execution.outcomes.len();
+        match &candidate.submission.content.action {
+            Action::Transfers(transfers) => {
+                let outcomes = transfers.iter().map(|transfer| self.state.accounts.transfer(transfer));
+                self.execution.outcomes.extend(outcomes);
+            }
+            Action::Member { member, order } => {
+                let outcome = self.obey(*member, order);
+                self.execution.outcomes.push(outcome);
+            }
+            Action::Rejoin(rejoin) => {
+                let outcome = Arc::make_mut(&mut self.state.governance).rejoin(rejoin, self.block.stamp.time);
+                self.execution.outcomes.push(outcome);
+            }
+        }
+        let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
+        self.block.leaves.push(Entry::hash_parts(candidate.encoding, index, outcomes, &mut self.scratch));
+        self.block.transfers += outcomes.len();
+    }
+
+    fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Outcome {
+        let State { accounts, governance, charter, .. } = self.state;
+        let OpenBlock { stamp, unapproved, .. } = &mut self.block;
+        match *order {
+            MemberOrder::OpenAccount { key } => accounts.open(member, key),
+            MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
+            MemberOrder::RekeyAccount { account, key } => accounts.rekey(member, account, key),
+            MemberOrder::RekeyValidator { key } => Arc::make_mut(governance).rekey(member, key, stamp.time),
+            MemberOrder::Switch(ref approved) => {
+                if unapproved.iter().filter(|sender| **sender == member).count() == UNAPPROVED_MOTIONS_MAX {
+                    return Outcome::TooSoon;
+                }
+                if approved.check(&charter.network, &charter.operators).is_err() {
+                    unapproved.push(member);
+                    return Outcome::NotApproved;
+                }
+                Arc::make_mut(governance).carry(&approved.motion, stamp.height, &charter.protocols)
+            }
+        }
+    }
+
+    fn close_block(&mut self, last_of_proposal: bool) {
+        let stamp = self.block.stamp;
+        let epoch = self.state.governance.epoch.number;
+        let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal);
+        if ends_epoch {
+            Arc::make_mut(&mut self.state.governance).begin_epoch(stamp, self.proposal.proposer);
+        }
+        let undo = Arc::new(self.state.close_block());
+        let outline = self.state.outline();
+        let (summary, governance) = (outline.summary(), &outline.governance);
+        let entries = self.block.leaves.len() as u32;
+        let tree = MerkleTree::new(std::mem::take(&mut self.block.leaves));
+        let header = Header {
+            height: stamp.height,
+            parent: newest(self.versions).hash(),
+            epoch,
+            time: stamp.time,
+            sequence: self.proposal.sequence,
+            part: self.execution.headers.len() as u32,
+            entries,
+            transfers: self.block.transfers as u32,
+            entries_root: tree.root(),
+            state_root: summary.root(),
+            motions: governance.motions,
+            pending_switch: governance.pending_switch.clone(),
+            epoch_ending: governance.is_ending(),
+            next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
+        };
+        self.execution.headers.push(header.clone());
+        self.execution.trees.push(tree);
+        self.versions.push_back(Version { header, outline, summary, undo });
+    }
+}

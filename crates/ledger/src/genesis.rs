@@ -1,0 +1,98 @@
+//! What a genesis must be for a network to start from it.
+
+use std::collections::BTreeSet;
+
+use switchyard_types::limits::VALIDATORS_MAX;
+use switchyard_types::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("the genesis has version {found}, and this release reads version {GENESIS_VERSION}")]
+    Version { found: u32 },
+    #[error("a network has 1 to {VALIDATORS_MAX} members, not {count}")]
+    MemberCount { count: usize },
+    #[error("the protocol {protocol:?} is unknown; choose one of: {known}")]
+    UnknownProtocol { protocol: String, known: String },
+    #[error("the protocol {protocol:?} has the fault model {actual:?}, not {stated:?}")]
+    WrongModel { protocol: String, stated: FaultModel, actual: FaultModel },
+    #[error("member {member} needs a name of its own, not {name:?}")]
+    MemberName { member: ValidatorId, name: String },
+    #[error("member {member}'s key {key} is weak: anyone can sign for it, or nobody can")]
+    WeakMemberKey { member: ValidatorId, key: PublicKey },
+    #[error("member {member}'s key {key} is already a validator's or an operator's")]
+    RepeatedMemberKey { member: ValidatorId, key: PublicKey },
+    #[error("a test network derives its accounts, and cannot list any")]
+    ListedTestAccounts,
+    #[error("a network has up to {ACCOUNTS_MAX} accounts, not {count}")]
+    AccountCount { count: usize },
+    #[error("account {account} is held at member {member}, who does not exist")]
+    UnknownMember { account: AccountId, member: ValidatorId },
+    #[error("account {account}'s key is weak: anyone can sign for it, or nobody can")]
+    WeakAccountKey { account: AccountId },
+    #[error("the opening balances add up to {total}, and the most is {}", u64::MAX)]
+    TotalTooLarge { total: u128 },
+}
+
+/// Checks that a network can start from `genesis` with these `protocols`.
+pub fn check_genesis(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Result<(), GenesisError> {
+    if genesis.version != GENESIS_VERSION {
+        return Err(GenesisError::Version { found: genesis.version });
+    }
+    check_protocol(genesis, protocols)?;
+    check_members(&genesis.members)?;
+    check_totals(genesis)?;
+    for (account, Account { member, key, .. }) in (0..).map(AccountId).zip(&genesis.accounts) {
+        if member.index() >= genesis.members.len() {
+            return Err(GenesisError::UnknownMember { account, member: *member });
+        }
+        if key.is_weak() {
+            return Err(GenesisError::WeakAccountKey { account });
+        }
+    }
+    Ok(())
+}
+
+fn check_protocol(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Result<(), GenesisError> {
+    let (protocol, stated) = (genesis.protocol.clone(), genesis.model);
+    match protocols.iter().find(|(name, _)| *name == protocol) {
+        Some(&(_, actual)) if actual == stated => Ok(()),
+        Some(&(_, actual)) => Err(GenesisError::WrongModel { protocol, stated, actual }),
+        None => {
+            let known = protocols.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ");
+            Err(GenesisError::UnknownProtocol { protocol, known })
+        }
+    }
+}
+
+fn check_members(members: &[Member]) -> Result<(), GenesisError> {
+    if !(1..=VALIDATORS_MAX).contains(&members.len()) {
+        return Err(GenesisError::MemberCount { count: members.len() });
+    }
+    let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+    for (member, Member { name, validator_key, operator_key }) in (0..).map(ValidatorId).zip(members) {
+        if name.is_empty() || !names.insert(name) {
+            return Err(GenesisError::MemberName { member, name: name.clone() });
+        }
+        for key in [*validator_key, *operator_key] {
+            if key.is_weak() {
+                return Err(GenesisError::WeakMemberKey { member, key });
+            }
+            if !keys.insert(key) {
+                return Err(GenesisError::RepeatedMemberKey { member, key });
+            }
+        }
+    }
+    Ok(())
+}
+
+fn check_totals(genesis: &Genesis) -> Result<(), GenesisError> {
+    let (count, total) = match genesis.test {
+        Some(_) if !genesis.accounts.is_empty() => return Err(GenesisError::ListedTestAccounts),
+        Some(test) => (test.accounts as usize, u128::from(test.accounts) * u128::from(test.opening_balance)),
+        None => (genesis.accounts.len(), genesis.accounts.iter().map(|a| u128::from(a.balance)).sum()),
+    };
+    if count > ACCOUNTS_MAX as usize {
+        return Err(GenesisError::AccountCount { count });
+    }
+    if total > u64::MAX.into() { Err(GenesisError::TotalTooLarge { total }) } else { Ok(()) }
+}

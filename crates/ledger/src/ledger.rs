@@ -1,0 +1,167 @@
+//! Runs ahead of the decision, goes back, and makes blocks final.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use crate::accounts::Accounts;
+use crate::admission::Capacity;
+use crate::cutter::{Cutter, execution_without_blocks};
+use crate::state::{Charter, State, Version};
+
+/// A height stays readable while it is this recent in block time,
+const READABLE_SPAN: Duration = Duration::from_secs(12);
+/// or among this many newest,
+const READABLE_BLOCKS_MIN: u64 = 256;
+/// unless the versions since then take more memory than this.
+const VERSIONS_BYTES_MAX: usize = 40 << 20;
+
+/// An executed proposal, and the height once it is done.
+#[derive(Clone, Copy)]
+struct Reached {
+    proposal: ProposalId,
+    height: Height,
+}
+
+pub struct Ledger {
+    pub(crate) state: State,
+    /// Consecutive, from the oldest readable height to the newest executed one.
+    pub(crate) versions: VecDeque<Version>,
+    versions_bytes: usize,
+    /// The epoch whose proposals are being executed. It moves on only with a commit.
+    epoch: EpochNumber,
+    committed: Reached,
+    uncommitted: VecDeque<Reached>,
+}
+
+/// Counts the governance and the quotas as if no version shared them.
+fn bytes_of(version: &Version) -> usize {
+    const SEAT_BYTES: usize = 128;
+    size_of::<Version>() + version.undo.bytes() + version.outline.names_held.len() * SEAT_BYTES
+}
+
+impl Ledger {
+    /// The ledger at block 0. `accounts` are those of `genesis`, which must have passed
+    /// [`check_genesis`](crate::check_genesis). A switch can name only one of `protocols`.
+    pub fn new(
+        genesis: &Genesis,
+        accounts: impl Iterator<Item = Account>,
+        protocols: &[(&str, FaultModel)],
+    ) -> Self {
+        let header = genesis.header();
+        let state = State::opening(&header, Charter::new(genesis, protocols), Accounts::new(accounts));
+        let origin = Epoch::after(&header).expect("the genesis names the first epoch").id;
+        Self::at(state, header, origin)
+    }
+
+    /// `state` is the one after `header`, and `proposal` the newest committed.
+    pub(crate) fn at(state: State, header: Header, proposal: ProposalId) -> Self {
+        let (outline, height) = (state.outline(), header.height);
+        let version = Version { header, summary: outline.summary(), outline, undo: Arc::default() };
+        Self {
+            epoch: state.governance.epoch.number,
+            state,
+            versions_bytes: bytes_of(&version),
+            versions: [version].into(),
+            committed: Reached { proposal, height },
+            uncommitted: VecDeque::new(),
+        }
+    }
+
+    /// For simulations that want to reach the limits. A validator keeps the default.
+    #[must_use]
+    pub fn with_capacity(mut self, capacity: Capacity) -> Self {
+        self.state.charter.capacity = capacity;
+        self
+    }
+
+    /// Undoes whatever was executed after the proposal's parent, and then executes the proposal.
+    ///
+    /// `batches` are those that it names, with their signatures checked. Panics unless the parent is the
+    /// newest committed proposal, or is executed and not undone.
+    pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Execution {
+        let named = proposal.batches.iter().map(|batch| batch.id);
+        assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
+        self.go_back_to(proposal.parent);
+
+        let epoch_ended = self.state.governance.epoch.number != self.epoch;
+        let execution = if epoch_ended || batches.is_empty() && !self.newest().header.wants_successor() {
+            execution_without_blocks(proposal)
+        } else {
+            Cutter::new(&mut self.state, &mut self.versions, proposal).run(batches)
+        };
+        self.versions_bytes +=
+            self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
+        self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
+        execution
+    }
+
+    fn go_back_to(&mut self, parent: ProposalId) {
+        while self.uncommitted.pop_back_if(|step| step.proposal != parent).is_some() {}
+        let target = *self.uncommitted.back().unwrap_or(&self.committed);
+        assert_eq!(target.proposal, parent, "the proposal's parent has not been executed");
+        while let Some(undone) = self.versions.pop_back_if(|version| version.header.height > target.height) {
+            self.versions_bytes -= bytes_of(&undone);
+            let before = self.versions.back().expect("the committed version is kept");
+            self.state.undo(&undone.undo, &before.outline);
+        }
+    }
+
+    /// Makes final the commit's steps. Panics unless they are the oldest that are executed and uncommitted.
+    pub fn commit(&mut self, commit: &Commit) {
+        for step in &commit.steps {
+            let oldest = self.uncommitted.pop_front().filter(|oldest| oldest.proposal == step.proposal.id());
+            self.committed = oldest.expect("a commit's steps are the oldest executed ones");
+        }
+        if let Some(next) = Epoch::after(self.certified()).filter(|next| next.config.number != self.epoch) {
+            // What was executed after an epoch's last block made no block, so there is nothing to undo.
+            self.uncommitted.clear();
+            (self.epoch, self.committed.proposal) = (next.config.number, next.id);
+        }
+        let outline = &self.certified_version().outline;
+        let (ids, names) = (outline.ids, outline.names);
+        self.state.ids.release(&ids);
+        self.state.names.release(&names);
+        self.drop_old_versions();
+    }
+
+    fn drop_old_versions(&mut self) {
+        let Header { height, time, .. } = *self.certified();
+        while let Some(dropped) = self.versions.pop_front_if(|Version { header: oldest, .. }| {
+            let stale =
+                time - oldest.time > READABLE_SPAN && height.0 - oldest.height.0 >= READABLE_BLOCKS_MIN;
+            oldest.height < height && (stale || self.versions_bytes > VERSIONS_BYTES_MAX)
+        }) {
+            self.versions_bytes -= bytes_of(&dropped);
+        }
+    }
+
+    /// The newest committed block's header.
+    pub fn certified(&self) -> &Header {
+        &self.certified_version().header
+    }
+
+    /// The oldest height that [`Self::read`] serves.
+    pub fn oldest_readable(&self) -> Height {
+        self.versions[0].header.height
+    }
+
+    pub(crate) fn certified_version(&self) -> &Version {
+        self.version(self.committed.height)
+    }
+
+    pub(crate) fn version(&self, height: Height) -> &Version {
+        &self.versions[(height.0 - self.oldest_readable().0) as usize]
+    }
+
+    /// Those of all blocks after `height`, committed or not, oldest first.
+    pub(crate) fn versions_after(&self, height: Height) -> impl DoubleEndedIterator<Item = &Version> + Clone {
+        self.versions.range((height.0 - self.oldest_readable().0) as usize + 1..)
+    }
+
+    fn newest(&self) -> &Version {
+        self.versions.back().expect("there is always a version")
+    }
+}

@@ -1,0 +1,29 @@
+//! The replicated state machine: it cuts ordered proposals into blocks and applies them to the accounts.
+//!
+//! The [`Ledger`] runs ahead of the decision and can undo whatever is not committed. Reads and snapshots
+//! see committed state only. It has no threads, clock or I/O, and every result is a function of the chain.
+
+mod accounts;
+mod admission;
+mod column;
+mod cutter;
+mod genesis;
+mod governance;
+mod hashing;
+mod ledger;
+mod memo;
+mod reads;
+mod register;
+mod replay;
+mod restore;
+mod snapshot;
+mod state;
+
+pub use admission::Capacity;
+pub use genesis::{GenesisError, check_genesis};
+pub use governance::{EPOCH_SPAN_MIN, VALIDATOR_REST_MIN};
+pub use ledger::Ledger;
+pub use reads::{ReadError, Reading};
+pub use replay::{Overwritten, account_after, account_before, balance_before};
+pub use restore::{PieceError, Restorer, account_in_snapshot};
+pub use snapshot::{PIECE_BYTES_MAX, Snapshot};

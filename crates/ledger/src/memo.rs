@@ -1,0 +1,90 @@
+//! The short hashes by which ids and names are remembered.
+//!
+//! Keys have 112 bits, so nobody can hit another's id or name. The other hashes only tell a retry from a
+//! conflict, and neither of those moves money.
+
+use switchyard_crypto::HashDomain;
+use switchyard_types::*;
+
+use crate::register::{KEY_BYTES, Key};
+
+const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
+const NAME: HashDomain = HashDomain::new("switchyard 1 name memo");
+const CONTENTS: HashDomain = HashDomain::new("switchyard 1 contents memo");
+
+/// The key, and 6 bytes for the contents.
+pub const ID_MEMO_BYTES: usize = 20;
+/// The key, 8 bytes for the contents, 8 for the job, and the member whose quota it uses.
+pub const NAME_MEMO_BYTES: usize = 32;
+
+const JOB_OFFSET: usize = KEY_BYTES + 8;
+const MEMBER_OFFSET: usize = JOB_OFFSET + 8;
+
+fn prefix<const BYTES: usize>(digest: Digest) -> [u8; BYTES] {
+    std::array::from_fn(|i| digest.0[i])
+}
+
+pub fn id_key(scope: Scope, id: &SubmissionId) -> Key {
+    let mut bytes = [0; 21];
+    borsh::to_writer(&mut bytes[..], &(scope, id)).expect("a scope and an id fit");
+    prefix(ID.hash(&bytes))
+}
+
+pub fn name_key(scope: Scope, label: &str, part: u32) -> Key {
+    prefix(NAME.hash_value(&(scope, label, part)))
+}
+
+pub struct NameMemo(pub [u8; NAME_MEMO_BYTES]);
+
+impl NameMemo {
+    pub fn key(&self) -> &Key {
+        self.0.first_chunk().expect("a memo starts with its key")
+    }
+
+    pub fn has_same_contents(&self, other: &Self) -> bool {
+        self.0[KEY_BYTES..JOB_OFFSET] == other.0[KEY_BYTES..JOB_OFFSET]
+    }
+
+    pub fn has_same_job(&self, other: &Self) -> bool {
+        self.0[JOB_OFFSET..MEMBER_OFFSET] == other.0[JOB_OFFSET..MEMBER_OFFSET]
+    }
+
+    pub fn member(&self) -> ValidatorId {
+        ValidatorId(u16::from_le_bytes([self.0[MEMBER_OFFSET], self.0[MEMBER_OFFSET + 1]]))
+    }
+}
+
+/// A submission whose signature has been checked, with the hashes that admission needs.
+pub struct Candidate<'a> {
+    pub submission: Submission,
+    pub encoding: &'a [u8],
+    pub id_key: Key,
+    /// Covers the name and the action, so it is the same under another id, key or signature.
+    contents: [u8; 8],
+}
+
+impl<'a> Candidate<'a> {
+    pub fn new(submission: Submission, encoding: &'a [u8]) -> Self {
+        let id_key = id_key(submission.content.scope(), &submission.content.id);
+        let after_id = &encoding[Submission::CONTENT_OFFSET + size_of::<SubmissionId>()..];
+        Self { submission, encoding, id_key, contents: prefix(CONTENTS.hash(after_id)) }
+    }
+
+    pub fn id_memo(&self) -> [u8; ID_MEMO_BYTES] {
+        let mut memo = [0; ID_MEMO_BYTES];
+        memo[..KEY_BYTES].copy_from_slice(&self.id_key);
+        memo[KEY_BYTES..].copy_from_slice(&self.contents[..ID_MEMO_BYTES - KEY_BYTES]);
+        memo
+    }
+
+    pub fn name_memo(&self, member: ValidatorId) -> Option<NameMemo> {
+        let name = self.submission.content.name.as_ref()?;
+        let key = name_key(self.submission.content.scope(), &name.label, name.part);
+        let mut memo = [0; NAME_MEMO_BYTES];
+        memo[..KEY_BYTES].copy_from_slice(&key);
+        memo[KEY_BYTES..JOB_OFFSET].copy_from_slice(&self.contents);
+        memo[JOB_OFFSET..MEMBER_OFFSET].copy_from_slice(&prefix::<8>(CONTENTS.hash(&name.job)));
+        memo[MEMBER_OFFSET..].copy_from_slice(&member.0.to_le_bytes());
+        Some(NameMemo(memo))
+    }
+}

@@ -1,0 +1,149 @@
+//! Builds a ledger from a snapshot's pieces, trusting nothing but a certified header.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use switchyard_types::*;
+
+use crate::Ledger;
+use crate::accounts::{Accounts, Balances, Holders};
+use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::register::{Extent, Register, Segment};
+use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
+use crate::state::{Charter, Outline, State};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PieceError {
+    #[error("piece {piece} is not part of the certified state")]
+    Wrong { piece: u32 },
+    #[error("the snapshot lacks piece {piece}")]
+    Missing { piece: u32 },
+}
+
+fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
+    Some(piece).filter(|piece| piece.len() <= PIECE_BYTES_MAX).and_then(|piece| borsh::from_slice(piece).ok())
+}
+
+/// All that has been accepted since the outline.
+struct Assembly {
+    outline: Outline,
+    missing: VecDeque<Part>,
+    balances: Vec<Arc<[u8]>>,
+    holders: Vec<Arc<[u8]>>,
+    ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
+    names: VecDeque<Arc<Segment<NAME_MEMO_BYTES>>>,
+}
+
+impl Assembly {
+    fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
+        let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
+        let (balances, holders, ids, names) = Default::default();
+        Some(Self { missing: outline.parts().collect(), outline, balances, holders, ids, names })
+    }
+
+    fn add(&mut self, piece: &[u8]) -> Option<()> {
+        let outline = &self.outline;
+        match *self.missing.front()? {
+            Part::Balances(position) => {
+                let PagePiece { page, path } = decode(piece)?;
+                Balances::is_page(Table::BALANCES, outline.balances, position, &page, &path)
+                    .then(|| self.balances.push(page.into()))
+            }
+            Part::Holders(position) => {
+                let PagePiece { page, path } = decode(piece)?;
+                Holders::is_page(Table::HOLDERS, outline.holders, position, &page, &path)
+                    .then(|| self.holders.push(page.into()))
+            }
+            Part::Ids(number) => add_segment(&mut self.ids, &outline.ids, number, piece),
+            Part::Names(number) => add_segment(&mut self.names, &outline.names, number, piece),
+        }?;
+        self.missing.pop_front().map(drop)
+    }
+}
+
+/// The newest segment must end in the outline's chain, and each older one where its successor starts.
+fn add_segment<const MEMO: usize>(
+    newer: &mut VecDeque<Arc<Segment<MEMO>>>,
+    extent: &Extent,
+    number: u64,
+    piece: &[u8],
+) -> Option<()> {
+    let segment: Segment<MEMO> = decode(piece)?;
+    let expected = newer.front().map_or(extent.chain, |successor| successor.chain_before);
+    (segment.chain_after(extent.memos_in(number))? == expected).then(|| newer.push_front(Arc::new(segment)))
+}
+
+/// Takes the pieces of the snapshot at a certified tip, in order, from any mix of sources.
+pub struct Restorer {
+    charter: Charter,
+    tip: Tip,
+    next_piece: u32,
+    assembly: Option<Assembly>,
+}
+
+impl Restorer {
+    pub fn new(genesis: &Genesis, tip: &Tip, protocols: &[(&str, FaultModel)]) -> Self {
+        Self { charter: Charter::new(genesis, protocols), tip: tip.clone(), next_piece: 0, assembly: None }
+    }
+
+    pub fn next_piece(&self) -> u32 {
+        self.next_piece
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.assembly.as_ref().is_some_and(|assembly| assembly.missing.is_empty())
+    }
+
+    /// A refused piece changes nothing.
+    pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
+        let wrong = PieceError::Wrong { piece: self.next_piece };
+        match &mut self.assembly {
+            Some(assembly) => assembly.add(piece).ok_or(wrong)?,
+            None => self.assembly = Some(Assembly::begin(piece, self.tip.header.state_root).ok_or(wrong)?),
+        }
+        self.next_piece += 1;
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Ledger, PieceError> {
+        let complete = self.assembly.filter(|assembly| assembly.missing.is_empty());
+        let Assembly { outline, balances, holders, ids, names, .. } =
+            complete.ok_or(PieceError::Missing { piece: self.next_piece })?;
+        let state = State {
+            charter: self.charter,
+            accounts: Accounts::from_pages(outline.accounts, balances, holders),
+            ids: Register::new(outline.ids, ids),
+            names: Register::new(outline.names, names),
+            names_held: outline.names_held,
+            governance: outline.governance,
+        };
+        Ok(Ledger::at(state, self.tip.header, self.tip.anchor.id))
+    }
+}
+
+/// One account from the validator's own stored snapshot. It reads three pieces, and checks no hash.
+pub fn account_in_snapshot<E: From<PieceError>>(
+    id: AccountId,
+    mut read_piece: impl FnMut(u32) -> Result<Vec<u8>, E>,
+) -> Result<Option<Account>, E> {
+    let outline: Outline = decode(&read_piece(0)?).ok_or(PieceError::Wrong { piece: 0 })?;
+    if id.0 >= outline.accounts {
+        return Ok(None);
+    }
+    let first_holders = 1 + Balances::pages_for(outline.accounts);
+    let balance = stored_cell(id, 1, Balances::PAGE_CELLS, &mut read_piece)?;
+    let holder = stored_cell(id, first_holders, Holders::PAGE_CELLS, &mut read_piece)?;
+    Ok(Some(Account::from_cells(&balance, &holder)))
+}
+
+fn stored_cell<const CELL: usize, E: From<PieceError>>(
+    id: AccountId,
+    first_piece: usize,
+    page_cells: usize,
+    read_piece: &mut impl FnMut(u32) -> Result<Vec<u8>, E>,
+) -> Result<[u8; CELL], E> {
+    let piece = (first_piece + id.0 as usize / page_cells) as u32;
+    let cell = |stored: PagePiece| stored.page.as_chunks().0.get(id.0 as usize % page_cells).copied();
+    Ok(decode(&read_piece(piece)?).and_then(cell).ok_or(PieceError::Wrong { piece })?)
+}

@@ -1,0 +1,115 @@
+//! The committed state in pieces, made on another thread while execution goes on.
+//!
+//! The pieces are the outline, the pages of balances, the pages of holders, the segments of ids, newest
+//! first, and the segments of names, newest first. Each is checked by the state root and those before it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_types::*;
+
+use crate::Ledger;
+use crate::accounts::{AccountsUndo, Balances, Holders};
+use crate::column::{Column, Undos};
+use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::register::{Extent, Segment};
+use crate::state::Outline;
+
+pub const PIECE_BYTES_MAX: usize = 128 << 10;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PagePiece {
+    pub page: Vec<u8>,
+    pub path: Vec<Siblings>,
+}
+
+/// What a piece after the outline holds: a page by its position, or a segment by its number.
+pub(crate) enum Part {
+    Balances(usize),
+    Holders(usize),
+    Ids(u64),
+    Names(u64),
+}
+
+impl Outline {
+    /// In the order of the pieces, from piece 1.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = Part> + Send + use<> {
+        let balances = (0..Balances::pages_for(self.accounts)).map(Part::Balances);
+        let holders = (0..Holders::pages_for(self.accounts)).map(Part::Holders);
+        let ids = self.ids.segments().rev().map(Part::Ids);
+        balances.chain(holders).chain(ids).chain(self.names.segments().rev().map(Part::Names))
+    }
+}
+
+/// Shares its pages with the ledger, which copies one only to change it before its piece is made.
+pub struct Snapshot {
+    header: Header,
+    outline: Outline,
+    balances: Balances,
+    holders: Holders,
+    /// Those of the blocks that were executed but not committed, oldest first.
+    undos: Vec<Arc<AccountsUndo>>,
+    ids: Vec<Arc<Segment<ID_MEMO_BYTES>>>,
+    names: Vec<Arc<Segment<NAME_MEMO_BYTES>>>,
+}
+
+impl Ledger {
+    /// The state at the certified height, unless that is 0, whose state is the genesis.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        let (state, version) = (&self.state, self.certified_version());
+        (version.header.height > Height(0)).then(|| Snapshot {
+            header: version.header.clone(),
+            outline: version.outline.clone(),
+            balances: state.accounts.balances.share_pages(),
+            holders: state.accounts.holders.share_pages(),
+            undos: self.versions_after(version.header.height).map(|later| later.undo.clone()).collect(),
+            ids: state.ids.share_segments(&version.outline.ids),
+            names: state.names.share_segments(&version.outline.names),
+        })
+    }
+}
+
+impl Snapshot {
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn piece_count(&self) -> u32 {
+        1 + self.outline.parts().count() as u32
+    }
+
+    /// The same bytes on every validator, each piece at most [`PIECE_BYTES_MAX`].
+    pub fn into_pieces(mut self) -> impl Iterator<Item = Vec<u8>> + Send {
+        std::iter::once(encode(&self.outline)).chain(self.outline.parts().map(move |part| self.take(part)))
+    }
+
+    fn take(&mut self, part: Part) -> Vec<u8> {
+        let undos = self.undos.iter();
+        match part {
+            Part::Balances(page) => take_page(&mut self.balances, page, undos.map(|undo| &undo.balances)),
+            Part::Holders(page) => take_page(&mut self.holders, page, undos.map(|undo| &undo.holders)),
+            Part::Ids(number) => take_segment(&mut self.ids, &self.outline.ids, number),
+            Part::Names(number) => take_segment(&mut self.names, &self.outline.names, number),
+        }
+    }
+}
+
+fn take_page<'a, const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize>(
+    column: &mut Column<CELL, LEAF, PAGE_DEPTH>,
+    position: usize,
+    undos: impl Undos<'a, CELL>,
+) -> Vec<u8> {
+    let page = column.page_before(position, undos.clone()).into_owned();
+    column.release_page(position);
+    encode(&PagePiece { page, path: column.page_path_before(position, undos) })
+}
+
+fn take_segment<const MEMO: usize>(
+    segments: &mut Vec<Arc<Segment<MEMO>>>,
+    extent: &Extent,
+    number: u64,
+) -> Vec<u8> {
+    let mut segment = Arc::unwrap_or_clone(segments.pop().expect("each number has its segment"));
+    segment.truncate(extent.memos_in(number));
+    encode(&segment)
+}
