@@ -1,8 +1,34 @@
-//! The client of a Switchyard network. It trusts the genesis file and no validator.
+//! The client of a Switchyard network. It trusts the genesis and no validator: an answer counts only
+//! with a proof, or when more validators give it than can lie.
 
+mod accounts;
+mod chain;
+mod channel;
+mod client;
+mod confirmation;
+mod error;
 mod file;
+mod follow;
+mod health;
+mod history;
 pub mod key_file;
+mod link;
 mod network;
+mod race;
+mod setback;
+mod status;
+mod stream;
+mod submit;
+mod switch;
 
+pub use accounts::{Accounts, Proofs};
+pub use client::{Client, Options, now};
+pub use confirmation::Confirmation;
+pub use error::Error;
 pub use file::FileError;
+pub use follow::Follower;
+pub use history::FinalBlock;
 pub use network::{Addresses, Credentials, Network, read_genesis};
+pub use status::{Overview, PeerOverview};
+pub use switch::Support;
+pub use switchyard_api::{Cause, StatusReply};

@@ -25,20 +25,25 @@ impl Addresses {
     }
 }
 
-/// PEM files for TLS to the validators' client APIs. In `network.toml`, paths start from its folder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// PEM files for TLS to the validators' client APIs.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credentials {
-    /// The authorities that sign the validators' API certificates.
+    /// The validators' API certificates, or the authorities that sign them.
     pub ca: PathBuf,
     pub certificate: PathBuf,
     pub key: PathBuf,
 }
 
+impl Credentials {
+    /// Where a network's folder keeps them.
+    pub fn in_folder(folder: &Path) -> Self {
+        Self { ca: folder.join("api-ca.pem"), certificate: folder.join("client.pem"), key: folder.join("client.key") }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct AddressFile {
-    tls: Option<Credentials>,
     validators: Vec<Addresses>,
 }
 
@@ -47,6 +52,7 @@ pub struct Network {
     pub genesis: Genesis,
     /// One for each member of the genesis, in its order.
     pub validators: Vec<Addresses>,
+    /// Present if the folder holds `api-ca.pem`. Without it, only loopback addresses are used.
     pub tls: Option<Credentials>,
 }
 
@@ -62,25 +68,21 @@ impl Network {
     pub fn load(folder: &Path) -> Result<Self, FileError> {
         let genesis = read_genesis(&folder.join(Self::GENESIS_FILE))?;
         let path = folder.join(Self::ADDRESS_FILE);
-        let AddressFile { tls, validators } =
+        let AddressFile { validators } =
             toml::from_str(&read_text(&path)?).map_err(|error| FileError::new(&path, error))?;
         let (listed, members) = (validators.len(), genesis.members.len());
         if listed != members {
             let reason = format!("it lists {listed} validators, and the genesis has {members} members");
             return Err(FileError::new(&path, reason));
         }
-        let tls = tls.map(|tls| Credentials {
-            ca: folder.join(tls.ca),
-            certificate: folder.join(tls.certificate),
-            key: folder.join(tls.key),
-        });
+        let tls = Some(Credentials::in_folder(folder)).filter(|tls| tls.ca.exists());
         Ok(Self { genesis, validators, tls })
     }
 
-    /// Writes both files into an existing folder.
+    /// Writes the genesis and the addresses into an existing folder.
     pub fn save(&self, folder: &Path) -> Result<(), FileError> {
         let path = folder.join(Self::ADDRESS_FILE);
-        let file = AddressFile { tls: self.tls.clone(), validators: self.validators.clone() };
+        let file = AddressFile { validators: self.validators.clone() };
         write_text(&path, &toml::to_string(&file).map_err(|error| FileError::new(&path, error))?)?;
         let genesis = serde_json::to_string_pretty(&self.genesis).expect("a genesis is plain data");
         write_text(&folder.join(Self::GENESIS_FILE), &(genesis + "\n"))

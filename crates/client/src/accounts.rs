@@ -1,0 +1,164 @@
+//! Reading accounts.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use switchyard_api::{AccountState, AccountsRequest, Cause, READ_ACCOUNTS_MAX, READ_PROOFS_MAX};
+use switchyard_types::*;
+
+use crate::link::Link;
+use crate::race::{Kind, Plan, Verdict};
+use crate::setback::{Setback, decode};
+use crate::{Client, Error};
+
+const REQUESTS_AT_ONCE: usize = 4;
+
+/// What a read of accounts rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proofs {
+    /// A proof against a certified state root. A height too old for proofs is read as if `Witnessed`.
+    Checked,
+    /// The same answer from more validators than can lie. Cheaper than proofs for many accounts.
+    Witnessed,
+    /// One validator's word.
+    Skipped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Accounts {
+    pub height: Height,
+    /// In the order asked.
+    pub accounts: Vec<Account>,
+    /// Whether every one came with a proof, which was checked.
+    pub proved: bool,
+}
+
+impl Client {
+    /// The account at `height`, or else in a state no older than any block that this client has seen.
+    pub async fn account(&self, account: AccountId, height: Option<Height>) -> Result<(Height, Account), Error> {
+        let read = self.accounts(&[account], height, Proofs::Checked).await?;
+        Ok((read.height, read.accounts[0]))
+    }
+
+    /// Any number of accounts, all at one height. If one does not exist, the read fails.
+    pub async fn accounts(&self, accounts: &[AccountId], height: Option<Height>, proofs: Proofs) -> Result<Accounts, Error> {
+        let height = match (height, proofs) {
+            (None, Proofs::Witnessed) => Some(self.latest_header().await?.height),
+            _ => height,
+        };
+        let mut pages = accounts.chunks(if proofs == Proofs::Checked { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX });
+        let mut all = self.page(pages.next().unwrap_or_default(), height, proofs).await?;
+        let height = Some(all.height);
+        let rest: Vec<_> = pages.map(|page| self.page(page, height, proofs)).collect();
+        let mut rest = stream::iter(rest).buffered(REQUESTS_AT_ONCE);
+        while let Some(page) = rest.try_next().await? {
+            all.accounts.extend(page.accounts);
+            all.proved &= page.proved;
+        }
+        Ok(all)
+    }
+
+    /// The account in a state no older than any acknowledged to anyone before the call. A proof cannot
+    /// show that a state is the latest, so this takes the newest from more validators than can lie.
+    pub async fn latest_account(&self, account: AccountId) -> Result<(Height, Account), Error> {
+        let read = self.freshest(&[account]).await?;
+        Ok((read.height, read.accounts[0]))
+    }
+
+    /// A header that is as fresh as [`Self::latest_account`].
+    pub async fn latest_header(&self) -> Result<Header, Error> {
+        let height = self.freshest(&[]).await?.height;
+        match self.shared.chain.header(height) {
+            Some(header) => Ok(header),
+            None => Ok(self.block(height).await?.block.header),
+        }
+    }
+
+    async fn freshest(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
+        let question = self.question(accounts, None, Proofs::Checked);
+        let mut answers = Vec::new();
+        let judge = |answer: Accounts| {
+            answers.push(answer);
+            match self.witnesses() - answers.len() {
+                0 => Verdict::Done(answers.drain(..).max_by_key(|answer| answer.height).expect("one was added")),
+                more => Verdict::Needs(more),
+            }
+        };
+        self.put(question, self.witnesses(), judge).await
+    }
+
+    async fn page(&self, accounts: &[AccountId], height: Option<Height>, proofs: Proofs) -> Result<Accounts, Error> {
+        let mut words: Vec<Accounts> = Vec::new();
+        let judge = |answer: Accounts| {
+            let agreeing = 1 + words.iter().filter(|word| **word == answer).count();
+            if answer.proved || proofs == Proofs::Skipped || agreeing == self.witnesses() {
+                return Verdict::Done(answer);
+            }
+            words.push(answer);
+            let most = words.iter().map(|word| words.iter().filter(|other| *other == word).count()).max();
+            Verdict::Needs(self.witnesses() - most.unwrap_or(0))
+        };
+        self.put(self.question(accounts, height, proofs), 1, judge).await
+    }
+
+    fn question(&self, accounts: &[AccountId], height: Option<Height>, proofs: Proofs) -> Arc<Question> {
+        let request = AccountsRequest {
+            accounts: accounts.iter().map(|account| account.0).collect(),
+            height: height.map(|height| height.0),
+            without_proofs: proofs != Proofs::Checked,
+        };
+        Arc::new(Question { request, floor: self.height_seen(), client: self.clone() })
+    }
+
+    async fn put(&self, question: Arc<Question>, width: usize, judge: impl FnMut(Accounts) -> Verdict<Accounts>) -> Result<Accounts, Error> {
+        let first = question.request.accounts.first();
+        let prefer = first.and_then(|account| self.validator_for(Scope::Account(AccountId(*account))));
+        let ask = |validator| question.clone().ask(self.link(validator).clone());
+        self.race(Plan { kind: Kind::Read, prefer, width }, ask, judge).await
+    }
+}
+
+struct Question {
+    request: AccountsRequest,
+    /// The highest block that the client had seen when the read began.
+    floor: Height,
+    client: Client,
+}
+
+impl Question {
+    async fn ask(self: Arc<Self>, link: Arc<Link>) -> Result<Accounts, Setback> {
+        let reply = link.api.clone().get_accounts(self.request.clone()).await?.into_inner();
+        let (height, floor) = (Height(reply.height), self.floor);
+        let latest = self.request.height.is_none();
+        if reply.accounts.len() != self.request.accounts.len() || self.request.height.is_some_and(|asked| asked != height.0) {
+            return Err(Setback::lie("it answers another question"));
+        }
+        if latest && height < floor {
+            let detail = format!("it answered from block {height}, and this client has seen block {floor}");
+            return Err(Setback::refused(Cause::Behind, detail));
+        }
+        let ids = self.request.accounts.iter().copied().map(AccountId);
+        let accounts: Vec<_> = reply.accounts.iter().map(stated).collect::<Result<_, _>>()?;
+        if self.request.without_proofs || (!latest && height != Height(0) && reply.finality.is_empty()) {
+            return Ok(Accounts { height, accounts, proved: false });
+        }
+        let proved: Vec<_> = if height == Height(0) {
+            ids.map(|id| self.client.network().genesis.account(id)).collect()
+        } else {
+            let sealed = link.chain.prove_at(height, &reply.finality, &link.api).await?;
+            let check = |(id, state): (_, &AccountState)| -> Result<_, Setback> {
+                Ok(decode::<AccountProof>(&state.proof)?.check(id, sealed.header())?)
+            };
+            ids.zip(&reply.accounts).map(check).collect::<Result<_, _>>()?
+        };
+        if !proved.into_iter().eq(accounts.iter().copied().map(Some)) {
+            return Err(Setback::lie(format!("an account differs from its proof at block {height}")));
+        }
+        Ok(Accounts { height, accounts, proved: true })
+    }
+}
+
+fn stated(state: &AccountState) -> Result<Account, Setback> {
+    let member = ValidatorId(state.member.try_into().map_err(Setback::lie)?);
+    Ok(Account { member, key: decode(&state.key)?, balance: state.balance, frozen: state.frozen })
+}

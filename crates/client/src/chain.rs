@@ -1,0 +1,149 @@
+//! What this process has proved of the chain: its epochs, recent headers, and how high it reaches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use switchyard_api::HandoffsRequest;
+use switchyard_types::*;
+
+use crate::channel::Api;
+use crate::setback::{Setback, decode};
+
+/// Enough for the slowest validator's answers to find a header that the fastest has proved.
+const HEADERS_KEPT: usize = 4096;
+
+/// A header that is final, and the proof of it.
+#[derive(Debug)]
+pub(crate) struct Sealed {
+    pub hash: Digest,
+    pub finality: Arc<Verified<Finality>>,
+    place: usize,
+}
+
+impl Sealed {
+    pub fn header(&self) -> &Header {
+        &self.finality.headers[self.place]
+    }
+}
+
+#[derive(Default)]
+struct Recent {
+    by_height: HashMap<Height, Arc<Sealed>>,
+    oldest_first: VecDeque<Height>,
+}
+
+pub(crate) struct Chain {
+    epochs: RwLock<EpochChain>,
+    recent: RwLock<Recent>,
+    /// Held while a certificate is checked. Every stream brings one for the same block at about the same
+    /// time, and all but the first then find the header proved.
+    checking: tokio::sync::Mutex<()>,
+    highest: AtomicU64,
+}
+
+impl Chain {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            epochs: RwLock::new(EpochChain::new(genesis)),
+            recent: RwLock::default(),
+            checking: tokio::sync::Mutex::default(),
+            highest: AtomicU64::new(0),
+        }
+    }
+
+    pub fn highest(&self) -> Height {
+        Height(self.highest.load(Ordering::Acquire))
+    }
+
+    pub fn epochs(&self) -> EpochChain {
+        self.epochs.read().clone()
+    }
+
+    /// If it was proved lately.
+    pub fn header(&self, height: Height) -> Option<Header> {
+        self.recent.read().by_height.get(&height).map(|sealed| sealed.header().clone())
+    }
+
+    /// Proves the headers of an encoded [`Finality`], with handoffs from `source` if they are needed.
+    pub async fn prove(&self, finality: &[u8], source: &Api) -> Result<Vec<Arc<Sealed>>, Setback> {
+        self.prove_decoded(decode(finality)?, source).await
+    }
+
+    pub async fn prove_decoded(&self, finality: Finality, source: &Api) -> Result<Vec<Arc<Sealed>>, Setback> {
+        let epoch = finality.headers.last().ok_or(ProofError::BrokenChain)?.epoch;
+        if let Some(known) = self.known(&finality.headers) {
+            return Ok(known);
+        }
+        self.learn_epoch(epoch, source).await?;
+        let _turn = self.checking.lock().await;
+        if let Some(known) = self.known(&finality.headers) {
+            return Ok(known);
+        }
+        let checked = finality.check(&self.epochs.read())?;
+        self.remember(checked)
+    }
+
+    /// Proves the header at `height` by an encoded [`Finality`].
+    pub async fn prove_at(&self, height: Height, finality: &[u8], source: &Api) -> Result<Arc<Sealed>, Setback> {
+        let proved = self.prove(finality, source).await?;
+        let sealed = proved.into_iter().find(|sealed| sealed.header().height == height);
+        Ok(sealed.ok_or(ProofError::WrongBlock { height })?)
+    }
+
+    pub async fn learn_epoch(&self, wanted: EpochNumber, source: &Api) -> Result<(), Setback> {
+        loop {
+            let known = self.epochs.read().current().config.number;
+            if known >= wanted {
+                return Ok(());
+            }
+            let reply = source.clone().get_handoffs(HandoffsRequest { known_epoch: known.0 }).await?;
+            for handoff in &reply.get_ref().handoffs {
+                self.extend(&decode(handoff)?)?;
+            }
+            if self.epochs.read().current().config.number == known {
+                return Err(ProofError::UnknownEpoch { epoch: wanted }.into());
+            }
+        }
+    }
+
+    fn extend(&self, handoff: &Handoff) -> Result<(), ProofError> {
+        let mut epochs = self.epochs.write();
+        if handoff.header.epoch < epochs.current().config.number {
+            return Ok(());
+        }
+        epochs.extend(handoff)
+    }
+
+    fn known(&self, headers: &[Header]) -> Option<Vec<Arc<Sealed>>> {
+        let recent = self.recent.read();
+        let find = |header: &Header| recent.by_height.get(&header.height).filter(|known| known.header() == header).cloned();
+        headers.iter().map(find).collect()
+    }
+
+    fn remember(&self, finality: Verified<Finality>) -> Result<Vec<Arc<Sealed>>, Setback> {
+        let finality = Arc::new(finality);
+        let mut recent = self.recent.write();
+        let mut proved = Vec::new();
+        for (place, header) in finality.headers.iter().enumerate() {
+            let sealed = Arc::new(Sealed { hash: header.hash(), finality: finality.clone(), place });
+            match recent.by_height.get(&header.height) {
+                Some(known) if known.hash == sealed.hash => {}
+                Some(_) => return Err(Setback::lie(format!("another block {} is certified", header.height))),
+                None => {
+                    recent.by_height.insert(header.height, sealed.clone());
+                    recent.oldest_first.push_back(header.height);
+                }
+            }
+            self.highest.fetch_max(header.height.0, Ordering::AcqRel);
+            proved.push(sealed);
+        }
+        let Recent { by_height, oldest_first } = &mut *recent;
+        for height in oldest_first.drain(..oldest_first.len().saturating_sub(HEADERS_KEPT)) {
+            by_height.remove(&height);
+        }
+        Ok(proved)
+    }
+}

@@ -1,0 +1,167 @@
+//! The client itself. Its calls are in the files beside this one, by subject.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use switchyard_types::*;
+
+use crate::chain::Chain;
+use crate::health::Health;
+use crate::link::Link;
+use crate::race::{Kind, Plan, Verdict};
+use crate::setback::Setback;
+use crate::{Confirmation, Error, Network, channel};
+
+/// What the client takes to be normal until it has timed an answer.
+const SUBMIT_WAIT_ASSUMED: Duration = Duration::from_millis(250);
+const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Ask this validator and no other.
+    pub only: Option<ValidatorId>,
+    /// For each request, retries included.
+    pub timeout: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { only: None, timeout: Duration::from_secs(30) }
+    }
+}
+
+/// Clones share their connections, the certificates that they have checked, and what they have learnt
+/// about each validator.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) only: Option<ValidatorId>,
+    pub(crate) timeout: Duration,
+}
+
+pub(crate) struct Shared {
+    network: Network,
+    id: NetworkId,
+    pub chain: Arc<Chain>,
+    pub links: Vec<Arc<Link>>,
+    /// Asked first when nothing speaks for another.
+    pub home: ValidatorId,
+    reads: Arc<Health>,
+    submissions: Arc<Health>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let closed = Setback::unreachable("the client has closed");
+        self.links.iter().for_each(|link| link.end(&closed));
+    }
+}
+
+/// This machine's clock.
+pub fn now() -> Timestamp {
+    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+impl Client {
+    /// Connects to each validator when it is first needed. Must be called within a Tokio runtime.
+    pub fn new(network: Network, options: Options) -> Result<Self, Error> {
+        let committee = network.committee();
+        let chain = Arc::new(Chain::new(&network.genesis));
+        let link = |(validator, api)| Arc::new(Link::new(validator, api, chain.clone()));
+        let shared = Shared {
+            id: network.genesis.id(),
+            links: committee.validators().zip(channel::open_all(&network)?).map(link).collect(),
+            chain,
+            home: ValidatorId(rand::random_range(0..committee.size() as u16)),
+            reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
+            submissions: Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED)),
+            network,
+        };
+        let client = Self { shared: Arc::new(shared), only: options.only, timeout: options.timeout };
+        options.only.map(|validator| client.checked_link(validator)).transpose()?;
+        Ok(client)
+    }
+
+    /// A clone that asks `validator` and no other. Panics if the network has no such validator.
+    #[must_use]
+    pub fn only(&self, validator: ValidatorId) -> Self {
+        assert!(validator.index() < self.shared.links.len(), "there is no validator {validator}");
+        Self { only: Some(validator), ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.shared.network
+    }
+
+    pub fn network_id(&self) -> &NetworkId {
+        &self.shared.id
+    }
+
+    /// The highest block that this client has seen proved.
+    pub fn height_seen(&self) -> Height {
+        self.shared.chain.highest()
+    }
+
+    /// The epochs proved so far, which include that of every block that this client has returned.
+    pub fn epochs(&self) -> EpochChain {
+        self.shared.chain.epochs()
+    }
+
+    /// The receipt in the form that anyone can check from the genesis alone.
+    pub fn export(&self, confirmation: &Confirmation) -> Receipt {
+        let earlier_epochs = confirmation.header().epoch.0.saturating_sub(1) as usize;
+        Receipt {
+            handoffs: self.epochs().handoffs()[..earlier_epochs].to_vec(),
+            finality: Finality::clone(&confirmation.sealed.finality),
+            inclusion: Inclusion::clone(&confirmation.inclusion),
+        }
+    }
+
+    /// The bare gRPC client of one validator. Nothing that it returns is checked.
+    pub fn api(&self, validator: ValidatorId) -> Result<channel::Api, Error> {
+        Ok(self.checked_link(validator)?.api.clone())
+    }
+
+    pub(crate) fn checked_link(&self, validator: ValidatorId) -> Result<&Arc<Link>, Error> {
+        let links = &self.shared.links;
+        links.get(validator.index()).ok_or(Error::NoSuchValidator { validator, validators: links.len() })
+    }
+
+    pub(crate) fn link(&self, validator: ValidatorId) -> &Arc<Link> {
+        &self.shared.links[validator.index()]
+    }
+
+    pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {
+        match kind {
+            Kind::Read => &self.shared.reads,
+            Kind::Submit => &self.shared.submissions,
+        }
+    }
+
+    pub(crate) fn any_validator(&self) -> ValidatorId {
+        ValidatorId(rand::random_range(0..self.shared.links.len() as u16))
+    }
+
+    /// How many validators' word this client takes for what has no proof.
+    pub(crate) fn witnesses(&self) -> usize {
+        if self.only.is_some() { 1 } else { self.network().committee().liars_max() + 1 }
+    }
+
+    /// The first good answer to `ask`.
+    pub(crate) async fn read<T: Send + 'static, F>(
+        &self,
+        prefer: Option<ValidatorId>,
+        mut ask: impl FnMut(Arc<Link>) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Setback>> + Send + 'static,
+    {
+        let plan = Plan { kind: Kind::Read, prefer, width: 1 };
+        self.race(plan, |validator| ask(self.link(validator).clone()), Verdict::Done).await
+    }
+}

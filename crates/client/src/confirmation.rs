@@ -1,0 +1,77 @@
+//! A receipt that this client has checked.
+
+use std::sync::Arc;
+
+use switchyard_types::limits::NAME_LIFETIME;
+use switchyard_types::*;
+
+use crate::chain::Sealed;
+use crate::setback::Setback;
+
+/// A submission and its outcomes, proved to be in a final block. [`crate::Client::export`] makes the
+/// form that others can check.
+#[derive(Clone, Debug)]
+pub struct Confirmation {
+    /// Who answered.
+    pub validator: ValidatorId,
+    pub(crate) sealed: Arc<Sealed>,
+    pub(crate) inclusion: Box<Inclusion>,
+}
+
+impl Confirmation {
+    pub(crate) fn check<'a>(
+        validator: ValidatorId,
+        inclusion: Inclusion,
+        proved: impl IntoIterator<Item = &'a Arc<Sealed>>,
+    ) -> Result<Self, Setback> {
+        let height = inclusion.height;
+        let sealed = proved.into_iter().find(|sealed| sealed.header().height == height);
+        let sealed = sealed.ok_or(ProofError::WrongBlock { height })?.clone();
+        inclusion.check(&sealed.finality)?;
+        Ok(Self { validator, sealed, inclusion: Box::new(inclusion) })
+    }
+
+    /// Whether this is the receipt of `content`: of that very submission, or of an earlier one with the
+    /// same name and action whose name had not lapsed when `content` was made.
+    pub fn is_for(&self, content: &Content) -> bool {
+        let first = &self.entry().submission.content;
+        let same_job = content.name.is_some() && content.id.time() < self.header().time + NAME_LIFETIME;
+        first.name == content.name && first.action == content.action && (first.id == content.id || same_job)
+    }
+
+    pub fn entry(&self) -> &Entry {
+        &self.inclusion.entry
+    }
+
+    /// For a name, that of the first submission.
+    pub fn id(&self) -> SubmissionId {
+        self.entry().submission.content.id
+    }
+
+    pub fn height(&self) -> Height {
+        self.inclusion.height
+    }
+
+    /// The place of its first transfer in the block.
+    pub fn index(&self) -> u32 {
+        self.entry().index
+    }
+
+    /// One for each transfer, or one for an order.
+    pub fn outcomes(&self) -> &[Outcome] {
+        &self.entry().outcomes
+    }
+
+    pub fn header(&self) -> &Header {
+        self.sealed.header()
+    }
+
+    pub fn block_hash(&self) -> Digest {
+        self.sealed.hash
+    }
+
+    /// How many validators signed its certificate.
+    pub fn signatures(&self) -> usize {
+        self.sealed.finality.certificate.signatures.len()
+    }
+}

@@ -1,0 +1,51 @@
+//! How a request ends without an answer.
+
+use switchyard_api::Cause;
+use switchyard_types::*;
+
+use crate::FileError;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Invalid(#[from] SubmissionError),
+    #[error("there is no validator {validator}: they count from 0, and this network has {validators}")]
+    NoSuchValidator { validator: ValidatorId, validators: usize },
+    #[error("the address {address:?} of validator {validator} cannot be used: {reason}")]
+    Address { validator: ValidatorId, address: String, reason: String },
+    #[error("only a test network's keys can be derived")]
+    NotTestNetwork,
+
+    /// More validators say so than can lie. A client bound to one validator takes that one's word for
+    /// every cause but [`Cause::Expired`].
+    #[error("{}: {detail}", cause.name())]
+    Refused { cause: Cause, detail: String },
+    /// The ledger's refusal of an order, for calls that go on after its receipt.
+    #[error("the ledger refused it: {}", outcome.name())]
+    Rejected { outcome: Outcome },
+    #[error("{detail}")]
+    Pruned { detail: String },
+    /// An answer failed its check, and no other validator gave a good one.
+    #[error("{detail}")]
+    Wrong { detail: String },
+
+    /// Nothing was submitted.
+    #[error("{detail}")]
+    Behind { detail: String },
+    /// Nothing was submitted.
+    #[error("{detail}")]
+    Unavailable { detail: String },
+
+    /// The submission has left this process, so it may have settled or may yet. `last` is the cause that
+    /// a validator last gave, if any.
+    #[error("no receipt came in time: {detail}")]
+    Unknown { last: Option<Cause>, detail: String },
+}
+
+impl Error {
+    pub fn is_refusal(&self, wanted: Cause) -> bool {
+        matches!(self, Self::Refused { cause, .. } if *cause == wanted)
+    }
+}

@@ -1,0 +1,149 @@
+//! Which validators serve this client well, how long an answer normally takes, and how much extra
+//! traffic the client may cause. Reads and submissions each keep their own.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
+use tokio::time::Instant;
+
+const PATIENCE_MIN: Duration = Duration::from_millis(250);
+const PATIENCE_MAX: Duration = Duration::from_secs(3);
+/// The normal wait is the mean of about this many recent ones.
+const SAMPLES_MAX: u64 = 256;
+/// A suspect is probed this often at first, and half as often for each relapse.
+const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(250);
+const RELAPSES_MAX: u32 = 6;
+/// Relapses are forgotten after this long without one.
+const RELAPSE_MEMORY: Duration = Duration::from_secs(60);
+
+/// Second copies of requests that are merely slow. Each one costs the network as much as a new request.
+const HEDGES: Allowance = Allowance { burst: 500.0, per_second: 200.0, per_answer: 0.05 };
+/// Requests sent again after a `busy`, or to a suspect for want of anyone else.
+const RETRIES: Allowance = Allowance { burst: 5000.0, per_second: 1000.0, per_answer: 1.0 };
+
+pub(crate) struct Health {
+    committee: Committee,
+    standings: Vec<Standing>,
+    answers: AtomicU64,
+    normal_wait_ns: AtomicU64,
+    hedges: Mutex<Bucket>,
+    retries: Mutex<Bucket>,
+}
+
+#[derive(Default)]
+struct Standing {
+    suspected: AtomicBool,
+    has_answered: AtomicBool,
+    suspicion: Mutex<Option<Suspicion>>,
+}
+
+struct Suspicion {
+    since: Instant,
+    relapses: u32,
+    probed_at: Instant,
+}
+
+impl Health {
+    pub fn new(committee: Committee, assumed_wait: Duration) -> Self {
+        Self {
+            committee,
+            standings: committee.validators().map(|_| Standing::default()).collect(),
+            answers: AtomicU64::new(0),
+            normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
+            hedges: Mutex::new(Bucket::new(HEDGES)),
+            retries: Mutex::new(Bucket::new(RETRIES)),
+        }
+    }
+
+    /// How long to wait for one validator before asking another too.
+    pub fn patience(&self) -> Duration {
+        (2 * Duration::from_nanos(self.normal_wait_ns.load(Relaxed))).clamp(PATIENCE_MIN, PATIENCE_MAX)
+    }
+
+    /// Two threads may lose each other's sample, which an average can bear.
+    pub fn record_answer(&self, validator: ValidatorId, wait: Duration) {
+        let samples = SAMPLES_MAX.min(self.answers.fetch_add(1, Relaxed) + 1);
+        let sample = wait.min(2 * self.patience()).as_nanos() as u64;
+        self.normal_wait_ns.store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
+        self.standings[validator.index()].has_answered.store(true, Relaxed);
+    }
+
+    pub fn is_suspected(&self, validator: ValidatorId) -> bool {
+        self.standings[validator.index()].suspected.load(Relaxed)
+    }
+
+    pub fn suspect(&self, validator: ValidatorId) {
+        let (standing, now) = (&self.standings[validator.index()], Instant::now());
+        let mut suspicion = standing.suspicion.lock();
+        if !standing.suspected.swap(true, Relaxed) {
+            let recent = suspicion.as_ref().filter(|last| now - last.since < RELAPSE_MEMORY);
+            let relapses = recent.map_or(0, |last| RELAPSES_MAX.min(last.relapses + 1));
+            *suspicion = Some(Suspicion { since: now, relapses, probed_at: now });
+        }
+    }
+
+    pub fn pardon(&self, validator: ValidatorId) {
+        self.standings[validator.index()].suspected.store(false, Relaxed);
+    }
+
+    /// Whether it is time to send this suspect a copy of a request, to see if it has recovered.
+    pub fn take_probe(&self, validator: ValidatorId, now: Instant) -> bool {
+        let mut suspicion = self.standings[validator.index()].suspicion.lock();
+        let due = suspicion.as_mut().filter(|s| now - s.probed_at >= PROBE_INTERVAL_MIN * (1 << s.relapses));
+        due.map(|suspicion| suspicion.probed_at = now).is_some()
+    }
+
+    /// The most promising validator not in `asked`; among equals, a random one, which spreads the load.
+    pub fn pick(&self, asked: &ValidatorSet) -> Option<ValidatorId> {
+        let rank = |validator: &ValidatorId| {
+            let standing = &self.standings[validator.index()];
+            (standing.suspected.load(Relaxed), !standing.has_answered.load(Relaxed))
+        };
+        let size = self.committee.size();
+        let from_random = self.committee.validators().cycle().skip(rand::random_range(0..size)).take(size);
+        from_random.filter(|validator| !asked.contains(*validator)).min_by_key(rank)
+    }
+
+    pub fn take_hedge(&self, now: Instant) -> bool {
+        self.hedges.lock().take(now, self.answers.load(Relaxed))
+    }
+
+    pub fn take_retry(&self, now: Instant) -> bool {
+        self.retries.lock().take(now, self.answers.load(Relaxed))
+    }
+}
+
+/// Grows with useful answers, so extra traffic stays a fixed share of what the network achieves.
+#[derive(Clone, Copy)]
+struct Allowance {
+    burst: f64,
+    per_second: f64,
+    per_answer: f64,
+}
+
+struct Bucket {
+    allowance: Allowance,
+    tokens: f64,
+    filled_at: Instant,
+    answers: u64,
+}
+
+impl Bucket {
+    fn new(allowance: Allowance) -> Self {
+        Self { allowance, tokens: allowance.burst, filled_at: Instant::now(), answers: 0 }
+    }
+
+    fn take(&mut self, now: Instant, answers: u64) -> bool {
+        let Allowance { burst, per_second, per_answer } = self.allowance;
+        let earned = (now - self.filled_at).as_secs_f64() * per_second
+            + answers.saturating_sub(self.answers) as f64 * per_answer;
+        (self.filled_at, self.answers) = (now.max(self.filled_at), answers.max(self.answers));
+        self.tokens = burst.min(self.tokens + earned);
+        let granted = self.tokens >= 1.0;
+        self.tokens -= f64::from(granted);
+        granted
+    }
+}

@@ -1,0 +1,109 @@
+//! Reading what has been: blocks, receipts, epochs, and the height of a moment.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_api::{BlockReply, BlockRequest, Cause, HeightAtRequest, ReceiptRequest, receipt_request};
+use switchyard_types::*;
+
+use crate::link::Link;
+use crate::setback::{Setback, decode};
+use crate::{Client, Confirmation, Error};
+
+/// A block that this client has checked against its certificate.
+#[derive(Clone, Debug)]
+pub struct FinalBlock {
+    pub block: Block,
+    pub hash: Digest,
+    /// None for block 0, which follows from the genesis.
+    pub finality: Option<Arc<Verified<Finality>>>,
+}
+
+impl FinalBlock {
+    pub(crate) async fn check(reply: BlockReply, height: Height, link: &Link) -> Result<Self, Setback> {
+        let block: Block = decode(&reply.block)?;
+        let sealed = link.chain.prove_at(height, &reply.finality, &link.api).await?;
+        let header = sealed.header();
+        let whole = block.entries.len() == header.entries as usize && block.tree().root() == header.entries_root;
+        if block.header != *header || !whole {
+            return Err(Setback::lie(format!("block {height} differs from what is certified")));
+        }
+        Ok(Self { block, hash: sealed.hash, finality: Some(sealed.finality.clone()) })
+    }
+}
+
+impl Client {
+    pub async fn block(&self, height: Height) -> Result<FinalBlock, Error> {
+        if height == Height(0) {
+            let header = self.network().genesis.header();
+            return Ok(FinalBlock { hash: header.hash(), block: Block { header, entries: Vec::new() }, finality: None });
+        }
+        self.read(None, |link| async move { block(&link, height).await }).await
+    }
+
+    /// Finds the receipt of a submission by its id or its name.
+    pub async fn receipt(&self, scope: Scope, lookup: &Lookup) -> Result<Confirmation, Error> {
+        self.read(self.validator_for(scope), |link| receipt(link, scope, lookup.clone())).await
+    }
+
+    /// Proves the chain of epochs as far as `epoch`.
+    pub async fn epoch(&self, epoch: EpochNumber) -> Result<Epoch, Error> {
+        if self.epochs().current().config.number < epoch {
+            self.read(None, |link| async move { link.chain.learn_epoch(epoch, &link.api).await }).await?;
+        }
+        let not_found = |error: ProofError| Error::Refused { cause: Cause::NotFound, detail: error.to_string() };
+        self.epochs().get(epoch).cloned().map_err(not_found)
+    }
+
+    /// The last block before `time` among those up to `newest`, or 0.
+    pub async fn height_before(&self, time: Timestamp, newest: &Header) -> Result<Height, Error> {
+        if newest.time < time || newest.height == Height(0) {
+            return Ok(newest.height);
+        }
+        self.read(None, |link| height_before(link, time)).await
+    }
+}
+
+async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
+    let reply = link.api.clone().get_block(BlockRequest { height: height.0 }).await?;
+    FinalBlock::check(reply.into_inner(), height, link).await
+}
+
+/// Block times never go back, so the blocks on either side of `time` prove the answer.
+async fn height_before(link: Arc<Link>, time: Timestamp) -> Result<Height, Setback> {
+    let reply = link.api.clone().get_height_at(HeightAtRequest { time_us: time.0 }).await?;
+    let height = Height(reply.get_ref().height);
+    let is_before = height == Height(0) || block(&link, height).await?.block.header.time < time;
+    if is_before && block(&link, height.next()).await?.block.header.time >= time {
+        return Ok(height);
+    }
+    Err(Setback::lie(format!("block {height} is not the last before that time")))
+}
+
+async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confirmation, Setback> {
+    let reply = link.api.clone().get_receipt(receipt_request(scope, &lookup)).await?;
+    let Receipt { finality, inclusion, .. } = decode(&reply.get_ref().receipt)?;
+    let proved = link.chain.prove_decoded(finality, &link.api).await?;
+    let confirmation = Confirmation::check(link.validator, inclusion, &proved)?;
+    let content = &confirmation.entry().submission.content;
+    let matches = match &lookup {
+        Lookup::Id(id) => content.id == *id,
+        Lookup::Name { label, part } => content.name.as_ref().is_some_and(|name| name.label == *label && name.part == *part),
+    };
+    if !matches || content.scope() != scope {
+        return Err(Setback::lie("the receipt is that of another submission"));
+    }
+    Ok(confirmation)
+}
+
+fn receipt_request(scope: Scope, lookup: &Lookup) -> ReceiptRequest {
+    let scope = match scope {
+        Scope::Account(account) => receipt_request::Scope::Account(account.0),
+        Scope::Member(member) => receipt_request::Scope::Member(member.0.into()),
+    };
+    let (lookup, part) = match lookup {
+        Lookup::Id(id) => (receipt_request::Lookup::Id(Bytes::copy_from_slice(&id.0)), 0),
+        Lookup::Name { label, part } => (receipt_request::Lookup::Name(label.clone()), *part),
+    };
+    ReceiptRequest { scope: Some(scope), lookup: Some(lookup), part }
+}

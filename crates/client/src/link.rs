@@ -1,0 +1,157 @@
+//! The submissions on their way to one validator, which share one stream.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use switchyard_api::{REQUEST_BYTES_MAX, Submissions};
+use switchyard_types::ValidatorId;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+use crate::chain::Chain;
+use crate::channel::Api;
+use crate::setback::Setback;
+use crate::{Confirmation, stream};
+
+/// What Protocol Buffers add to a submission, at most.
+const FIELD_BYTES_MAX: usize = 4;
+const SWEEP_ENTRIES_MIN: usize = 1024;
+
+type Answer = Result<Confirmation, Setback>;
+
+/// One validator's answer to one copy of a submission. Dropping it gives the copy up.
+pub(crate) struct Ticket(oneshot::Receiver<Answer>);
+
+impl Ticket {
+    pub async fn answer(self) -> Answer {
+        self.0.await.unwrap_or_else(|_| Err(Setback::unreachable("the client has closed")))
+    }
+}
+
+pub(crate) struct Link {
+    pub validator: ValidatorId,
+    pub api: Api,
+    pub chain: Arc<Chain>,
+    outbox: Mutex<Outbox>,
+}
+
+#[derive(Default)]
+struct Outbox {
+    queued: VecDeque<(Bytes, oneshot::Sender<Answer>)>,
+    /// By number on the stream.
+    sent: HashMap<u64, oneshot::Sender<Answer>>,
+    next_number: u64,
+    /// Counts streams, so that one that has ended takes nothing more.
+    generation: u64,
+    reader: Option<AbortHandle>,
+    writer: Option<Waker>,
+    sweep_at_entries: usize,
+}
+
+impl Link {
+    pub fn new(validator: ValidatorId, api: Api, chain: Arc<Chain>) -> Self {
+        Self { validator, api, chain, outbox: Mutex::default() }
+    }
+
+    /// Copies reach the validator in the order of these calls.
+    pub fn send(self: &Arc<Self>, submission: Bytes) -> Ticket {
+        let (sender, receiver) = oneshot::channel();
+        let mut outbox = self.outbox.lock();
+        outbox.sweep();
+        outbox.queued.push_back((submission, sender));
+        self.ensure_stream(&mut outbox);
+        let writer = outbox.writer.take();
+        drop(outbox);
+        if let Some(writer) = writer {
+            writer.wake();
+        }
+        Ticket(receiver)
+    }
+
+    pub fn open(self: &Arc<Self>) {
+        self.ensure_stream(&mut self.outbox.lock());
+    }
+
+    fn ensure_stream(self: &Arc<Self>, outbox: &mut Outbox) {
+        if outbox.reader.is_some() {
+            return;
+        }
+        let (link, generation) = (self.clone(), outbox.generation);
+        let requests = futures_util::stream::poll_fn(move |context| link.next_request(generation, context.waker()));
+        let link = self.clone();
+        let read = async move {
+            let Err(setback) = stream::run(&link, requests).await;
+            link.end(&setback);
+        };
+        outbox.reader = Some(tokio::spawn(read).abort_handle());
+    }
+
+    /// Takes all that is queued, so requests grow with the load and nothing waits for a timer.
+    fn next_request(&self, generation: u64, waker: &Waker) -> Poll<Option<Submissions>> {
+        let outbox = &mut *self.outbox.lock();
+        if outbox.generation != generation {
+            return Poll::Ready(None);
+        }
+        let (mut submissions, mut bytes) = (Vec::new(), 0);
+        while let Some((submission, answer)) =
+            outbox.queued.pop_front_if(|(next, _)| bytes + next.len() + FIELD_BYTES_MAX <= REQUEST_BYTES_MAX)
+        {
+            if !answer.is_closed() {
+                bytes += submission.len() + FIELD_BYTES_MAX;
+                submissions.push(submission);
+                outbox.sent.insert(outbox.next_number, answer);
+                outbox.next_number += 1;
+            }
+        }
+        if submissions.is_empty() {
+            outbox.writer = Some(waker.clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(Some(Submissions { submissions }))
+    }
+
+    /// Hands over the answer to submission `number`, which is worked out only if somebody still waits.
+    pub fn deliver(&self, number: u64, answer: impl FnOnce() -> Answer) {
+        let waiting = self.outbox.lock().sent.remove(&number);
+        if let Some(waiting) = waiting.filter(|waiting| !waiting.is_closed()) {
+            let _ = waiting.send(answer());
+        }
+    }
+
+    /// Ends the stream and answers all that waited on it. The next submission opens another.
+    pub fn end(&self, setback: &Setback) {
+        let ended = {
+            let mut outbox = self.outbox.lock();
+            let next = Outbox { generation: outbox.generation + 1, ..Outbox::default() };
+            std::mem::replace(&mut *outbox, next)
+        };
+        // A refusal of the stream is no verdict on any one submission.
+        let reason = match setback {
+            Setback::Unreachable { reason, .. } => reason.clone(),
+            other => format!("it {other}"),
+        };
+        for waiting in ended.sent.into_values() {
+            let _ = waiting.send(Err(Setback::Unreachable { reason: reason.clone(), sent: true }));
+        }
+        for (_, waiting) in ended.queued {
+            let _ = waiting.send(Err(Setback::Unreachable { reason: reason.clone(), sent: false }));
+        }
+        ended.writer.into_iter().for_each(Waker::wake);
+        ended.reader.iter().for_each(AbortHandle::abort);
+    }
+}
+
+impl Outbox {
+    /// Forgets copies that were given up, or a validator that never answers would make them pile up.
+    fn sweep(&mut self) {
+        if self.queued.len() + self.sent.len() >= self.sweep_at_entries {
+            self.queued.retain(|(_, answer)| !answer.is_closed());
+            self.sent.retain(|_, answer| !answer.is_closed());
+            self.sweep_at_entries = SWEEP_ENTRIES_MIN.max(2 * (self.queued.len() + self.sent.len()));
+        }
+    }
+}

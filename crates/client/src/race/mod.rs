@@ -1,0 +1,270 @@
+//! Puts one request to as many validators as it takes, and to no more.
+//!
+//! 1. The first attempt goes to the preferred validator, unless that is a suspect.
+//! 2. A validator that is down, behind or lying becomes a suspect, and another is asked at once.
+//! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token.
+//! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
+//!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
+//! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect.
+//! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
+//! 7. A refusal stands only when more validators give it than can lie.
+
+mod attempt;
+mod tally;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_api::Cause;
+use switchyard_types::{ValidatorId, ValidatorSet};
+use tokio::time::{Instant, sleep_until};
+
+use self::attempt::{Attempt, Attempts};
+use self::tally::Tally;
+use crate::health::Health;
+use crate::setback::Setback;
+use crate::{Client, Error};
+
+const PAUSE_MIN: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// Ends once every validator has had its say.
+    Read,
+    /// Goes round the validators until the timeout.
+    Submit,
+}
+
+pub(crate) struct Plan {
+    pub kind: Kind,
+    pub prefer: Option<ValidatorId>,
+    /// How many validators to ask from the start.
+    pub width: usize,
+}
+
+pub(crate) enum Verdict<T> {
+    Done(T),
+    /// It takes answers from at least this many more validators.
+    Needs(usize),
+}
+
+impl Client {
+    /// `ask` starts an attempt at a validator, and `judge` sees each good answer.
+    pub(crate) async fn race<T: Send + 'static, U, F>(
+        &self,
+        plan: Plan,
+        ask: impl FnMut(ValidatorId) -> F,
+        mut judge: impl FnMut(T) -> Verdict<U>,
+    ) -> Result<U, Error>
+    where
+        F: Future<Output = Result<T, Setback>> + Send + 'static,
+    {
+        let mut race = Race::new(self, plan.kind, ask);
+        race.start(&plan);
+        let deadline = race.began + self.timeout;
+        loop {
+            tokio::select! {
+                biased;
+                (attempt, answer) = race.running.next() => match answer {
+                    Ok(answer) => {
+                        attempt.credit(race.health);
+                        match judge(answer) {
+                            Verdict::Done(result) => return Ok(race.won_by(attempt, result)),
+                            Verdict::Needs(more) => race.widen(more),
+                        }
+                    }
+                    Err(setback) => race.absorb(attempt.validator, setback)?,
+                },
+                () = sleep_until(deadline.min(race.retry_at.unwrap_or(deadline)).min(race.hedge_at)) => {
+                    let now = Instant::now();
+                    if now >= deadline || !race.on_timer(now) {
+                        break;
+                    }
+                }
+            }
+            if race.kind == Kind::Read && race.running.is_empty() && race.pick().is_none() {
+                break;
+            }
+        }
+        Err(race.tally.give_up(race.kind, race.running.validators().next()))
+    }
+}
+
+struct Race<'a, T, A> {
+    client: &'a Client,
+    kind: Kind,
+    health: &'a Arc<Health>,
+    ask: A,
+    began: Instant,
+    running: Attempts<T>,
+    /// In this round of the validators.
+    asked: ValidatorSet,
+    /// Attempts that are wanted and have not started.
+    owed: usize,
+    pauses: u32,
+    retry_at: Option<Instant>,
+    hedges: u32,
+    hedge_at: Instant,
+    tally: Tally,
+}
+
+impl<'a, T: Send + 'static, A, F> Race<'a, T, A>
+where
+    A: FnMut(ValidatorId) -> F,
+    F: Future<Output = Result<T, Setback>> + Send + 'static,
+{
+    fn new(client: &'a Client, kind: Kind, ask: A) -> Self {
+        let began = Instant::now();
+        Self {
+            client,
+            kind,
+            health: client.health(kind),
+            ask,
+            began,
+            running: Attempts::default(),
+            asked: ValidatorSet::default(),
+            owed: 0,
+            pauses: 0,
+            retry_at: None,
+            hedges: 0,
+            hedge_at: began,
+            tally: Tally::new(client.network().committee(), client.only.is_some()),
+        }
+    }
+
+    /// Rules 1 and 6.
+    fn start(&mut self, plan: &Plan) {
+        let preferred = self.client.only.or(plan.prefer).unwrap_or(self.client.shared.home);
+        let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
+        self.launch(first, self.began);
+        if first != preferred && self.health.take_probe(preferred, self.began) {
+            let probe = Attempt { validator: preferred, started: self.began, at_suspect: true };
+            probe.run_unwatched((self.ask)(preferred), self.health.clone());
+        }
+        self.widen(plan.width);
+    }
+
+    fn pick(&self) -> Option<ValidatorId> {
+        match self.client.only {
+            Some(only) => Some(only).filter(|only| !self.asked.contains(*only)),
+            None => self.health.pick(&self.asked),
+        }
+    }
+
+    /// Like `pick`, but a submission starts another round when all have been asked.
+    fn pick_again(&mut self) -> Option<ValidatorId> {
+        let worth_asking = self.pick().is_some_and(|validator| !self.health.is_suspected(validator));
+        if self.kind == Kind::Submit && !worth_asking && (self.pick().is_none() || self.pauses % 2 == 0) {
+            self.asked = self.running.validators().chain(self.tally.refusers()).collect();
+        }
+        self.pick()
+    }
+
+    fn launch(&mut self, validator: ValidatorId, now: Instant) {
+        self.asked.insert(validator);
+        self.owed = self.owed.saturating_sub(1);
+        self.hedge_at = now + self.health.patience() * (1 << self.hedges.saturating_sub(2).min(3));
+        let attempt = Attempt { validator, started: now, at_suspect: self.health.is_suspected(validator) };
+        self.running.push(attempt, (self.ask)(validator));
+    }
+
+    /// Has at least `attempts` running, or owed if only suspects are left.
+    fn widen(&mut self, attempts: usize) {
+        self.owed = self.owed.max(attempts.saturating_sub(self.running.len()));
+        while self.owed > 0 {
+            match self.pick().filter(|next| self.kind == Kind::Read || !self.health.is_suspected(*next)) {
+                Some(next) => self.launch(next, Instant::now()),
+                None => return self.pause(),
+            }
+        }
+    }
+
+    /// The first pause is short, since another validator may well have room.
+    fn pause(&mut self) {
+        if self.retry_at.is_none() {
+            let longest = PAUSE_MAX.min(PAUSE_MIN * (1 << self.pauses.min(10)));
+            self.retry_at = Some(Instant::now() + longest.mul_f64(rand::random_range(0.5..1.0)));
+            self.pauses += 1;
+        }
+    }
+
+    /// Rules 2, 3 and 7.
+    fn absorb(&mut self, validator: ValidatorId, setback: Setback) -> Result<(), Error> {
+        let cause = setback.cause();
+        let witnesses_wanted = self.tally.record(validator, setback)?;
+        self.owed += 1;
+        match (cause, self.kind) {
+            (Some(Cause::Busy | Cause::Full | Cause::Early | Cause::OutOfOrder), kind) => {
+                if kind == Kind::Read {
+                    self.asked.remove(validator);
+                }
+                self.pause();
+            }
+            // The height asked for may be at fault, and all may say the same: get through them quickly.
+            (Some(Cause::Behind | Cause::Pruned), Kind::Read) => {
+                if self.asked.len() > 1 && !self.health.take_retry(Instant::now()) {
+                    return Err(self.tally.give_up(Kind::Read, None));
+                }
+                self.widen(self.running.len() + 2);
+            }
+            _ if witnesses_wanted > 0 => self.widen(witnesses_wanted),
+            _ => {
+                self.health.suspect(validator);
+                self.widen(0);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether to go on.
+    fn on_timer(&mut self, now: Instant) -> bool {
+        if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            self.retry(now);
+        }
+        if self.hedge_at <= now {
+            if self.kind == Kind::Read && self.pick().is_none() && self.only_the_silent_remain() {
+                return false;
+            }
+            self.hedge(now);
+        }
+        true
+    }
+
+    fn only_the_silent_remain(&self) -> bool {
+        self.client.only.is_none() && self.running.len() <= self.client.network().committee().liars_max()
+    }
+
+    /// Rule 3.
+    fn retry(&mut self, now: Instant) {
+        while self.owed > 0 {
+            match self.pick_again().filter(|_| self.health.take_retry(now)) {
+                Some(next) => self.launch(next, now),
+                None => return self.pause(),
+            }
+        }
+    }
+
+    /// Rule 4. Each overdue attempt gets one companion, so a run of frozen validators is soon passed.
+    fn hedge(&mut self, now: Instant) {
+        self.hedge_at = now + HEDGE_RECHECK_MIN.max((now - self.began) / 8);
+        let on_suspects = self.running.validators().all(|validator| self.health.is_suspected(validator));
+        let overdue = self.running.len();
+        for _ in 0..overdue {
+            let Some(next) = self.pick_again() else { break };
+            if !((on_suspects && !self.health.is_suspected(next)) || self.health.take_hedge(now)) {
+                break;
+            }
+            self.launch(next, now);
+        }
+        self.hedges += u32::from(self.running.len() > overdue);
+    }
+
+    /// Rule 5, and rule 2 for refusals that the answer has shown to be the refuser's fault.
+    fn won_by<U>(self, winner: Attempt, result: U) -> U {
+        self.tally.refusers().chain(self.tally.laggards()).for_each(|validator| self.health.suspect(validator));
+        self.running.blame_overtaken(winner, self.health);
+        result
+    }
+}

@@ -1,0 +1,92 @@
+//! Counts the setbacks of one request, and says what they amount to.
+
+use switchyard_api::Cause;
+use switchyard_types::{Committee, ValidatorId};
+
+use super::Kind;
+use crate::Error;
+use crate::setback::Setback;
+
+pub(super) struct Tally {
+    /// One more than can lie.
+    witnesses: usize,
+    /// The user has chosen the one validator to ask.
+    sole_source: bool,
+    /// Each validator's latest, the newest last.
+    setbacks: Vec<(ValidatorId, Setback)>,
+    sent: bool,
+}
+
+/// Whether every honest validator would give this refusal, and asking again would not help.
+fn is_final(cause: Cause) -> bool {
+    use Cause::*;
+    matches!(cause, NotFound | Malformed | TooLarge | BadSignature | Conflict | Expired | UnknownPayer | Unauthorised)
+}
+
+impl Tally {
+    pub fn new(committee: Committee, sole_source: bool) -> Self {
+        Self { witnesses: committee.liars_max() + 1, sole_source, setbacks: Vec::new(), sent: false }
+    }
+
+    /// Fails once a refusal stands. For one that does not yet, returns how many validators to ask next:
+    /// one after the first, which may be a lone liar's, and then all that it takes.
+    pub fn record(&mut self, validator: ValidatorId, setback: Setback) -> Result<usize, Error> {
+        self.sent |= !matches!(setback, Setback::Unreachable { sent: false, .. });
+        self.setbacks.retain(|(other, _)| *other != validator);
+        self.setbacks.push((validator, setback.clone()));
+        let Setback::Refused { cause, detail } = setback else { return Ok(0) };
+        if !is_final(cause) {
+            return Ok(0);
+        }
+        let agreeing = self.saying(cause).count();
+        if agreeing >= self.witnesses {
+            return Err(Error::Refused { cause, detail });
+        }
+        if self.sole_source {
+            let detail = format!("{detail} (on the word of validator {validator} alone)");
+            return Err(match cause {
+                Cause::Expired => Error::Unknown { last: Some(cause), detail },
+                _ => Error::Refused { cause, detail },
+            });
+        }
+        Ok(if agreeing == 1 { 1 } else { self.witnesses - agreeing })
+    }
+
+    fn saying(&self, cause: Cause) -> impl Iterator<Item = &(ValidatorId, Setback)> {
+        self.setbacks.iter().filter(move |(_, setback)| setback.cause() == Some(cause))
+    }
+
+    /// Those whose latest word is a final refusal.
+    pub fn refusers(&self) -> impl Iterator<Item = ValidatorId> {
+        let refusals = self.setbacks.iter().filter(|(_, setback)| setback.cause().is_some_and(is_final));
+        refusals.map(|(validator, _)| *validator)
+    }
+
+    pub fn laggards(&self) -> impl Iterator<Item = ValidatorId> {
+        self.saying(Cause::Behind).map(|(validator, _)| *validator)
+    }
+
+    /// `silent` is a validator whose answer is still outstanding.
+    pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
+        let describe = |(validator, setback): &(ValidatorId, Setback)| format!("validator {validator} {setback}");
+        let spoken = self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
+        let detail = spoken
+            .map(describe)
+            .or(silent.map(|validator| format!("validator {validator} has not answered")))
+            .or(self.setbacks.last().map(describe))
+            .unwrap_or_else(|| "the validators' answers differ".into());
+        if kind == Kind::Submit {
+            let last = spoken.and_then(|(_, setback)| setback.cause());
+            let left = self.sent || silent.is_some();
+            return if left { Error::Unknown { last, detail } } else { Error::Unavailable { detail } };
+        }
+        let (behind, pruned) = (self.saying(Cause::Behind), self.saying(Cause::Pruned));
+        let (behind, pruned): (Vec<_>, Vec<_>) = (behind.collect(), pruned.collect());
+        match (behind.first(), pruned.first(), spoken) {
+            (_, Some(first), _) if pruned.len() > behind.len() => Error::Pruned { detail: describe(first) },
+            (Some(first), ..) => Error::Behind { detail: describe(first) },
+            (.., Some((_, Setback::Lie { .. }))) => Error::Wrong { detail },
+            _ => Error::Unavailable { detail },
+        }
+    }
+}

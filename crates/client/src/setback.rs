@@ -1,0 +1,78 @@
+//! Why one validator's answer to one attempt is of no use.
+
+use std::fmt::{self, Display};
+
+use borsh::BorshDeserialize;
+use switchyard_api::{Cause, Refusal};
+use switchyard_types::ProofError;
+
+/// A validator's text is cut to this length.
+const DETAIL_CHARS_MAX: usize = 300;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Setback {
+    /// `sent` is false only if the request certainly did not leave this process.
+    Unreachable { reason: String, sent: bool },
+    Refused { cause: Cause, detail: String },
+    /// An answer that no honest validator gives.
+    Lie { reason: String },
+}
+
+impl Setback {
+    pub fn unreachable(reason: impl Display) -> Self {
+        Self::Unreachable { reason: printable(reason), sent: true }
+    }
+
+    pub fn refused(cause: Cause, detail: impl Display) -> Self {
+        Self::Refused { cause, detail: printable(detail) }
+    }
+
+    pub fn lie(reason: impl Display) -> Self {
+        Self::Lie { reason: printable(reason) }
+    }
+
+    pub fn cause(&self) -> Option<Cause> {
+        if let Self::Refused { cause, .. } = self { Some(*cause) } else { None }
+    }
+}
+
+/// Keeps a liar's text from driving the user's terminal.
+fn printable(text: impl Display) -> String {
+    text.to_string().chars().take(DETAIL_CHARS_MAX).map(|c| if c.is_control() { ' ' } else { c }).collect()
+}
+
+pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Setback> {
+    borsh::from_slice(bytes).map_err(|error| Setback::lie(format!("it cannot be decoded: {error}")))
+}
+
+impl Display for Setback {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unreachable { reason, .. } => write!(f, "cannot be used: {reason}"),
+            Self::Refused { cause, detail } => write!(f, "says {}: {detail}", cause.name()),
+            Self::Lie { reason } => write!(f, "gave a false answer: {reason}"),
+        }
+    }
+}
+
+impl From<Refusal> for Setback {
+    fn from(refusal: Refusal) -> Self {
+        Self::refused(refusal.cause(), refusal.detail)
+    }
+}
+
+impl From<ProofError> for Setback {
+    fn from(error: ProofError) -> Self {
+        Self::lie(error)
+    }
+}
+
+impl From<tonic::Status> for Setback {
+    fn from(status: tonic::Status) -> Self {
+        if let Some(refusal) = Refusal::from_status(&status) {
+            return refusal.into();
+        }
+        let causes = std::iter::successors(std::error::Error::source(&status), |error| error.source());
+        causes.last().map_or_else(|| Self::unreachable(status.message()), Self::unreachable)
+    }
+}

@@ -1,0 +1,117 @@
+//! What validators say of themselves. None of it is proved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde::Deserialize;
+use switchyard_api::{Cause, StatusReply, StatusRequest};
+use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
+use switchyard_types::*;
+use tokio::time::{Instant, sleep};
+
+use crate::link::Link;
+use crate::setback::Setback;
+use crate::{Client, Error, now};
+
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// The part of a validator's status that a client acts on.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Overview {
+    phase: Phase,
+    pub quorum: usize,
+    /// Live voting validators, this one included.
+    pub voters: usize,
+    pub network_time: Timestamp,
+    pub peers: Vec<PeerOverview>,
+    pub evidence: Vec<Equivocation>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Phase {
+    phase: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct PeerOverview {
+    pub validator: ValidatorId,
+    pub live: bool,
+    pub voting: bool,
+    pub protocols: Vec<String>,
+}
+
+impl Overview {
+    pub fn is_voting(&self) -> bool {
+        self.phase.phase == "voting"
+    }
+
+    fn check_ready(&self) -> Result<(), Setback> {
+        let Self { voters, quorum, network_time, .. } = *self;
+        if self.phase.phase == "recovering" {
+            return Err(Setback::refused(Cause::Behind, "it is recovering"));
+        }
+        if voters < quorum {
+            let detail = format!("there is no quorum: {voters} validators vote, and it takes {quorum}");
+            return Err(Setback::refused(Cause::Behind, detail));
+        }
+        let (ahead, behind) = (now() - network_time, network_time - now());
+        if ahead > ID_EARLY_MAX || behind > ID_LATE_MAX / 2 {
+            let seconds = ahead.max(behind).as_secs();
+            return Err(Setback::unreachable(format!("this machine's clock is {seconds} s off the network's")));
+        }
+        Ok(())
+    }
+}
+
+async fn status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setback> {
+    let reply = link.api.clone().get_status(StatusRequest {}).await?.into_inner();
+    let ours = reply.network[..] == network.0;
+    ours.then_some(reply).ok_or_else(|| Setback::unreachable("it belongs to a network with another genesis"))
+}
+
+async fn overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setback> {
+    serde_json::from_str(&status(link, network).await?.engine_json).map_err(Setback::lie)
+}
+
+impl Client {
+    pub async fn status(&self, validator: ValidatorId) -> Result<StatusReply, Error> {
+        self.checked_link(validator)?;
+        self.only(validator).read(None, |link| status(link, *self.network_id())).await
+    }
+
+    pub async fn overview(&self, validator: ValidatorId) -> Result<Overview, Error> {
+        self.checked_link(validator)?;
+        self.only(validator).read(None, |link| overview(link, *self.network_id())).await
+    }
+
+    /// Opens the stream to every validator that answers promptly, so that no submission waits for a
+    /// handshake. Returns how many did.
+    pub async fn connect(&self) -> usize {
+        let hasty = &self.with_timeout(CONNECT_WAIT_MAX);
+        let connect = |validator| async move { hasty.status(validator).await.map(|_| self.link(validator).open()) };
+        let wanted = self.network().committee().validators().filter(|v| self.only.is_none_or(|only| only == *v));
+        join_all(wanted.map(connect)).await.iter().flatten().count()
+    }
+
+    /// Waits for a validator that says it can have submissions ordered now, and returns it. Once a
+    /// submission has left, no validator's word can show that it will not settle; asking first is what
+    /// lets a caller report that nothing was sent.
+    pub async fn ready(&self, prefer: Option<ValidatorId>) -> Result<ValidatorId, Error> {
+        prefer.map(|validator| self.checked_link(validator)).transpose()?;
+        let (deadline, network) = (Instant::now() + self.timeout, *self.network_id());
+        let ask = |link: Arc<Link>| async move {
+            let validator = link.validator;
+            overview(link, network).await?.check_ready().map(|()| validator)
+        };
+        loop {
+            match self.with_timeout(deadline - Instant::now()).read(prefer, ask).await {
+                Err(Error::Behind { .. }) if Instant::now() + 2 * READY_POLL_INTERVAL < deadline => {
+                    sleep(READY_POLL_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Signing and submitting.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_types::*;
+
+use crate::link::Ticket;
+use crate::race::{Kind, Plan, Verdict};
+use crate::setback::Setback;
+use crate::{Client, Confirmation, Error, now};
+
+/// How much of a series travels ahead of its first unconfirmed part.
+const SERIES_BYTES_AHEAD: usize = 2 << 20;
+
+/// A submission within the limits, ready to go to any validator.
+#[derive(Clone)]
+struct Outgoing {
+    content: Arc<Content>,
+    bytes: Bytes,
+}
+
+impl Outgoing {
+    fn new(submission: &Submission) -> Result<Self, SubmissionError> {
+        submission.content.check_limits()?;
+        let bytes = Bytes::from(encode(submission));
+        if bytes.len() > BATCH_BYTES_MAX {
+            return Err(SubmissionError::Size { bytes: bytes.len() });
+        }
+        Ok(Self { content: Arc::new(submission.content.clone()), bytes })
+    }
+}
+
+impl Client {
+    /// Signs `action` under a new id, which can be ordered for the next 60 seconds.
+    pub fn sign(&self, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
+        let id = SubmissionId::new(now(), &rand::random());
+        Submission::sign(self.network_id(), key, Content { id, name, action })
+    }
+
+    /// Sends `submission`, to other validators too if need be, until it has a checked receipt. It starts
+    /// at `prefer`, or else at the validator of the payer's member. Calls may run in any number at once.
+    pub async fn submit(&self, submission: &Submission, prefer: Option<ValidatorId>) -> Result<Confirmation, Error> {
+        let outgoing = Outgoing::new(submission)?;
+        let prefer = self.first_choice(&outgoing.content, prefer)?;
+        self.confirm(&outgoing, prefer, |validator| self.link(validator).send(outgoing.bytes.clone())).await
+    }
+
+    /// Submits consecutive parts of one name, many at a time, and passes on their receipts in order.
+    /// It stops at the first part that fails; later ones may have been sent, but cannot settle before it.
+    pub async fn submit_in_order(
+        &self,
+        parts: &[Submission],
+        prefer: Option<ValidatorId>,
+        mut confirmed: impl FnMut(Confirmation),
+    ) -> Result<(), Error> {
+        let parts: Vec<_> = parts.iter().map(Outgoing::new).collect::<Result<_, _>>()?;
+        let Some(first) = parts.first() else { return Ok(()) };
+        let mut prefer = self.first_choice(&first.content, prefer)?;
+        let mut pipeline = Pipeline::default();
+        for (place, part) in parts.iter().enumerate() {
+            let mut first_attempt = true;
+            let send = |validator| {
+                if std::mem::take(&mut first_attempt) {
+                    return pipeline.advance(self, validator, &parts[place..]);
+                }
+                // Parts that went ahead of a failed one are refused as out of order.
+                pipeline = Pipeline::default();
+                self.link(validator).send(part.bytes.clone())
+            };
+            let confirmation = self.confirm(part, prefer, send).await?;
+            prefer = Some(confirmation.validator);
+            confirmed(confirmation);
+        }
+        Ok(())
+    }
+
+    fn first_choice(&self, content: &Content, prefer: Option<ValidatorId>) -> Result<Option<ValidatorId>, Error> {
+        let choice = prefer.or_else(|| self.validator_for(content.scope()));
+        choice.map(|validator| self.checked_link(validator).map(|_| validator)).transpose()
+    }
+
+    /// The validator of the member behind `scope`, if the genesis says.
+    pub fn validator_for(&self, scope: Scope) -> Option<ValidatorId> {
+        match scope {
+            Scope::Account(account) => self.network().member_of(account),
+            Scope::Member(member) => Some(member),
+        }
+        .filter(|validator| validator.index() < self.shared.links.len())
+    }
+
+    async fn confirm(
+        &self,
+        outgoing: &Outgoing,
+        prefer: Option<ValidatorId>,
+        mut send: impl FnMut(ValidatorId) -> Ticket,
+    ) -> Result<Confirmation, Error> {
+        let ask = |validator| {
+            let (ticket, content) = (send(validator), outgoing.content.clone());
+            async move {
+                let confirmation = Some(ticket.answer().await?).filter(|receipt| receipt.is_for(&content));
+                confirmation.ok_or_else(|| Setback::lie("the receipt is that of another submission"))
+            }
+        };
+        self.race(Plan { kind: Kind::Submit, prefer, width: 1 }, ask, Verdict::Done).await
+    }
+}
+
+/// The parts that have gone ahead to one validator, starting with the next to be confirmed.
+#[derive(Default)]
+struct Pipeline {
+    validator: Option<ValidatorId>,
+    tickets: VecDeque<Ticket>,
+}
+
+impl Pipeline {
+    /// Has the front of `parts` on its way to `validator`, and returns the ticket of the first.
+    fn advance(&mut self, client: &Client, validator: ValidatorId, parts: &[Outgoing]) -> Ticket {
+        if self.validator.replace(validator) != Some(validator) {
+            self.tickets.clear();
+        }
+        let mut bytes = 0;
+        let window = parts.iter().take_while(|part| {
+            bytes += part.bytes.len();
+            bytes <= SERIES_BYTES_AHEAD
+        });
+        let unsent = window.skip(self.tickets.len());
+        self.tickets.extend(unsent.map(|part| client.link(validator).send(part.bytes.clone())));
+        self.tickets.pop_front().expect("the window holds the largest submission")
+    }
+}
