@@ -35,18 +35,28 @@ pub struct Accounts {
 
 impl Client {
     /// The account at `height`, or else in a state no older than any block that this client has seen.
-    pub async fn account(&self, account: AccountId, height: Option<Height>) -> Result<(Height, Account), Error> {
+    pub async fn account(
+        &self,
+        account: AccountId,
+        height: Option<Height>,
+    ) -> Result<(Height, Account), Error> {
         let read = self.accounts(&[account], height, Proofs::Checked).await?;
         Ok((read.height, read.accounts[0]))
     }
 
     /// Any number of accounts, all at one height. If one does not exist, the read fails.
-    pub async fn accounts(&self, accounts: &[AccountId], height: Option<Height>, proofs: Proofs) -> Result<Accounts, Error> {
+    pub async fn accounts(
+        &self,
+        accounts: &[AccountId],
+        height: Option<Height>,
+        proofs: Proofs,
+    ) -> Result<Accounts, Error> {
         let height = match (height, proofs) {
             (None, Proofs::Witnessed) => Some(self.latest_header().await?.height),
             _ => height,
         };
-        let mut pages = accounts.chunks(if proofs == Proofs::Checked { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX });
+        let mut pages =
+            accounts.chunks(if proofs == Proofs::Checked { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX });
         let mut all = self.page(pages.next().unwrap_or_default(), height, proofs).await?;
         let height = Some(all.height);
         let rest: Vec<_> = pages.map(|page| self.page(page, height, proofs)).collect();
@@ -80,14 +90,21 @@ impl Client {
         let judge = |answer: Accounts| {
             answers.push(answer);
             match self.witnesses() - answers.len() {
-                0 => Verdict::Done(answers.drain(..).max_by_key(|answer| answer.height).expect("one was added")),
+                0 => Verdict::Done(
+                    answers.drain(..).max_by_key(|answer| answer.height).expect("one was added"),
+                ),
                 more => Verdict::Needs(more),
             }
         };
         self.put(question, self.witnesses(), judge).await
     }
 
-    async fn page(&self, accounts: &[AccountId], height: Option<Height>, proofs: Proofs) -> Result<Accounts, Error> {
+    async fn page(
+        &self,
+        accounts: &[AccountId],
+        height: Option<Height>,
+        proofs: Proofs,
+    ) -> Result<Accounts, Error> {
         let mut words: Vec<Accounts> = Vec::new();
         let judge = |answer: Accounts| {
             let agreeing = 1 + words.iter().filter(|word| **word == answer).count();
@@ -110,7 +127,12 @@ impl Client {
         Arc::new(Question { request, floor: self.height_seen(), client: self.clone() })
     }
 
-    async fn put(&self, question: Arc<Question>, width: usize, judge: impl FnMut(Accounts) -> Verdict<Accounts>) -> Result<Accounts, Error> {
+    async fn put(
+        &self,
+        question: Arc<Question>,
+        width: usize,
+        judge: impl FnMut(Accounts) -> Verdict<Accounts>,
+    ) -> Result<Accounts, Error> {
         let first = question.request.accounts.first();
         let prefer = first.and_then(|account| self.validator_for(Scope::Account(AccountId(*account))));
         let ask = |validator| question.clone().ask(self.link(validator).clone());
@@ -130,7 +152,9 @@ impl Question {
         let reply = link.api.clone().get_accounts(self.request.clone()).await?.into_inner();
         let (height, floor) = (Height(reply.height), self.floor);
         let latest = self.request.height.is_none();
-        if reply.accounts.len() != self.request.accounts.len() || self.request.height.is_some_and(|asked| asked != height.0) {
+        if reply.accounts.len() != self.request.accounts.len()
+            || self.request.height.is_some_and(|asked| asked != height.0)
+        {
             return Err(Setback::lie("it answers another question"));
         }
         if latest && height < floor {

@@ -87,7 +87,12 @@ impl Chain {
     }
 
     /// Proves the header at `height` by an encoded [`Finality`].
-    pub async fn prove_at(&self, height: Height, finality: &[u8], source: &Api) -> Result<Arc<Sealed>, Setback> {
+    pub async fn prove_at(
+        &self,
+        height: Height,
+        finality: &[u8],
+        source: &Api,
+    ) -> Result<Arc<Sealed>, Setback> {
         let proved = self.prove(finality, source).await?;
         let sealed = proved.into_iter().find(|sealed| sealed.header().height == height);
         Ok(sealed.ok_or(ProofError::WrongBlock { height })?)
@@ -119,7 +124,9 @@ impl Chain {
 
     fn known(&self, headers: &[Header]) -> Option<Vec<Arc<Sealed>>> {
         let recent = self.recent.read();
-        let find = |header: &Header| recent.by_height.get(&header.height).filter(|known| known.header() == header).cloned();
+        let find = |header: &Header| {
+            recent.by_height.get(&header.height).filter(|known| known.header() == header).cloned()
+        };
         headers.iter().map(find).collect()
     }
 

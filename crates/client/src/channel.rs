@@ -21,7 +21,11 @@ pub(crate) fn open_all(network: &Network) -> Result<Vec<Api>, Error> {
     let tls = network.tls.as_ref().map(tls_config).transpose()?;
     let open = |validator: ValidatorId| {
         let address = &network.validators[validator.index()].api;
-        open(address, tls.clone()).map_err(|reason| Error::Address { validator, address: address.clone(), reason })
+        open(address, tls.clone()).map_err(|reason| Error::Address {
+            validator,
+            address: address.clone(),
+            reason,
+        })
     };
     network.committee().validators().map(open).collect()
 }
@@ -42,12 +46,14 @@ fn open(address: &str, tls: Option<ClientTlsConfig>) -> Result<Api, String> {
         .http2_keep_alive_interval(KEEP_ALIVE)
         .keep_alive_timeout(KEEP_ALIVE);
     let endpoint = match tls {
-        Some(tls) => endpoint
-            .tls_config(tls)
-            .map_err(|_| "api-ca.pem, client.pem and client.key must be PEM, with a key that fits the certificate")?,
+        Some(tls) => endpoint.tls_config(tls).map_err(
+            |_| "api-ca.pem, client.pem and client.key must be PEM, with a key that fits the certificate",
+        )?,
         None if endpoint.uri().host().is_some_and(is_loopback) => endpoint,
         None => {
-            return Err("off loopback, the network's folder needs api-ca.pem, client.pem and client.key".into());
+            return Err(
+                "off loopback, the network's folder needs api-ca.pem, client.pem and client.key".into()
+            );
         }
     };
     Ok(ValidatorClient::new(endpoint.connect_lazy()).max_decoding_message_size(REPLY_BYTES_MAX))

@@ -50,7 +50,9 @@ impl Follower {
             match self.open().await {
                 Ok(Some((source, block))) => return Ok(self.advance(source, block)),
                 Ok(None) => served_at = Instant::now(),
-                Err(error) if matches!(error, Error::Pruned { .. }) || served_at.elapsed() > self.client.timeout => {
+                Err(error)
+                    if matches!(error, Error::Pruned { .. }) || served_at.elapsed() > self.client.timeout =>
+                {
                     return Err(error);
                 }
                 Err(_) => sleep(REOPEN_PAUSE).await,
@@ -67,7 +69,8 @@ impl Follower {
     async fn open(&self) -> Result<Option<(Source, FinalBlock)>, Error> {
         let height = self.next_height;
         let open = |link: Arc<Link>| async move {
-            let blocks = link.api.clone().follow_blocks(Span { from_height: height.0, until_height: None }).await?;
+            let blocks =
+                link.api.clone().follow_blocks(Span { from_height: height.0, until_height: None }).await?;
             Ok((link, blocks.into_inner()))
         };
         let mut source = self.client.read(Some(self.client.any_validator()), open).await?;

@@ -67,7 +67,8 @@ impl Health {
     pub fn record_answer(&self, validator: ValidatorId, wait: Duration) {
         let samples = SAMPLES_MAX.min(self.answers.fetch_add(1, Relaxed) + 1);
         let sample = wait.min(2 * self.patience()).as_nanos() as u64;
-        self.normal_wait_ns.store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
+        self.normal_wait_ns
+            .store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
         self.standings[validator.index()].has_answered.store(true, Relaxed);
     }
 

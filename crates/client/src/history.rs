@@ -24,7 +24,8 @@ impl FinalBlock {
         let block: Block = decode(&reply.block)?;
         let sealed = link.chain.prove_at(height, &reply.finality, &link.api).await?;
         let header = sealed.header();
-        let whole = block.entries.len() == header.entries as usize && block.tree().root() == header.entries_root;
+        let whole =
+            block.entries.len() == header.entries as usize && block.tree().root() == header.entries_root;
         if block.header != *header || !whole {
             return Err(Setback::lie(format!("block {height} differs from what is certified")));
         }
@@ -36,7 +37,11 @@ impl Client {
     pub async fn block(&self, height: Height) -> Result<FinalBlock, Error> {
         if height == Height(0) {
             let header = self.network().genesis.header();
-            return Ok(FinalBlock { hash: header.hash(), block: Block { header, entries: Vec::new() }, finality: None });
+            return Ok(FinalBlock {
+                hash: header.hash(),
+                block: Block { header, entries: Vec::new() },
+                finality: None,
+            });
         }
         self.read(None, |link| async move { block(&link, height).await }).await
     }
@@ -51,7 +56,8 @@ impl Client {
         if self.epochs().current().config.number < epoch {
             self.read(None, |link| async move { link.chain.learn_epoch(epoch, &link.api).await }).await?;
         }
-        let not_found = |error: ProofError| Error::Refused { cause: Cause::NotFound, detail: error.to_string() };
+        let not_found =
+            |error: ProofError| Error::Refused { cause: Cause::NotFound, detail: error.to_string() };
         self.epochs().get(epoch).cloned().map_err(not_found)
     }
 
@@ -88,7 +94,9 @@ async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confir
     let content = &confirmation.entry().submission.content;
     let matches = match &lookup {
         Lookup::Id(id) => content.id == *id,
-        Lookup::Name { label, part } => content.name.as_ref().is_some_and(|name| name.label == *label && name.part == *part),
+        Lookup::Name { label, part } => {
+            content.name.as_ref().is_some_and(|name| name.label == *label && name.part == *part)
+        }
     };
     if !matches || content.scope() != scope {
         return Err(Setback::lie("the receipt is that of another submission"));

@@ -81,7 +81,8 @@ impl Link {
             return;
         }
         let (link, generation) = (self.clone(), outbox.generation);
-        let requests = futures_util::stream::poll_fn(move |context| link.next_request(generation, context.waker()));
+        let requests =
+            futures_util::stream::poll_fn(move |context| link.next_request(generation, context.waker()));
         let link = self.clone();
         let read = async move {
             let Err(setback) = stream::run(&link, requests).await;

@@ -37,7 +37,11 @@ pub struct Credentials {
 impl Credentials {
     /// Where a network's folder keeps them.
     pub fn in_folder(folder: &Path) -> Self {
-        Self { ca: folder.join("api-ca.pem"), certificate: folder.join("client.pem"), key: folder.join("client.key") }
+        Self {
+            ca: folder.join("api-ca.pem"),
+            certificate: folder.join("client.pem"),
+            key: folder.join("client.key"),
+        }
     }
 }
 

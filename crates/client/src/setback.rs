@@ -12,10 +12,18 @@ const DETAIL_CHARS_MAX: usize = 300;
 #[derive(Clone, Debug)]
 pub(crate) enum Setback {
     /// `sent` is false only if the request certainly did not leave this process.
-    Unreachable { reason: String, sent: bool },
-    Refused { cause: Cause, detail: String },
+    Unreachable {
+        reason: String,
+        sent: bool,
+    },
+    Refused {
+        cause: Cause,
+        detail: String,
+    },
     /// An answer that no honest validator gives.
-    Lie { reason: String },
+    Lie {
+        reason: String,
+    },
 }
 
 impl Setback {

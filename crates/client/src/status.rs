@@ -59,7 +59,9 @@ impl Overview {
         let (ahead, behind) = (now() - network_time, network_time - now());
         if ahead > ID_EARLY_MAX || behind > ID_LATE_MAX / 2 {
             let seconds = ahead.max(behind).as_secs();
-            return Err(Setback::unreachable(format!("this machine's clock is {seconds} s off the network's")));
+            return Err(Setback::unreachable(format!(
+                "this machine's clock is {seconds} s off the network's"
+            )));
         }
         Ok(())
     }
@@ -90,8 +92,10 @@ impl Client {
     /// handshake. Returns how many did.
     pub async fn connect(&self) -> usize {
         let hasty = &self.with_timeout(CONNECT_WAIT_MAX);
-        let connect = |validator| async move { hasty.status(validator).await.map(|_| self.link(validator).open()) };
-        let wanted = self.network().committee().validators().filter(|v| self.only.is_none_or(|only| only == *v));
+        let connect =
+            |validator| async move { hasty.status(validator).await.map(|_| self.link(validator).open()) };
+        let wanted =
+            self.network().committee().validators().filter(|v| self.only.is_none_or(|only| only == *v));
         join_all(wanted.map(connect)).await.iter().flatten().count()
     }
 

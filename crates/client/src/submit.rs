@@ -42,7 +42,11 @@ impl Client {
 
     /// Sends `submission`, to other validators too if need be, until it has a checked receipt. It starts
     /// at `prefer`, or else at the validator of the payer's member. Calls may run in any number at once.
-    pub async fn submit(&self, submission: &Submission, prefer: Option<ValidatorId>) -> Result<Confirmation, Error> {
+    pub async fn submit(
+        &self,
+        submission: &Submission,
+        prefer: Option<ValidatorId>,
+    ) -> Result<Confirmation, Error> {
         let outgoing = Outgoing::new(submission)?;
         let prefer = self.first_choice(&outgoing.content, prefer)?;
         self.confirm(&outgoing, prefer, |validator| self.link(validator).send(outgoing.bytes.clone())).await
@@ -77,7 +81,11 @@ impl Client {
         Ok(())
     }
 
-    fn first_choice(&self, content: &Content, prefer: Option<ValidatorId>) -> Result<Option<ValidatorId>, Error> {
+    fn first_choice(
+        &self,
+        content: &Content,
+        prefer: Option<ValidatorId>,
+    ) -> Result<Option<ValidatorId>, Error> {
         let choice = prefer.or_else(|| self.validator_for(content.scope()));
         choice.map(|validator| self.checked_link(validator).map(|_| validator)).transpose()
     }

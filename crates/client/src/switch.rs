@@ -34,12 +34,16 @@ impl Client {
             None => self.epoch(newest.epoch).await?.config.model,
         };
         let hasty = self.with_timeout(SURVEY_WAIT_MAX.min(self.timeout));
-        let asked = committee.validators().filter(|validator| self.only.is_none_or(|only| only == *validator));
+        let asked =
+            committee.validators().filter(|validator| self.only.is_none_or(|only| only == *validator));
         let views = join_all(asked.map(|validator| hasty.overview(validator))).await;
         let is_able = |validator: &ValidatorId| {
-            let verdicts = views.iter().flatten().filter_map(|view| view.peers.iter().find(|peer| peer.validator == *validator));
-            let (yes, no): (Vec<_>, Vec<_>) =
-                verdicts.partition(|peer| peer.live && peer.voting && peer.protocols.contains(&switch.protocol));
+            let verdicts = views
+                .iter()
+                .flatten()
+                .filter_map(|view| view.peers.iter().find(|peer| peer.validator == *validator));
+            let (yes, no): (Vec<_>, Vec<_>) = verdicts
+                .partition(|peer| peer.live && peer.voting && peer.protocols.contains(&switch.protocol));
             yes.len() > no.len()
         };
         let able = committee.validators().filter(is_able).collect();
@@ -47,7 +51,13 @@ impl Client {
     }
 
     /// Submits a motion in the name of `member`, whose operator key `key` is.
-    pub async fn submit_motion(&self, motion: ApprovedMotion, member: ValidatorId, key: &SecretKey, prefer: Option<ValidatorId>) -> Result<Confirmation, Error> {
+    pub async fn submit_motion(
+        &self,
+        motion: ApprovedMotion,
+        member: ValidatorId,
+        key: &SecretKey,
+        prefer: Option<ValidatorId>,
+    ) -> Result<Confirmation, Error> {
         let action = Action::Member { member, order: MemberOrder::Switch(Box::new(motion)) };
         self.submit(&self.sign(key, None, action), prefer).await
     }
@@ -61,7 +71,8 @@ impl Client {
         let approve = |member| (member, motion.approve(self.network_id(), &operator(member)));
         let approvals = self.network().committee().validators().map(approve).collect();
         let member = self.ready(None).await?;
-        let confirmation = self.submit_motion(ApprovedMotion { motion, approvals }, member, &operator(member), None).await?;
+        let confirmation =
+            self.submit_motion(ApprovedMotion { motion, approvals }, member, &operator(member), None).await?;
         match confirmation.outcomes()[0] {
             outcome if outcome.is_success() => Ok(confirmation),
             outcome => Err(Error::Rejected { outcome }),

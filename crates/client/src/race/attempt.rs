@@ -33,7 +33,11 @@ impl Attempt {
         health.record_answer(self.validator, wait);
     }
 
-    pub fn run_unwatched<T>(self, answer: impl Future<Output = Result<T, Setback>> + Send + 'static, health: Arc<Health>) {
+    pub fn run_unwatched<T>(
+        self,
+        answer: impl Future<Output = Result<T, Setback>> + Send + 'static,
+        health: Arc<Health>,
+    ) {
         tokio::spawn(async move {
             if let Ok(Ok(_)) = timeout(health.patience(), answer).await {
                 health.pardon(self.validator);
@@ -51,7 +55,11 @@ impl<T> Default for Attempts<T> {
 }
 
 impl<T: Send + 'static> Attempts<T> {
-    pub fn push(&mut self, attempt: Attempt, answer: impl Future<Output = Result<T, Setback>> + Send + 'static) {
+    pub fn push(
+        &mut self,
+        attempt: Attempt,
+        answer: impl Future<Output = Result<T, Setback>> + Send + 'static,
+    ) {
         self.0.push((attempt, Box::pin(answer)));
     }
 

@@ -153,10 +153,12 @@ where
         }
     }
 
-    /// Like `pick`, but a submission starts another round when all have been asked.
+    /// Like `pick`, but a submission starts another round when all have been asked. While only suspects are
+    /// left, it takes turns between them, who may have recovered, and the others, who may have room by now.
     fn pick_again(&mut self) -> Option<ValidatorId> {
-        let worth_asking = self.pick().is_some_and(|validator| !self.health.is_suspected(validator));
-        if self.kind == Kind::Submit && !worth_asking && (self.pick().is_none() || self.pauses % 2 == 0) {
+        let suspects_turn = self.pauses % 2 == 1;
+        let spent = self.pick().is_none_or(|next| self.health.is_suspected(next) && !suspects_turn);
+        if self.kind == Kind::Submit && spent {
             self.asked = self.running.validators().chain(self.tally.refusers()).collect();
         }
         self.pick()
@@ -263,7 +265,10 @@ where
 
     /// Rule 5, and rule 2 for refusals that the answer has shown to be the refuser's fault.
     fn won_by<U>(self, winner: Attempt, result: U) -> U {
-        self.tally.refusers().chain(self.tally.laggards()).for_each(|validator| self.health.suspect(validator));
+        self.tally
+            .refusers()
+            .chain(self.tally.laggards())
+            .for_each(|validator| self.health.suspect(validator));
         self.running.blame_overtaken(winner, self.health);
         result
     }

@@ -20,7 +20,10 @@ pub(super) struct Tally {
 /// Whether every honest validator would give this refusal, and asking again would not help.
 fn is_final(cause: Cause) -> bool {
     use Cause::*;
-    matches!(cause, NotFound | Malformed | TooLarge | BadSignature | Conflict | Expired | UnknownPayer | Unauthorised)
+    matches!(
+        cause,
+        NotFound | Malformed | TooLarge | BadSignature | Conflict | Expired | UnknownPayer | Unauthorised
+    )
 }
 
 impl Tally {
@@ -68,8 +71,10 @@ impl Tally {
 
     /// `silent` is a validator whose answer is still outstanding.
     pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
-        let describe = |(validator, setback): &(ValidatorId, Setback)| format!("validator {validator} {setback}");
-        let spoken = self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
+        let describe =
+            |(validator, setback): &(ValidatorId, Setback)| format!("validator {validator} {setback}");
+        let spoken =
+            self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
         let detail = spoken
             .map(describe)
             .or(silent.map(|validator| format!("validator {validator} has not answered")))
