@@ -1,6 +1,26 @@
 //! Authenticated links between validators.
+//!
+//! A [`Connector`] dials, accepts and authenticates on a thread of its own, so strangers never reach the
+//! thread that votes. That thread drives a [`Transport`]:
+//!
+//! 1. [`Transport::poll`] sleeps until there is work, and hands over frames in fair turns.
+//! 2. [`Transport::send`] queues the answers.
+//! 3. [`Transport::flush`] writes them, with one system call for each connection.
 
-#[expect(dead_code)]
+mod alarm;
+mod connector;
+mod fairness;
+mod hello;
+mod inbox;
+mod lobby;
+mod outbox;
+mod stream;
+mod tls;
+mod transport;
 mod wan;
 
+pub use connector::{Connection, Connector, Link, Options};
+pub use hello::{LinkError, Refusal};
+pub use mio::Waker;
+pub use transport::{Counters, Event, Transport};
 pub use wan::{Wan, WanError};

@@ -1,0 +1,257 @@
+//! What two validators say between the TLS handshake and the first frame.
+//!
+//! 1. The dialler sends its [`Hello`], and the other answers with its own.
+//! 2. Each sends a [`Verdict`] on the other's key, by the newest epoch that it knows.
+//! 3. One that finds an unknown key on a peer in a later epoch asks for the handoffs in between, checks
+//!    them, and judges again. So a validator with only the genesis can reach peers that all have new keys.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use switchyard_engine::wire::WIRE_VERSION;
+use switchyard_types::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Join, Take};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio_rustls::TlsStream;
+
+const HELLO_BYTES_MAX: usize = 1 << 10;
+/// What a stranger may make TLS buffer beyond the message that is expected of it.
+const TLS_BYTES_MAX: usize = 6 << 10;
+/// An estimate of the keys and the transcript that TLS keeps.
+const TLS_STATE_BYTES: usize = 4 << 10;
+/// Covers a validator's key, its rejoin and its seal.
+const HANDOFF_BYTES_PER_VALIDATOR: usize = 128;
+
+/// A socket from which only a set number of bytes can be read.
+pub(crate) type Metered<'a> = Join<Take<ReadHalf<'a>>, WriteHalf<'a>>;
+
+pub(crate) fn metered(socket: &mut TcpStream) -> Metered<'_> {
+    let (reader, writer) = socket.split();
+    tokio::io::join(reader.take(TLS_BYTES_MAX as u64), writer)
+}
+
+/// The memory that one unauthenticated connection may hold.
+pub(crate) fn handshake_bytes(committee: Committee) -> usize {
+    TLS_STATE_BYTES + TLS_BYTES_MAX + handoff_bytes_max(committee)
+}
+
+fn handoff_bytes_max(committee: Committee) -> usize {
+    HELLO_BYTES_MAX + committee.size() * HANDOFF_BYTES_PER_VALIDATOR
+}
+
+/// The version comes first in every version, so that any two can refuse each other clearly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    pub version: u16,
+    pub network: [u8; 32],
+    pub epoch: EpochNumber,
+    pub from: ValidatorId,
+    pub to: ValidatorId,
+    pub bulk: bool,
+    /// The same on both connections of one link.
+    pub attempt: u64,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+enum Verdict {
+    Accept,
+    Prove,
+    Refuse(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    #[error("the address given for validator {expected} leads to validator {found}")]
+    WrongAddress { expected: ValidatorId, found: ValidatorId },
+    #[error("the key that validator {validator} shows is not its key in epoch {epoch}")]
+    WrongKey { validator: ValidatorId, epoch: EpochNumber },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(
+        "the peer speaks wire version {theirs} and this validator speaks {WIRE_VERSION}: upgrade the older"
+    )]
+    Version { theirs: u16 },
+    #[error("the peer belongs to network {theirs} and this validator to {ours}: compare their genesis files")]
+    Network { theirs: NetworkId, ours: NetworkId },
+    #[error("refused the peer: {0}")]
+    Refused(Refusal),
+    #[error("refused by the peer: {0}")]
+    RefusedByPeer(Refusal),
+    #[error("the peer's proof of a later epoch is wrong: {0}")]
+    Proof(#[from] ProofError),
+    #[error("the peer announced {bytes} bytes where at most {bytes_max} are allowed")]
+    Oversized { bytes: usize, bytes_max: usize },
+    #[error("the peer broke the order of the handshake")]
+    OutOfTurn,
+    #[error("the peer did not answer in time")]
+    Silent,
+    #[error("the peer does not read what it is sent")]
+    Deaf,
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("the peer connected anew")]
+    Replaced,
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub(crate) struct Greeting<'a> {
+    pub stream: TlsStream<Metered<'a>>,
+    pub me: ValidatorId,
+    pub epochs: &'a Mutex<EpochChain>,
+}
+
+impl Greeting<'_> {
+    /// Returns the peer's key.
+    pub async fn open(&mut self, to: ValidatorId, bulk: bool, attempt: u64) -> Result<PublicKey, LinkError> {
+        let ours = self.hello(Hello { to, bulk, attempt, ..Hello::default() });
+        self.write(&ours).await?;
+        let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?)?;
+        self.settle(&ours, &theirs).await
+    }
+
+    /// Returns the peer's hello and its key.
+    pub async fn answer(&mut self) -> Result<(Hello, PublicKey), LinkError> {
+        let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?);
+        let echo = theirs.as_ref().map_or(Hello::default(), |theirs| Hello { to: theirs.from, ..*theirs });
+        let ours = self.hello(echo);
+        self.write(&ours).await?;
+        let theirs = theirs?;
+        Ok((theirs, self.settle(&ours, &theirs).await?))
+    }
+
+    fn hello(&self, rest: Hello) -> Hello {
+        let epochs = self.epochs.lock();
+        let (network, epoch) = (epochs.network().0, epochs.current().config.number);
+        Hello { version: WIRE_VERSION, network, epoch, from: self.me, ..rest }
+    }
+
+    async fn settle(&mut self, ours: &Hello, theirs: &Hello) -> Result<PublicKey, LinkError> {
+        if theirs.network != ours.network {
+            return Err(LinkError::Network { theirs: Digest(theirs.network), ours: Digest(ours.network) });
+        }
+        let mut judged = self.judge(ours, theirs);
+        let needs_proof = matches!(judged, Err(Refusal::WrongKey { .. })) && theirs.epoch > ours.epoch;
+        self.write(&if needs_proof { Verdict::Prove } else { verdict(judged) }).await?;
+        let mut answer = self.read(HELLO_BYTES_MAX).await?;
+        match answer {
+            Verdict::Accept if needs_proof => {
+                self.learn_epochs(ours.epoch, theirs.epoch).await?;
+                judged = self.judge(ours, theirs);
+                self.write(&verdict(judged)).await?;
+            }
+            Verdict::Prove if judged.is_ok() => {
+                self.prove_epochs(theirs.epoch, ours.epoch).await?;
+                answer = self.read(HELLO_BYTES_MAX).await?;
+            }
+            _ => {}
+        }
+        let key = judged.map_err(LinkError::Refused)?;
+        match answer {
+            Verdict::Accept => Ok(key),
+            Verdict::Refuse(refusal) => Err(LinkError::RefusedByPeer(refusal)),
+            Verdict::Prove => Err(LinkError::OutOfTurn),
+        }
+    }
+
+    fn judge(&self, ours: &Hello, theirs: &Hello) -> Result<PublicKey, Refusal> {
+        for (expected, found) in [(ours.to, theirs.from), (theirs.to, ours.from)] {
+            if expected != found {
+                return Err(Refusal::WrongAddress { expected, found });
+            }
+        }
+        let key = crate::tls::peer_key(self.stream.get_ref().1);
+        check_key(&self.epochs.lock(), theirs.from, key)
+    }
+
+    async fn prove_epochs(&mut self, from: EpochNumber, to: EpochNumber) -> Result<(), LinkError> {
+        for epoch in from.0.max(1)..to.0 {
+            let handoff = self.epochs.lock().handoffs()[epoch as usize - 1].clone();
+            self.write(&handoff).await?;
+        }
+        Ok(())
+    }
+
+    /// What it learns is kept, so a chain too long for one handshake is finished by the next.
+    async fn learn_epochs(&mut self, from: EpochNumber, to: EpochNumber) -> Result<(), LinkError> {
+        let bytes_max = handoff_bytes_max(self.epochs.lock().current().committee());
+        for epoch in from.0..to.0 {
+            let handoff: Handoff = self.read(bytes_max).await?;
+            if handoff.header.epoch.0 != epoch {
+                return Err(LinkError::OutOfTurn);
+            }
+            let mut epochs = self.epochs.lock();
+            if epochs.current().config.number.0 == epoch {
+                epochs.extend(&handoff)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write(&mut self, message: &impl BorshSerialize) -> io::Result<()> {
+        self.stream.write_all(&encode(&encode(message))).await?;
+        self.stream.flush().await
+    }
+
+    async fn read<T: BorshDeserialize>(&mut self, bytes_max: usize) -> Result<T, LinkError> {
+        Ok(borsh::from_slice(&self.read_bytes(bytes_max).await?)?)
+    }
+
+    async fn read_bytes(&mut self, bytes_max: usize) -> Result<Vec<u8>, LinkError> {
+        self.stream.get_mut().0.reader_mut().set_limit((bytes_max + TLS_BYTES_MAX) as u64);
+        let bytes = self.stream.read_u32_le().await? as usize;
+        if bytes > bytes_max {
+            return Err(LinkError::Oversized { bytes, bytes_max });
+        }
+        let mut message = vec![0; bytes];
+        self.stream.read_exact(&mut message).await?;
+        Ok(message)
+    }
+}
+
+pub(crate) fn check_key(
+    epochs: &EpochChain,
+    validator: ValidatorId,
+    key: Option<PublicKey>,
+) -> Result<PublicKey, Refusal> {
+    let config = &epochs.current().config;
+    key.filter(|key| config.validators.get(validator.index()) == Some(key))
+        .ok_or(Refusal::WrongKey { validator, epoch: config.number })
+}
+
+fn verdict(judged: Result<PublicKey, Refusal>) -> Verdict {
+    judged.map_or_else(Verdict::Refuse, |_| Verdict::Accept)
+}
+
+fn decode_hello(bytes: &[u8]) -> Result<Hello, LinkError> {
+    match u16::deserialize(&mut &*bytes)? {
+        WIRE_VERSION => Ok(borsh::from_slice(bytes)?),
+        theirs => Err(LinkError::Version { theirs }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_keeps_its_layout() {
+        let (from, to) = (ValidatorId(3), ValidatorId(4));
+        let hello =
+            Hello { version: 1, network: [7; 32], epoch: EpochNumber(2), from, to, bulk: true, attempt: 5 };
+        let bytes =
+            [&[1, 0][..], &[7; 32], &2u64.to_le_bytes(), &[3, 0, 4, 0, 1], &5u64.to_le_bytes()].concat();
+        assert_eq!(decode_hello(&bytes).unwrap(), hello);
+    }
+
+    #[test]
+    fn another_version_is_named_whatever_follows_it() {
+        assert!(matches!(decode_hello(&[9, 0, 0xff]), Err(LinkError::Version { theirs: 9 })));
+    }
+}

@@ -1,0 +1,103 @@
+//! One connection's frames that wait to be written, or to cross the emulated network.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use crate::wan::Path;
+
+struct Waiting {
+    frame: Bytes,
+    due: Instant,
+    lost: bool,
+}
+
+/// Frames leave in order, as TCP would deliver them: a late one holds up those behind it.
+pub(crate) struct Outbox {
+    waiting: VecDeque<Waiting>,
+    bytes: usize,
+    path: Path,
+}
+
+impl Outbox {
+    pub fn new(path: Path) -> Self {
+        Self { waiting: VecDeque::new(), bytes: 0, path }
+    }
+
+    /// The memory that `frame` takes while it waits.
+    pub fn charge(frame: &Bytes) -> usize {
+        frame.len() + size_of::<Waiting>()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Tells `wake_at` of each time at which something may become due.
+    pub fn push(&mut self, now: Instant, frame: Bytes, mut wake_at: impl FnMut(Instant)) {
+        if let Some(previous) = self.waiting.back_mut().filter(|previous| previous.lost) {
+            previous.due = previous.due.min(now + self.path.fast_recovery());
+            wake_at(previous.due);
+        }
+        let lost = self.path.loses(frame.len());
+        let mut due = now + self.path.delay();
+        if lost {
+            due += self.path.timeout_recovery();
+        }
+        wake_at(due);
+        self.bytes += Self::charge(&frame);
+        self.waiting.push_back(Waiting { frame, due, lost });
+    }
+
+    pub fn has_due(&self, by: Instant) -> bool {
+        self.waiting.front().is_some_and(|first| first.due <= by)
+    }
+
+    pub fn pop_due(&mut self, by: Instant) -> Option<Bytes> {
+        let first = self.waiting.pop_front_if(|first| first.due <= by)?;
+        self.bytes -= Self::charge(&first.frame);
+        Some(first.frame)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use switchyard_types::ValidatorId;
+
+    use super::*;
+    use crate::Wan;
+
+    /// Sends a frame every `gap_ms` over an 80 ms round trip, and returns each one's delay in milliseconds.
+    fn delays(settings: &str, gap_ms: u64) -> Vec<u64> {
+        let wan = Wan::parse(&format!("regions = ['a']\nround_trip_ms = [[80]]\n{settings}")).unwrap();
+        let mut outbox = Outbox::new(wan.path(ValidatorId(0), ValidatorId(1)));
+        let (start, mut delays) = (Instant::now(), Vec::new());
+        for ms in 0..500 * gap_ms {
+            let now = start + Duration::from_millis(ms);
+            if ms % gap_ms == 0 {
+                outbox.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()), |_| {});
+            }
+            while let Some(frame) = outbox.pop_due(now) {
+                let sent = u64::from_le_bytes(frame[..].try_into().unwrap());
+                assert_eq!(sent, delays.len() as u64 * gap_ms, "frames keep their order");
+                delays.push(ms - sent);
+            }
+        }
+        delays
+    }
+
+    #[test]
+    fn a_frame_takes_half_the_round_trip_plus_jitter() {
+        assert!(delays("", 3).iter().all(|&delay| delay == 40));
+        assert!(delays("jitter_ms = 20", 3).iter().all(|delay| (40..=50).contains(delay)));
+    }
+
+    #[test]
+    fn a_lost_frame_is_recovered_sooner_when_others_follow() {
+        assert_eq!(delays("loss_percent = 10", 400).into_iter().max(), Some(40 + 280));
+        assert_eq!(delays("loss_percent = 10", 5).into_iter().max(), Some(5 + 140));
+    }
+}

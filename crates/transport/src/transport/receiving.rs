@@ -1,0 +1,121 @@
+//! Reads in turns: votes, then bulk data, then one peer that has used up its share.
+
+use std::time::{Duration, Instant};
+
+use switchyard_engine::wire::Lane;
+use switchyard_types::{Committee, ValidatorId};
+
+use super::{BULK_SLICE, Event, LANES, Links};
+use crate::LinkError;
+use crate::fairness::{Allowance, Line, thread_time};
+use crate::stream::TURN_BYTES;
+
+/// A peer's turn ends with the first frame past this.
+const TURN: Duration = Duration::from_micros(100);
+/// Charged in place of the system call, whose cost says more of the machine than of the peer.
+const READ_COST: Duration = Duration::from_micros(4);
+/// Charged for each frame, for work that it causes after it is handed over.
+const FRAME_COST: Duration = Duration::from_micros(2);
+
+pub(super) struct Receiving {
+    ready: [Line; 2],
+    /// By peer and lane, so that a busy member's batches do not use up its votes' turns.
+    allowances: Vec<[Allowance; 2]>,
+    throttled: [Line; 2],
+    reserve: Allowance,
+    scratch: Box<[u8]>,
+}
+
+impl Receiving {
+    pub fn new(now: Instant, committee: Committee) -> Self {
+        Self {
+            ready: Default::default(),
+            allowances: committee
+                .validators()
+                .map(|_| LANES.map(|_| Allowance::of_peer(now, committee)))
+                .collect(),
+            throttled: Default::default(),
+            reserve: Allowance::reserve(now),
+            scratch: vec![0; TURN_BYTES].into(),
+        }
+    }
+
+    pub fn notice(&mut self, peer: ValidatorId, lane: Lane) {
+        self.ready[lane as usize].join(peer);
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        let waiting = |lines: &[Line; 2]| lines.iter().any(|line| !line.is_empty());
+        if waiting(&self.ready) {
+            Some(now)
+        } else {
+            waiting(&self.throttled).then(|| self.reserve.usable_at(now))
+        }
+    }
+
+    pub fn serve(&mut self, links: &mut Links, deliver: &mut impl FnMut(Event<'_>)) {
+        for lane in LANES {
+            let start = Instant::now();
+            for _ in 0..self.ready[lane as usize].len() {
+                let now = Instant::now();
+                if lane == Lane::Bulk && now - start >= BULK_SLICE {
+                    break;
+                }
+                let peer = self.ready[lane as usize].next().expect("the line was counted");
+                if self.allowances[peer.index()][lane as usize].is_spent(now) {
+                    self.throttled[lane as usize].join(peer);
+                } else {
+                    let cost = self.take_turn(now, links, peer, lane, deliver);
+                    self.allowances[peer.index()][lane as usize].spend(now, cost);
+                }
+            }
+        }
+        let now = Instant::now();
+        if !self.reserve.is_spent(now) {
+            for lane in LANES {
+                let Some(peer) = self.throttled[lane as usize].next() else { continue };
+                links.counters.turns_throttled += 1;
+                let cost = self.take_turn(now, links, peer, lane, deliver);
+                self.reserve.spend(now, cost);
+            }
+        }
+    }
+
+    /// Returns what the turn cost.
+    fn take_turn(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        peer: ValidatorId,
+        lane: Lane,
+        deliver: &mut impl FnMut(Event<'_>),
+    ) -> Duration {
+        let Links { open, counters, .. } = links;
+        let Some(link) = &mut open[peer.index()] else { return Duration::ZERO };
+        let stream = &mut link.lanes[lane as usize];
+        let read = stream.read(now, &mut self.scratch);
+        let (start, mut cost) = (thread_time(), READ_COST);
+        let more: Result<bool, LinkError> = read.and_then(|bytes| {
+            counters.bytes_received += bytes.len() as u64;
+            stream.decrypt(bytes)?;
+            let end = Instant::now() + TURN;
+            while let Some(frame) = stream.inbox.pop()? {
+                cost += FRAME_COST;
+                if !frame.is_empty() {
+                    counters.frames_received += 1;
+                    deliver(Event::Frame { from: peer, frame });
+                }
+                if Instant::now() >= end {
+                    break;
+                }
+            }
+            stream.has_more_to_read()
+        });
+        match more {
+            Ok(true) => self.notice(peer, lane),
+            Ok(false) => {}
+            Err(error) => links.close(peer, &error),
+        }
+        cost + thread_time().saturating_sub(start)
+    }
+}

@@ -1,0 +1,170 @@
+mod fixture;
+
+use std::net::TcpStream;
+
+use bytes::Bytes;
+use fixture::*;
+use switchyard_engine::Recipient;
+use switchyard_engine::budget::HANDSHAKE_BYTES_MAX;
+use switchyard_engine::wire::Lane;
+use switchyard_transport::Options;
+use switchyard_types::*;
+
+#[test]
+fn frames_of_every_size_arrive_whole_and_in_order() {
+    let network = Network::new(2);
+    let mut nodes = [network.start(0), network.start(1)];
+    link(&mut nodes);
+    for lane in [Lane::Votes, Lane::Bulk] {
+        let sizes = [1, 4_092, 16_384, lane.frame_bytes_max(), 7, lane.frame_bytes_max(), 300];
+        let frame = |size| (0, (0..size).map(|byte| (byte % 251) as u8).collect::<Vec<_>>());
+        let sent = sizes.map(frame);
+        for (_, frame) in &sent {
+            nodes[0].transport.send(Recipient::Others, lane, &frame.clone().into());
+        }
+        run_until(&mut nodes, |[_, b]| b.frames.len() == sent.len());
+        assert!(std::mem::take(&mut nodes[1].frames) == sent);
+    }
+}
+
+#[test]
+fn a_restarted_peer_is_reported_down_and_then_up() {
+    let network = Network::new(2);
+    let mut nodes = [network.start(0), network.start(1)];
+    link(&mut nodes);
+    for restarted in [0, 1] {
+        nodes[1 - restarted].links.clear();
+        nodes[restarted] = network.start(restarted as u16);
+        link(&mut nodes);
+        let peer = restarted as u16;
+        assert!(nodes[1 - restarted].links.starts_with(&[(peer, false), (peer, true)]));
+    }
+}
+
+#[test]
+fn another_network_is_refused_by_name() {
+    let network = Network::new(2);
+    let epochs = EpochChain::new(&Genesis { name: "another".into(), ..network.genesis.clone() });
+    let words = format!("belongs to network {}", epochs.network());
+    let mut nodes = [network.start(0), Node::start(Options { epochs, ..network.options(1) })];
+    run_until(&mut nodes, |[a, _]| a.fails_with(1, &words));
+    assert!(nodes.iter().all(|node| node.links.is_empty()));
+}
+
+#[test]
+fn one_member_cannot_pose_as_another() {
+    for (impostor, words) in [(0, "refused by the peer: the key"), (1, "refused the peer: the key")] {
+        let network = Network::new(3);
+        let seed = |me| key_seed(if me == impostor { 2 } else { me }, 1);
+        let mut nodes = [0, 1].map(|me| Node::start(Options { key_seed: seed(me), ..network.options(me) }));
+        run_until(&mut nodes, |[a, _]| a.fails_with(1, words));
+        assert!(nodes.iter().all(|node| node.links.is_empty()));
+    }
+}
+
+#[test]
+fn swapped_addresses_are_explained() {
+    let network = Network::new(3);
+    let mut options = network.options(0);
+    options.peers.swap(1, 2);
+    let mut nodes = [Node::start(options), network.start(2)];
+    run_until(&mut nodes, |[a, _]| a.fails_with(1, "given for validator 1 leads to validator 2"));
+    assert!(nodes[0].links.is_empty());
+}
+
+#[test]
+fn a_validator_with_only_the_genesis_reaches_peers_whose_keys_have_all_changed() {
+    for laggard in [0, 1] {
+        let network = Network::new(2);
+        let epochs = |me| network.epochs(if me == laggard { 1 } else { 40 });
+        let options = |me| Options { key_seed: key_seed(me, 40), epochs: epochs(me), ..network.options(me) };
+        let mut nodes = [0, 1].map(|me| Node::start(options(me)));
+        link(&mut nodes);
+        nodes[0].transport.send(Recipient::Others, Lane::Votes, &Bytes::from_static(b"hello"));
+        run_until(&mut nodes, |[_, b]| b.frames == [(0, b"hello".to_vec())]);
+    }
+}
+
+#[test]
+fn a_later_epoch_does_not_excuse_a_wrong_key() {
+    let network = Network::new(2);
+    let ahead = Options { key_seed: key_seed(1, 2), epochs: network.epochs(3), ..network.options(1) };
+    let mut nodes =
+        [Node::start(Options { key_seed: key_seed(0, 3), ..network.options(0) }), Node::start(ahead)];
+    run_until(&mut nodes, |[a, _]| a.fails_with(1, "validator 1 shows is not its key in epoch 3"));
+    assert!(nodes.iter().all(|node| node.links.is_empty()));
+}
+
+#[test]
+fn a_replaced_key_loses_its_link() {
+    let network = Network::new(2);
+    let mut nodes = [network.start(0), network.start(1)];
+    link(&mut nodes);
+    nodes[0].transport.pin(&network.epochs(2));
+    run_until(&mut nodes, |[a, _]| a.fails_with(1, "not its key in epoch 2"));
+    assert_eq!(nodes[0].links, [(1, true), (1, false)]);
+}
+
+#[test]
+fn an_oversized_frame_ends_the_link_after_the_good_ones() {
+    let network = Network::new(2);
+    let (mut nodes, (_connector, links)) = ([network.start(0)], network.start_raw(1));
+    let mut link = links.recv_timeout(PATIENCE).unwrap();
+    write_raw(&mut link.votes, &[encode(&vec![9u8]), encode(&u32::MAX)].concat());
+    run_until(&mut nodes, |[a]| a.links.contains(&(1, false)));
+    assert_eq!(nodes[0].frames, [(1, vec![9])]);
+}
+
+#[test]
+fn a_peer_that_falls_silent_is_reported_down_but_an_idle_one_is_not() {
+    let network = Network::new(3);
+    let mut nodes = [network.start(0), network.start(1)];
+    link(&mut nodes);
+    let _silent = network.start_raw(2);
+    run_until(&mut nodes, |[a, _]| a.links.contains(&(2, false)));
+    assert!(!nodes[0].links.contains(&(1, false)));
+}
+
+#[test]
+fn a_peer_that_never_reads_fills_only_its_share_and_leaves_room_for_votes() {
+    let network = Network::new(2);
+    let (mut nodes, _deaf) = ([network.start(0)], network.start_raw(1));
+    run_until(&mut nodes, |[a]| a.is_linked(1));
+    let [Node { transport, budget, .. }] = &mut nodes;
+    let frame = Bytes::from(vec![0; 100_000]);
+    while transport.counters().frames_dropped == 0 {
+        transport.send(Recipient::Others, Lane::Bulk, &frame);
+        transport.flush();
+    }
+    transport.send(Recipient::Others, Lane::Votes, &frame.slice(..Lane::Votes.frame_bytes_max()));
+    assert_eq!(transport.counters().frames_dropped, 1);
+    let [_, (_, outbound), _] = transport.buffered_bytes();
+    assert!((budget.outbound_bytes_per_peer / 2..=budget.outbound_bytes_per_peer).contains(&outbound));
+}
+
+#[test]
+fn a_vote_overtakes_another_peers_backlog() {
+    const BACKLOG: usize = 10_000;
+    let network = Network::new(3);
+    let (mut nodes, raw) = ([network.start(2)], [network.start_raw(0), network.start_raw(1)]);
+    run_until(&mut nodes, |[c]| c.is_linked(0) && c.is_linked(1));
+    let [mut flooder, mut honest] =
+        raw.each_ref().map(|(_, links)| links.iter().find(|link| link.peer.0 == 2).unwrap());
+    write_raw(&mut flooder.votes, &encode(&vec![0u8]).repeat(BACKLOG));
+    write_raw(&mut honest.votes, &encode(&vec![1u8]));
+    run_until(&mut nodes, |[c]| c.frames.len() == BACKLOG + 1);
+    let place = nodes[0].frames.iter().position(|(from, _)| *from == 1).unwrap();
+    assert!(place < BACKLOG / 2, "the vote waited for {place} frames");
+}
+
+#[test]
+fn idle_strangers_stay_within_their_budget_and_keep_nobody_out() {
+    let network = Network::new(2);
+    let server = network.start(1);
+    let _idle: Vec<_> = (0..300).map(|_| TcpStream::connect(&network.peers[1]).unwrap()).collect();
+    let mut nodes = [network.start(0), server];
+    run_until(&mut nodes, |[_, b]| {
+        assert!(b.transport.connector().handshake_bytes() <= HANDSHAKE_BYTES_MAX);
+        b.is_linked(0)
+    });
+}
