@@ -20,7 +20,7 @@ pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Connections that are not yet authenticated.
 pub const HANDSHAKE_BYTES_MAX: usize = 2 << 20;
 /// Clients' requests that are not yet in a batch.
-pub const CLIENT_BYTES_MAX: usize = 12 << 20;
+pub const CLIENT_BYTES_MAX: usize = 24 << 20;
 /// Each peer's votes, claims and messages for the next epoch.
 pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
 

@@ -72,6 +72,16 @@ pub enum Output {
         peer: ValidatorId,
         request: Request,
     },
+    /// These peers are too far ahead to follow by replay, or have pruned what is needed. Repeated every
+    /// few seconds while that holds.
+    WantSnapshot {
+        peers: Vec<ValidatorId>,
+    },
+    /// A peer's `Message::Snapshot`, asked for or not.
+    Snapshot {
+        peer: ValidatorId,
+        bytes: Vec<u8>,
+    },
     /// These blocks are final. The same commit has gone to the ledger and to the log just before.
     Committed(Arc<Commit>),
     /// This validator no longer tries to have its batch ordered. Unless `sent`, no peer has seen it.

@@ -1,10 +1,39 @@
 //! The protocol-agnostic core, as a state machine without I/O, threads or a clock.
+//!
+//! [`Engine`] pairs the epoch's module with the parts below, each of which owns its state and its term of
+//! the buffer cap. The files under `flow/` connect them.
 
 pub mod budget;
+mod catch_up;
+mod checker;
+mod engine;
+mod fetcher;
+mod flow;
+mod guard;
 mod io;
+mod outbox;
+mod pace;
+mod peers;
+mod pool;
+mod reads;
+mod recovery;
+mod server;
 mod status;
+mod tally;
+mod tree;
+mod watchdog;
 pub mod wire;
 
+pub use engine::Engine;
 pub use io::*;
+pub use pace::Pace;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
+
+/// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+const fn ms(milliseconds: u64) -> std::time::Duration {
+    std::time::Duration::from_millis(milliseconds)
+}

@@ -67,6 +67,7 @@ pub struct EngineStatus {
     pub network_time: Timestamp,
     /// The engine's terms of the buffer cap, by owner.
     pub buffered_bytes: Vec<(String, usize)>,
+    /// Every validator, this one included.
     pub peers: Vec<PeerStatus>,
     pub evidence: Vec<Equivocation>,
     pub counters: Counters,

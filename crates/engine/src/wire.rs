@@ -77,6 +77,8 @@ pub enum Message {
         nonce: u128,
         height: Height,
     },
+    /// Answers [`Request::Snapshot`].
+    Snapshot(Vec<u8>),
 }
 
 /// A request that may need the disk.
@@ -86,6 +88,8 @@ pub enum Request {
     Stretch { epoch: EpochNumber, after: Sequence },
     /// Batches of the proposal at `sequence`. Each is answered with its own message.
     Batches { epoch: EpochNumber, sequence: Sequence, batches: Vec<BatchId> },
+    /// Part of a snapshot download, which runs outside the engine.
+    Snapshot(Vec<u8>),
 }
 
 /// A module's note before its signatures are checked.
@@ -153,7 +157,7 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Batch(_) | Self::Proposals { .. } | Self::Pruned => Lane::Bulk,
+            Self::Batch(_) | Self::Proposals { .. } | Self::Pruned | Self::Snapshot(_) => Lane::Bulk,
             _ => Lane::Votes,
         }
     }

@@ -71,7 +71,7 @@ pub struct Status {
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A peer's note. A validator does not get its own.
+    /// A peer's note. A validator gets its own only if it names itself as the one recipient.
     Note(ValidatorId, Note),
     /// A quorum has cast the same [`Host::vote`]. Given once for each slot, in no particular order.
     Quorum(Verified<Quorum>),

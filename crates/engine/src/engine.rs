@@ -1,0 +1,120 @@
+//! Runs the epoch's module on the core.
+
+use switchyard_protocol::{Event, Module};
+use switchyard_types::*;
+
+use crate::flow::Core;
+use crate::{Config, DropReason, EngineStatus, Input, Output};
+
+/// One validator. Give it each waiting input with [`Self::handle`], then call [`Self::flush`], and call that
+/// again by [`Self::deadline`]. What is signed between two flushes shares one write.
+pub struct Engine {
+    core: Core,
+    /// Absent until this validator may sign.
+    module: Option<Box<dyn Module>>,
+    /// The epoch that `module` is for.
+    epoch: EpochNumber,
+}
+
+impl Engine {
+    pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
+        let core = Core::new(now, config, recovered);
+        Self { epoch: core.epoch_number(), core, module: None }
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        let core = &mut self.core;
+        if core.halted {
+            return;
+        }
+        core.now = core.now.max(now);
+        match input {
+            Input::Frame { from, frame } => core.on_frame(from, &frame),
+            Input::Link { peer, up } => core.on_link(peer, up),
+            Input::WallClock(wall_clock) => core.peers.set_own_clock(core.now, wall_clock),
+            Input::Submit(batch) => core.on_submit(batch),
+            Input::Read { token } => core.on_read(token),
+            Input::Checked { job, verdicts } => core.on_checked(job, verdicts),
+            Input::Executed(execution) => core.on_executed(execution),
+            Input::Durable { ticket } => core.on_durable(ticket),
+            Input::Served { peer, frames } => core.on_served(peer, frames),
+        }
+        self.deliver_events();
+    }
+
+    /// Does all that the inputs and the time allow, and appends what comes of it to `outputs`.
+    pub fn flush(&mut self, now: Time, outputs: &mut Vec<Output>) {
+        if !self.core.halted {
+            self.core.now = self.core.now.max(now);
+            self.core.run_timers();
+            if self.timer().is_some_and(|timer| timer <= self.core.now) {
+                self.core.epoch.events.push_back(Event::Timer);
+            }
+            self.settle();
+        }
+        if !self.core.halted {
+            self.core.start_jobs();
+            self.core.save(|| self.module.as_ref().map(|module| module.checkpoint()));
+        }
+        self.core.outbox.drain_into(outputs);
+    }
+
+    pub fn deadline(&self) -> Time {
+        match self.core.halted {
+            true => Time(u64::MAX),
+            false => self.timer().map_or(self.core.deadline(), |timer| timer.min(self.core.deadline())),
+        }
+    }
+
+    pub fn status(&self, now: Time) -> EngineStatus {
+        self.core.status(now, self.module.as_ref().map(|module| module.status().round).unwrap_or_default())
+    }
+
+    pub fn epochs(&self) -> &EpochChain {
+        &self.core.epochs
+    }
+
+    /// How many more bytes of batches [`Input::Submit`] would take now.
+    pub fn intake(&self) -> Result<usize, DropReason> {
+        self.core.intake()
+    }
+
+    fn timer(&self) -> Option<Time> {
+        self.module.as_ref()?.status().timer
+    }
+
+    /// Lets the module and the core answer each other until neither has more to say.
+    fn settle(&mut self) {
+        loop {
+            self.replace_module();
+            self.deliver_events();
+            let core = &mut self.core;
+            if core.halted || !(core.advance_chain() || core.offer_work() || core.release_unblocked()) {
+                return;
+            }
+        }
+    }
+
+    fn replace_module(&mut self) {
+        let new_epoch =
+            std::mem::replace(&mut self.epoch, self.core.epoch_number()) != self.core.epoch_number();
+        if new_epoch || self.module.is_none() {
+            self.module = self.core.start_module();
+        }
+        if new_epoch {
+            self.core.replay_early();
+        }
+    }
+
+    fn deliver_events(&mut self) {
+        let core = &mut self.core;
+        let Some(module) = &mut self.module else { return core.epoch.events.clear() };
+        while let Some(event) = core.epoch.events.pop_front().filter(|_| !core.halted) {
+            let sender = if let Event::Note(sender, _) = event { Some(sender) } else { None };
+            if let (Err(misbehaviour), Some(sender)) = (module.step(core.now, event, core), sender) {
+                core.peers.convict(core.now, sender, &misbehaviour);
+            }
+            core.observe_leader(module.status().leader);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Batches, in and out of the pool.
+
+use std::time::Duration;
+
+use switchyard_protocol::Recipient;
+
+use super::*;
+use crate::pool::Arrival;
+
+const RESEND_FIRST: Duration = ms(1000);
+const RESEND_MAX: Duration = ms(4000);
+/// With a batch of its own waiting this long, a validator takes no more than a trickle.
+const BUSY_AGE: Duration = ms(1000);
+const TRICKLE_BYTES: usize = 64 << 10;
+/// Further behind its peers than this, a validator sends its clients elsewhere.
+const BEHIND_BLOCKS: u64 = 200;
+/// A link that is newer than this may have missed a batch through nobody's fault.
+const LINK_SETTLED: Duration = ms(2000);
+
+struct Own {
+    batch: Batch,
+    submitted: Time,
+    resend: Time,
+}
+
+/// This validator's uncommitted batches, which it sends until they are ordered.
+#[derive(Default)]
+pub struct OwnBatches {
+    by_age: BTreeMap<u64, Own>,
+    numbers: Map<BatchId, u64>,
+    last_number: u64,
+    bytes: usize,
+}
+
+impl OwnBatches {
+    fn add(&mut self, now: Time, batch: Batch) {
+        if !self.numbers.contains_key(&batch.id()) {
+            self.last_number += 1;
+            self.bytes += batch.bytes().len();
+            self.numbers.insert(batch.id(), self.last_number);
+            self.by_age.insert(self.last_number, Own { batch, submitted: now, resend: now + RESEND_FIRST });
+        }
+    }
+
+    fn remove(&mut self, id: BatchId) {
+        if self.numbers.remove(&id).and_then(|number| self.by_age.remove(&number)).is_some() {
+            self.bytes -= id.bytes as usize;
+        }
+    }
+
+    pub fn oldest(&self) -> Option<Time> {
+        self.by_age.values().next().map(|own| own.submitted)
+    }
+}
+
+impl Core {
+    pub(super) fn is_behind(&self) -> bool {
+        self.peers.network_height().0.saturating_sub(self.tip.height.0) > BEHIND_BLOCKS
+    }
+
+    pub fn intake(&self) -> Result<usize, DropReason> {
+        if !self.may_sign() || self.is_behind() {
+            return Err(DropReason::Behind);
+        }
+        let slow = self.own_batches.oldest().is_some_and(|oldest| self.now - oldest > BUSY_AGE);
+        match self.pool.own_room_bytes() {
+            room if room > 0 && !(slow && self.own_batches.bytes > TRICKLE_BYTES) => Ok(room),
+            _ => Err(DropReason::Busy),
+        }
+    }
+
+    pub fn on_submit(&mut self, batch: Verified<Batch>) {
+        match self.intake() {
+            Err(reason) if !self.own_batches.numbers.contains_key(&batch.id()) => {
+                self.outbox.push(Output::Dropped { batch: batch.id(), reason, sent: false });
+            }
+            _ => {
+                self.own_batches.add(self.now, (*batch).clone());
+                self.broadcast_batch(batch);
+            }
+        }
+    }
+
+    pub(super) fn broadcast_batch(&mut self, batch: Verified<Batch>) {
+        self.outbox.send(Recipient::Others, &Message::Batch((*batch).clone()));
+        self.add_checked(batch, Some(self.me()));
+    }
+
+    pub(super) fn add_checked(&mut self, batch: Verified<Batch>, source: Option<ValidatorId>) {
+        let id = batch.id();
+        self.pool.add(self.now, batch.into_inner(), source);
+        self.mark_checked(id);
+    }
+
+    fn mark_checked(&mut self, id: BatchId) {
+        if let Some(held) = self.pool.get_mut(id) {
+            held.checked = true;
+            self.work_stirred = true;
+            self.chain_stirred |= self.pool.is_pinned(id);
+        }
+    }
+
+    pub(super) fn on_batch(&mut self, from: ValidatorId, batch: Batch) {
+        let id = batch.id();
+        if self.peers.is_convicted(self.now, from) && !self.pool.is_pinned(id) {
+            self.counters.frames_dropped += 1;
+            return;
+        }
+        let fetched = self.fetcher.arrived(id, from);
+        self.counters.batches_fetched += u64::from(fetched);
+        match self.pool.add(self.now, batch, (!fetched).then_some(from)) {
+            Arrival::New => {
+                self.checker.add(id, from);
+                if self.pool.is_pinned(id) {
+                    self.checker.hurry();
+                }
+                let claimers = self.watchdog.take_stray(id);
+                if !claimers.is_empty() {
+                    claimers.iter().for_each(|claimer| self.take_claim(claimer, id));
+                }
+            }
+            Arrival::Known => {}
+            Arrival::NoRoom => self.counters.frames_dropped += 1,
+        }
+    }
+
+    pub(super) fn take_claim(&mut self, from: ValidatorId, id: BatchId) {
+        let quorum = self.epochs.current().quorum();
+        self.work_stirred |= self.watchdog.take_claim(self.now, from, id, &mut self.pool, quorum);
+    }
+
+    pub(super) fn check_spacing(&self) -> Duration {
+        if self.leader == Some(self.me()) { self.pace.leader_check } else { self.pace.follower_check }
+    }
+
+    pub(super) fn start_checks(&mut self) {
+        while self.checker.due(self.check_spacing()).is_some_and(|due| due <= self.now) {
+            self.outbox.push(self.checker.start(self.now, &self.pool));
+        }
+    }
+
+    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>) {
+        for ((id, from), verdict) in self.checker.finish(job).into_iter().zip(verdicts) {
+            match verdict {
+                Some(batch) => self.mark_checked(batch.id()),
+                None => {
+                    self.pool.remove(id);
+                    self.peers.convict(
+                        self.now,
+                        from,
+                        &"it sent a batch with a malformed or forged submission",
+                    );
+                }
+            }
+        }
+    }
+
+    pub(super) fn commit_batch(&mut self, batch: &BatchRef) {
+        self.own_batches.remove(batch.id);
+        let withheld = self.pool.commit(batch.id) && self.peers.is_peer(batch.source);
+        let settled = |since: Time| self.now - since > LINK_SETTLED;
+        if withheld && self.peers[batch.source].linked_since.is_some_and(settled) && !self.is_behind() {
+            self.watchdog.name_withholder(self.now, batch.source);
+        }
+    }
+
+    pub(super) fn send_own_batches(&mut self, peer: ValidatorId) {
+        for own in self.own_batches.by_age.values() {
+            self.outbox.send_to(peer, &Message::Batch(own.batch.clone()));
+        }
+    }
+
+    /// Sends again those that no proposal names, and gives up on those that can no longer be ordered.
+    pub(super) fn resend_own_batches(&mut self) {
+        let (now, me) = (self.now, self.me());
+        let mut expired = Vec::new();
+        for own in self.own_batches.by_age.values_mut().filter(|own| own.resend <= now) {
+            let (id, age) = (own.batch.id(), now - own.submitted);
+            own.resend = now + age.min(RESEND_MAX);
+            if age > limits::ID_EARLY_MAX + limits::ID_LATE_MAX {
+                expired.push(id);
+            } else if !self.pool.is_pinned(id) {
+                self.outbox.send(Recipient::Others, &Message::Batch(own.batch.clone()));
+                // It may have been in a peer's share first, and have been dropped from there.
+                self.pool.add(now, own.batch.clone(), Some(me));
+                self.pool.get_mut(id).expect("an own batch always has room").checked = true;
+            }
+        }
+        for batch in expired {
+            self.own_batches.remove(batch);
+            self.outbox.push(Output::Dropped { batch, reason: DropReason::TimedOut, sent: true });
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What the core does for the module.
+
+use std::time::Duration;
+
+use switchyard_protocol::{Host, Note, PIPELINE_DEPTH_MAX, Recipient, Release, Standing};
+use switchyard_types::limits::{MEMO_BYTES_MAX, PROPOSAL_BYTES_MAX};
+
+use super::*;
+use crate::budget::PIPELINE_BYTES_MAX;
+use crate::outbox::Held;
+
+/// Between empty blocks that lead up to the end of an epoch.
+const EMPTY_BLOCK_INTERVAL: Duration = ms(20);
+const TIME_AHEAD_MAX: Duration = ms(1000);
+/// Less than an id may be early by, so that a slow clock cannot keep fresh submissions out.
+const TIME_BEHIND_MAX: Duration = ms(4000);
+
+impl Core {
+    fn ends_epoch(&self, header: &Header) -> bool {
+        header.next_epoch.is_some() && header.epoch == self.epoch_number()
+    }
+
+    /// The batches for a child of `parent`.
+    fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
+        if self.newest_after(parent).is_some_and(|newest| self.ends_epoch(newest)) {
+            return Vec::new();
+        }
+        let tree = &self.epoch.tree;
+        let room_bytes = PIPELINE_BYTES_MAX.saturating_sub(tree.pinned_bytes()).min(PROPOSAL_BYTES_MAX);
+        let taken =
+            tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
+        self.pool.select(taken, room_bytes, |source, held| self.watchdog.may_propose(source, held))
+    }
+
+    fn wants_empty_block(&self, parent: ProposalId) -> bool {
+        let made = self.epoch.tree.get(parent).map_or(self.last_commit, |node| node.since);
+        let wanted = |newest: &Header| newest.wants_successor() && !self.ends_epoch(newest);
+        self.now >= made + EMPTY_BLOCK_INTERVAL && self.newest_after(parent).is_some_and(wanted)
+    }
+}
+
+impl Host for Core {
+    fn sign(&mut self, statement: Statement) -> Option<Verified<Vote>> {
+        assert_ne!(statement.slot.kind, SEAL, "only the core seals");
+        self.outbox.want_checkpoint();
+        self.guard.sign(self.epochs.current(), statement)
+    }
+
+    fn vote(&mut self, statement: Statement) {
+        assert_ne!(statement.slot.kind, SEAL, "only the core seals");
+        self.outbox.want_checkpoint();
+        self.cast(statement);
+    }
+
+    fn seal(&mut self, proposal: ProposalId, round: Round) {
+        self.outbox.want_checkpoint();
+        self.epoch.seals_wanted.insert(proposal, round);
+        self.seal_if_executed(proposal);
+    }
+
+    fn persist(&mut self) {
+        self.outbox.want_checkpoint();
+    }
+
+    fn send(&mut self, to: Recipient, note: Note, release: Release) {
+        let has_own_vote = note.votes.iter().any(|vote| vote.signer == self.me());
+        if release == Release::WhenDurable || (has_own_vote && !self.outbox.is_durable()) {
+            self.outbox.hold(Held::Note(to, note));
+        } else {
+            self.release(Held::Note(to, note));
+        }
+    }
+
+    fn is_due(&self, parent: ProposalId) -> bool {
+        let tree = &self.epoch.tree;
+        let has_depth =
+            |(_, sequence): (_, Sequence)| sequence.0 - tree.anchor.sequence.0 < PIPELINE_DEPTH_MAX;
+        self.now >= self.schedule.proposal
+            && tree.is_ready(parent)
+            && tree.place(parent).is_some_and(has_depth)
+            && (self.wants_empty_block(parent) || !self.select_batches(parent).is_empty())
+    }
+
+    fn propose(&mut self, parent: ProposalId, round: Round, memo: Vec<u8>) -> Option<Proposal> {
+        assert!(memo.len() <= MEMO_BYTES_MAX, "a memo of {} bytes is too long", memo.len());
+        let (_, parent_sequence) =
+            self.epoch.tree.place(parent).filter(|_| self.epoch.tree.is_ready(parent))?;
+        let proposal = Proposal::new(ProposalContent {
+            parent,
+            sequence: parent_sequence.next(),
+            round,
+            proposer: self.me(),
+            time: self.peers.network_time(self.now),
+            memo,
+            batches: self.select_batches(parent),
+        });
+        // The second term keeps a long round trip from filling the pipeline's depth.
+        self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 16);
+        self.pool.rotate_turns();
+        self.counters.proposals_made += 1;
+        self.work_stirred = true;
+        self.accept_proposal(proposal.clone());
+        Some(proposal)
+    }
+
+    fn accept(&mut self, proposal: Proposal) {
+        self.accept_proposal(proposal);
+    }
+
+    fn fetch(&mut self, proposal: ProposalId, sequence: Sequence) {
+        self.epoch.tree.want(self.now, proposal, sequence, false);
+        self.chain_stirred = true;
+    }
+
+    fn proposal(&self, proposal: ProposalId) -> Option<&Proposal> {
+        self.epoch.tree.get(proposal).map(|node| &node.proposal)
+    }
+
+    fn is_ready(&self, proposal: ProposalId) -> bool {
+        self.epoch.tree.is_ready(proposal)
+    }
+
+    fn is_timely(&self, proposal: &Proposal) -> bool {
+        let now = self.peers.network_time(self.now);
+        proposal.time - now <= TIME_AHEAD_MAX && now - proposal.time <= TIME_BEHIND_MAX
+    }
+
+    fn standing(&self, validator: ValidatorId) -> Standing {
+        self.peers.standing(self.now, validator)
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.peers.round_trip()
+    }
+}

@@ -1,0 +1,105 @@
+//! Sorts what peers send.
+
+use switchyard_protocol::Recipient;
+
+use super::*;
+use crate::server::Ask;
+use crate::watchdog::CLAIMS_MAX;
+use crate::wire::Heartbeat;
+
+/// What one peer may have waiting for the next epoch.
+const EARLY_BYTES_PER_PEER_MAX: usize = 32 << 10;
+
+impl Core {
+    pub fn on_frame(&mut self, from: ValidatorId, frame: &[u8]) {
+        if !self.peers.is_peer(from) {
+            return;
+        }
+        let message = match Message::decode(frame) {
+            Ok(message) => message,
+            Err(error) => return self.peers.convict(self.now, from, &error),
+        };
+        self.peers.hear(self.now, from);
+        match &message {
+            Message::Vote { mark, .. } => self.peers.take_mark(from, Some(*mark)),
+            Message::Note { mark, .. } => self.peers.take_mark(from, *mark),
+            _ => {}
+        }
+        match &message {
+            Message::Vote { epoch, .. } | Message::Note { epoch, .. }
+                if *epoch == self.epoch_number().next() =>
+            {
+                self.keep_early(from, message, frame.len());
+            }
+            _ => self.on_message(from, message),
+        }
+    }
+
+    fn on_message(&mut self, from: ValidatorId, message: Message) {
+        match message {
+            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Proposals { epoch, .. }
+                if epoch != self.epoch_number() =>
+            {
+                self.counters.frames_dropped += u64::from(epoch > self.epoch_number());
+            }
+            Message::Vote { statement, signature, .. } => {
+                self.on_vote(Vote { statement, signer: from, signature })
+            }
+            Message::Note { note, .. } => self.on_note(from, note),
+            Message::Proposals { proposals, certificate, .. } => {
+                self.on_proposals(from, proposals, certificate)
+            }
+            Message::Batch(batch) => self.on_batch(from, batch),
+            Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
+            Message::Request(request) => self.on_ask(from, Ask::Request(request)),
+            Message::FetchProposal { proposal, after } => {
+                self.on_ask(from, Ask::Proposal { proposal, after })
+            }
+            Message::Pruned => self.catch_up.take_pruned(from),
+            Message::Hello { nonce } => self.on_hello(from, nonce),
+            Message::Report(report) => self.on_report(from, *report),
+            Message::Probe { nonce } => self.on_probe(from, nonce),
+            Message::Sealed { nonce, height } => self.reads.take_claim(from, nonce, height),
+            Message::Snapshot(bytes) => self.outbox.push(Output::Snapshot { peer: from, bytes }),
+        }
+    }
+
+    fn keep_early(&mut self, from: ValidatorId, message: Message, frame_bytes: usize) {
+        let (messages, bytes) = &mut self.early[from.index()];
+        let cost = frame_bytes + size_of::<Message>();
+        if *bytes + cost <= EARLY_BYTES_PER_PEER_MAX {
+            *bytes += cost;
+            messages.push(message);
+        } else {
+            self.counters.frames_dropped += 1;
+        }
+    }
+
+    /// Takes the messages that waited for this epoch.
+    pub fn replay_early(&mut self) {
+        for from in self.peers.others() {
+            let (messages, _) = std::mem::take(&mut self.early[from.index()]);
+            messages.into_iter().for_each(|message| self.on_message(from, message));
+        }
+    }
+
+    fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
+        self.peers.take_heartbeat(self.now, from, heartbeat, self.position());
+        self.peers.take_mark(from, heartbeat.mark);
+        heartbeat.overdue.iter().take(CLAIMS_MAX).for_each(|&id| self.take_claim(from, id));
+    }
+
+    pub fn on_link(&mut self, peer: ValidatorId, up: bool) {
+        if !self.peers.is_peer(peer) {
+            return;
+        }
+        self.peers.set_link(self.now, peer, up);
+        if up {
+            self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
+            self.send_own_batches(peer);
+            self.repeat_votes(Recipient::One(peer));
+        } else if self.leader == Some(peer) {
+            self.schedule.tick = self.now;
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Starting from a disk, saving to it, and earning the right to sign again.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_protocol::{Note, Start};
+
+use super::*;
+use crate::guard::HighWater;
+use crate::wire::Report;
+
+const REJOIN_REPEAT: std::time::Duration = ms(2000);
+/// A report is for operators to read, so a peer cannot make it large.
+const REPORT_TEXT_BYTES_MAX: usize = 1 << 10;
+
+/// A checkpoint's state.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Saved {
+    /// Outlives the epoch, until a rejoin. The rest is of the mark's epoch.
+    amnesia: Option<String>,
+    high_water: HighWater,
+    sealed: Vec<(ProposalId, Height)>,
+    module: Option<WireNote>,
+}
+
+/// What still holds of `checkpoint` in the epoch that the disk ends in.
+fn restore(checkpoint: Option<&Checkpoint>, epoch: EpochNumber) -> Saved {
+    let Some(Checkpoint { mark, state }) = checkpoint else { return Saved::default() };
+    let lost = |reason: &str| Saved { amnesia: Some(reason.into()), ..Saved::default() };
+    match borsh::from_slice::<Saved>(state) {
+        Err(_) => lost("its last checkpoint cannot be read"),
+        Ok(_) if mark.epoch > epoch => lost("its chain ends before its last checkpoint"),
+        Ok(saved) if mark.epoch < epoch => Saved { amnesia: saved.amnesia, ..Saved::default() },
+        Ok(saved) => saved,
+    }
+}
+
+impl Core {
+    pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
+        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia } = recovered;
+        let (me, committee) = (config.me, epochs.current().committee());
+        let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
+        let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
+        let amnesia = amnesia.or(saved.amnesia);
+        let pace = Pace::new(committee);
+        let mut core = Self {
+            now,
+            pace,
+            tip: tip.header,
+            epoch: EpochState { saved_module: saved.module, ..EpochState::new(tip.anchor, committee) },
+            outbox: Outbox::default(),
+            peers: Peers::new(now, me, committee, config.wall_clock),
+            guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
+            mark,
+            pool: Pool::new(me, committee, config.budget.pool_bytes_per_peer),
+            checker: Checker::new(config.verifiers),
+            fetcher: Fetcher::new(),
+            catch_up: CatchUp::default(),
+            server: Server::new(committee),
+            reads: Reads::new(config.nonce, pace.probe),
+            recovery: Recovery::new(now, committee, mark, config.vouched),
+            watchdog: Watchdog::new(me, committee),
+            own_batches: Default::default(),
+            early: vec![Default::default(); committee.size()],
+            evidence,
+            schedule: Schedule::default(),
+            leader: None,
+            last_commit: now,
+            chain_stirred: false,
+            work_stirred: false,
+            counters: Counters::default(),
+            halted: false,
+            epochs,
+            config,
+        };
+        if let Some(reason) = amnesia {
+            core.follow(reason);
+        }
+        core.restore_proposals(uncertified);
+        core.epoch.sealed = saved.sealed;
+        core.forget_settled_seals();
+        core
+    }
+
+    fn follow(&mut self, reason: String) {
+        tracing::warn!(reason, "following without voting until a new epoch readmits this validator");
+        self.recovery.follow(reason);
+        self.outbox.want_checkpoint();
+    }
+
+    /// Writes a checkpoint if one is needed, and only then asks `module` for its part.
+    pub fn save(&mut self, module: impl FnOnce() -> Option<Note>) {
+        let epoch = self.epoch_number();
+        if self.outbox.needs_checkpoint() {
+            let saved = Saved {
+                amnesia: self.recovery.amnesia().map(String::from),
+                high_water: self.guard.high_water(),
+                sealed: self.epoch.sealed.clone(),
+                module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.clone()),
+            };
+            self.mark = Mark { epoch, serial: self.mark.serial + 1 };
+            self.outbox.write_synced(
+                self.now,
+                epoch,
+                Some((self.guard.sign_mark(self.mark), encode(&saved))),
+            );
+        } else if self.outbox.is_sync_overdue() {
+            self.outbox.write_synced(self.now, epoch, None);
+        }
+    }
+
+    /// Asks those that have not reported. Once voting, the answers serve only to show peers' versions.
+    pub(super) fn greet(&mut self) {
+        for peer in self.peers.others() {
+            let unanswered = self.recovery.is_asking() && !self.recovery.has_report_of(peer);
+            if self.peers[peer].linked_since.is_some() && (unanswered || self.peers[peer].version.is_empty())
+            {
+                self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
+            }
+        }
+    }
+
+    pub(super) fn on_hello(&mut self, from: ValidatorId, nonce: u128) {
+        let report = Report {
+            nonce,
+            intact: self.recovery.amnesia().is_none(),
+            position: self.position(),
+            your_mark: self.peers[from].mark,
+            version: env!("CARGO_PKG_VERSION").into(),
+            protocols: self.protocol_names(),
+        };
+        self.outbox.send_to(from, &Message::Report(Box::new(report)));
+    }
+
+    pub(super) fn protocol_names(&self) -> Vec<String> {
+        self.config.protocols.iter().map(|protocol| protocol.name.into()).collect()
+    }
+
+    pub(super) fn on_report(&mut self, from: ValidatorId, report: Report) {
+        if report.nonce != self.config.nonce || encode(&report).len() > REPORT_TEXT_BYTES_MAX {
+            return;
+        }
+        (self.peers[from].version, self.peers[from].protocols) = (report.version, report.protocols);
+        if !self.recovery.is_asking() {
+            return;
+        }
+        if let Some(seen) = report.your_mark.filter(|seen| seen.mark > self.recovery.logged) {
+            if !self.peers.afford_checks(self.now, from, 1) {
+                return;
+            }
+            if self.guard.has_signed(&seen) {
+                return self.follow(format!("validator {from} has seen it sign beyond the end of its log"));
+            }
+        }
+        if report.intact {
+            self.recovery.take_report(from, report.position);
+        }
+    }
+
+    pub(super) fn finish_recovery(&mut self) {
+        if self.recovery.is_complete(self.now, self.epochs.current(), self.position()) {
+            self.start_voting();
+        }
+    }
+
+    fn start_voting(&mut self) {
+        tracing::info!(height = %self.tip.height, epoch = %self.epoch_number(), "voting");
+        self.recovery.start_voting(self.now);
+        self.schedule.heartbeat = self.now;
+    }
+
+    pub(super) fn ask_to_rejoin(&mut self) {
+        let listed = self.guard.is_listed_in(self.epochs.current());
+        let in_touch = self.peers.voters(self.now) >= self.epochs.current().quorum();
+        let wanted = self.recovery.amnesia().is_some() && listed && in_touch && !self.is_behind();
+        if wanted && self.now >= self.schedule.rejoin && !self.tip.epoch_ending {
+            self.schedule.rejoin = self.now + REJOIN_REPEAT;
+            let random = self.config.nonce.to_le_bytes();
+            let id =
+                SubmissionId::new(self.peers.network_time(self.now), random.first_chunk().expect("16 bytes"));
+            self.broadcast_batch(self.guard.sign_rejoin(id, self.config.nonce));
+        }
+    }
+
+    /// In an epoch that names this start's nonce, this validator cannot have voted before.
+    pub(super) fn rejoin_if_named(&mut self) {
+        let mine = Rejoin { validator: self.me(), nonce: self.config.nonce };
+        if self.recovery.amnesia().is_some() && self.epochs.current().config.rejoined.contains(&mine) {
+            self.start_voting();
+            self.outbox.want_checkpoint();
+        }
+    }
+
+    /// Starts the epoch's module, if this validator may sign in it.
+    pub fn start_module(&mut self) -> Option<Box<dyn switchyard_protocol::Module>> {
+        if !self.may_sign() {
+            return None;
+        }
+        let epoch = self.epochs.current();
+        let Some(protocol) = self.config.protocols.iter().find(|known| known.name == epoch.config.protocol)
+        else {
+            self.halt(Halt::UnknownProtocol {
+                epoch: epoch.config.number,
+                protocol: epoch.config.protocol.clone(),
+            });
+            return None;
+        };
+        let check = |note| {
+            votes::check_note(epoch, &mut self.epoch.tally, note).expect("it was checked before it was saved")
+        };
+        let module = (protocol.start)(Start {
+            now: self.now,
+            me: self.config.me,
+            committee: epoch.committee(),
+            first_leader: epoch.config.first_leader,
+            origin: epoch.id,
+            anchor: self.epoch.tree.anchor.clone(),
+            saved: self.epoch.saved_module.take().map(check),
+            seed: (self.config.nonce >> 64) as u64 ^ epoch.config.number.0,
+        });
+        self.epoch.events = [Event::Timer].into();
+        self.work_stirred = true;
+        Some(module)
+    }
+
+    pub(super) fn phase(&self) -> Phase {
+        match self.recovery.phase(self.now, self.epochs.current(), self.position()) {
+            Phase::Voting if !self.may_sign() => {
+                Phase::Following { reason: "this epoch does not list its key".into() }
+            }
+            phase => phase,
+        }
+    }
+}

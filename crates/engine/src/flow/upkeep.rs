@@ -1,0 +1,213 @@
+//! What happens because time has passed, and the view for operators.
+
+use std::time::Duration;
+
+use switchyard_protocol::Recipient;
+
+use super::*;
+use crate::budget::PIPELINE_BYTES_MAX;
+use crate::fetcher::Fetching;
+use crate::peers::HEARTBEAT_INTERVAL;
+use crate::watchdog::Deadlines;
+use crate::wire::{Heartbeat, Request};
+
+const TICK: Duration = ms(50);
+const SWEEP: Duration = ms(250);
+/// How long a validator that has just begun to vote waits to hear from its leader.
+const START_GRACE: Duration = ms(1000);
+const LOADED_BACKLOG_BYTES: usize = 512 << 10;
+const LOADED_DISK_WAIT: Duration = ms(100);
+
+impl Core {
+    /// Timers that can give the module something to do.
+    pub fn run_timers(&mut self) {
+        let now = self.now;
+        self.finish_recovery();
+        if now >= self.schedule.heartbeat {
+            self.schedule.heartbeat = now + HEARTBEAT_INTERVAL;
+            self.send_heartbeats();
+        }
+        if now >= self.schedule.tick {
+            self.schedule.tick = now + TICK;
+            self.work_stirred = true;
+            self.watch_leader();
+            self.fetcher.wake(now, ms(0));
+            if now >= self.schedule.vote_repeat {
+                self.repeat_votes(Recipient::Others);
+                self.postpone_vote_repeat();
+            }
+        }
+        if now >= self.schedule.sweep {
+            self.schedule.sweep = now + SWEEP;
+            self.epoch.tree.expire(now, &mut self.pool);
+            self.chain_stirred = true;
+            self.resend_own_batches();
+            self.pool.expire(now);
+            self.greet();
+            self.ask_to_rejoin();
+        }
+    }
+
+    /// Tells the module of work, if there may be some and the pace allows. True if it did.
+    pub fn offer_work(&mut self) -> bool {
+        let due = self.work_stirred && self.now >= self.schedule.proposal;
+        if due {
+            self.work_stirred = false;
+            self.epoch.events.push_back(Event::Work);
+        }
+        due
+    }
+
+    /// Starts the jobs and requests that are due, once the module has had its say.
+    pub fn start_jobs(&mut self) {
+        self.start_checks();
+        self.serve();
+        self.settle_reads();
+        if self.fetcher.due.is_some_and(|due| due <= self.now) {
+            let (now, epoch, position) = (self.now, self.epoch_number(), self.position());
+            let Self { pool, peers, outbox, .. } = self;
+            let mut context = Fetching { now, epoch, tree: &self.epoch.tree, pool, peers, outbox };
+            self.fetcher.run(&mut context);
+            self.catch_up.run(&mut context, position);
+            self.catch_up.consider_snapshot(&mut context, position);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let Schedule { tick, heartbeat, sweep, proposal, .. } = self.schedule;
+        let work = self.work_stirred.then_some(proposal);
+        let others = [
+            work,
+            self.checker.due(self.check_spacing()),
+            self.server.due(),
+            self.reads.due(),
+            self.fetcher.due,
+        ];
+        others.into_iter().flatten().fold(tick.min(heartbeat).min(sweep), Time::min)
+    }
+
+    fn is_loaded(&self) -> bool {
+        self.epoch.tree.pinned_bytes() > PIPELINE_BYTES_MAX / 4
+            || self.checker.backlog_bytes() > LOADED_BACKLOG_BYTES
+            || self.outbox.disk_wait(self.now) > LOADED_DISK_WAIT
+    }
+
+    fn deadlines(&self) -> Deadlines {
+        Deadlines::new(&self.peers, &self.epoch.tree, self.is_loaded())
+    }
+
+    fn send_heartbeats(&mut self) {
+        let now = self.now;
+        let voting = self.may_sign() && !self.outbox.is_disk_hung(now);
+        self.peers.refresh(now, voting);
+        self.watchdog.refresh(now, &self.peers);
+        let watching = self.may_sign() && !self.is_behind();
+        let overdue =
+            if watching { self.watchdog.overdue(now, &self.pool, &self.deadlines()) } else { Vec::new() };
+        overdue.iter().for_each(|&id| self.take_claim(self.me(), id));
+        let heartbeat = Heartbeat {
+            position: self.position(),
+            voting,
+            mark: self.outbox.mark,
+            wall_clock: self.peers.own_clock(now),
+            sent: now,
+            echo: None,
+            reach_us: self.peers.own_reach_us(),
+            overdue,
+            withholders: self.watchdog.withholders(now),
+        };
+        for peer in self.peers.others().filter(|&peer| self.peers[peer].linked_since.is_some()) {
+            let heartbeat = Heartbeat { echo: self.peers.echo_for(now, peer), ..heartbeat.clone() };
+            self.outbox.send_to(peer, &Message::Heartbeat(Box::new(heartbeat)));
+        }
+    }
+
+    pub fn observe_leader(&mut self, leader: Option<ValidatorId>) {
+        self.leader = leader;
+        if self.watchdog.observe_leader(self.now, leader) {
+            self.counters.leader_changes += 1;
+            // One that is known to be gone is skipped at once.
+            if leader.is_some_and(|leader| self.is_absent(leader)) {
+                self.schedule.tick = self.schedule.tick.min(self.now + ms(1));
+            }
+        }
+    }
+
+    fn is_absent(&self, leader: ValidatorId) -> bool {
+        let settled = self.recovery.voting_since().is_some_and(|since| self.now - since > START_GRACE);
+        settled && leader != self.me() && !self.peers.is_voter(self.now, leader)
+    }
+
+    fn watch_leader(&mut self) {
+        let Some(leader) = self.leader else { return };
+        if leader == self.me() {
+            return self.fetch_strays();
+        }
+        let now = self.now;
+        let calm = !self.is_loaded() && self.peers.voters(now) >= self.epochs.current().quorum();
+        let misplaced = self.watchdog.is_misplaced(now, calm && self.peers.is_remote(leader));
+        let neglectful =
+            !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, || self.deadlines());
+        if neglectful {
+            self.peers.distrust(now, leader);
+        }
+        let absent = self.is_absent(leader);
+        if absent || neglectful || misplaced {
+            tracing::debug!(%leader, absent, neglectful, misplaced, "suspecting the leader");
+            self.epoch.events.push_back(Event::Suspect(leader));
+        }
+    }
+
+    /// Asks several claimers, since liars among them need not answer.
+    fn fetch_strays(&mut self) {
+        let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
+        for (id, claimers) in self.watchdog.strays_to_fetch() {
+            let request = Message::Request(Request::Batches { epoch, sequence, batches: vec![id] });
+            for claimer in
+                claimers.iter().filter(|&v| v != self.config.me).take(self.peers.committee().liars_max() + 1)
+            {
+                self.outbox.send_to(claimer, &request);
+            }
+        }
+    }
+
+    pub fn status(&self, now: Time, round: Round) -> EngineStatus {
+        let (epoch, tree) = (self.epochs.current(), &self.epoch.tree);
+        let queued = self.peers.committee().validators().flat_map(|source| self.pool.queue(source).next());
+        let claimed = queued.filter(|held| held.claimed_since.is_some()).map(|held| held.arrived);
+        let work = tree.ready().map(|node| node.since).chain(claimed).chain(self.own_batches.oldest()).min();
+        let buffers = [
+            ("pool", self.pool.loose_bytes()),
+            ("pinned", tree.pinned_bytes()),
+            ("proposals", tree.proposal_bytes()),
+            ("votes", self.epoch.tally.bytes()),
+            ("next_epoch", self.early.iter().map(|(_, bytes)| bytes).sum()),
+            ("serving", self.server.bytes()),
+        ];
+        let mut peers: Vec<_> =
+            self.peers.committee().validators().map(|v| self.peers.status(now, v)).collect();
+        let own = &mut peers[self.me().index()];
+        (own.height, own.version, own.protocols) =
+            (self.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
+        EngineStatus {
+            phase: self.phase(),
+            height: self.tip.height,
+            epoch: epoch.config.number,
+            protocol: epoch.config.protocol.clone(),
+            model: epoch.config.model,
+            leader: self.leader,
+            round,
+            pending_switch: self.tip.pending_switch.clone(),
+            motions: self.tip.motions,
+            quorum: epoch.quorum(),
+            voters: self.peers.voters(now),
+            network_height: self.peers.network_height().max(self.tip.height),
+            waiting_us: work.map_or(0, |since| (now - since.max(self.last_commit)).as_micros() as u64),
+            network_time: self.peers.network_time(now),
+            buffered_bytes: buffers.into_iter().map(|(owner, bytes)| (owner.into(), bytes)).collect(),
+            peers,
+            evidence: self.evidence.clone(),
+            counters: self.counters.clone(),
+        }
+    }
+}

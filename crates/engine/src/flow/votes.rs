@@ -1,0 +1,216 @@
+//! Votes and notes, in and out.
+
+use switchyard_protocol::{NOTE_BODY_BYTES_MAX, NOTE_PROPOSALS_MAX, NOTE_QUORUMS_MAX, Note, Recipient};
+
+use super::*;
+use crate::outbox::Held;
+use crate::tally::Counted;
+
+const OWN_VOTES_MAX: usize = 160;
+/// One piece convicts a validator; a few more are kept for the record.
+const EVIDENCE_PER_SIGNER_MAX: usize = 2;
+
+pub fn to_wire(note: Note) -> WireNote {
+    WireNote {
+        body: note.body,
+        votes: note.votes.into_iter().map(Verified::into_inner).collect(),
+        quorums: note.quorums.into_iter().map(Verified::into_inner).collect(),
+        proposals: note.proposals,
+    }
+}
+
+pub fn check_quorum(
+    epoch: &Epoch,
+    tally: &mut Tally,
+    quorum: Quorum,
+) -> Result<Verified<Quorum>, ProofError> {
+    match tally.known(&quorum.statement) {
+        Some(known) => Ok(known.clone()),
+        None => epoch.check_quorum(quorum).inspect(|quorum| tally.remember(quorum)),
+    }
+}
+
+pub fn check_note(epoch: &Epoch, tally: &mut Tally, note: WireNote) -> Result<Note, ProofError> {
+    let quorums = note.quorums.into_iter().map(|quorum| check_quorum(epoch, tally, quorum));
+    let quorums = quorums.collect::<Result<_, _>>()?;
+    Ok(Note { body: note.body, votes: epoch.check_votes(note.votes)?, quorums, proposals: note.proposals })
+}
+
+impl Core {
+    pub(super) fn on_vote(&mut self, vote: Vote) {
+        let Vote { signer, statement: Statement { slot, .. }, .. } = vote;
+        let tree = &self.epoch.tree;
+        if slot.kind >= KINDS_MAX
+            || !(slot.sequence == tree.anchor.sequence || tree.is_ahead_in_window(slot.sequence))
+        {
+            self.counters.frames_dropped += u64::from(slot.sequence > tree.anchor.sequence);
+            return;
+        }
+        let earlier = self.epoch.tally.vote_of(signer, slot);
+        if earlier == Some(vote) {
+            return;
+        }
+        // Checking these alone keeps a forger from spoiling batch after batch.
+        if (earlier.is_some() || self.peers.is_convicted(self.now, signer)) && !self.is_genuine(vote) {
+            return;
+        }
+        if let Some(earlier) = earlier {
+            if self.epochs.current().check_votes(vec![earlier]).is_ok() {
+                return self.keep_evidence(earlier, vote);
+            }
+            self.epoch.tally.remove(signer, slot);
+        }
+        match self.epoch.tally.count(self.epochs.current(), vote) {
+            Counted::Nothing => {}
+            Counted::Quorum(quorum) if slot.kind == SEAL => self.on_certificate(quorum),
+            Counted::Quorum(quorum) => self.epoch.events.push_back(Event::Quorum(quorum)),
+            Counted::Forged(forgers) => {
+                forgers
+                    .into_iter()
+                    .for_each(|forger| self.peers.convict(self.now, forger, &ProofError::BadSignature));
+            }
+        }
+    }
+
+    fn is_genuine(&mut self, vote: Vote) -> bool {
+        if !self.peers.afford_checks(self.now, vote.signer, 2) {
+            return false;
+        }
+        let checked = self.epochs.current().check_votes(vec![vote]);
+        checked.inspect_err(|error| self.peers.convict(self.now, vote.signer, error)).is_ok()
+    }
+
+    /// Both votes are genuine, by one signer and for one slot.
+    pub(super) fn keep_evidence(&mut self, first: Vote, second: Vote) {
+        if first.statement == second.statement {
+            return;
+        }
+        self.peers.convict(self.now, first.signer, &"it signed two statements for one slot");
+        let against = || self.evidence.iter().filter(|known| known.first.signer == first.signer);
+        let is_new = against().all(|known| known.first.statement.slot != first.statement.slot);
+        if is_new && against().count() < EVIDENCE_PER_SIGNER_MAX {
+            let evidence = Equivocation { epoch: self.epoch_number(), first, second };
+            self.outbox.log(Record::Evidence(Box::new(evidence.clone())));
+            self.outbox.write_unsynced();
+            self.evidence.push(evidence);
+        }
+    }
+
+    /// Compares a checked quorum with the tally: a liar that voted one way here may have signed another there.
+    fn cross_check(&mut self, quorum: &Quorum) {
+        for &(signer, signature) in &quorum.signatures {
+            let other = self.epoch.tally.vote_of(signer, quorum.statement.slot);
+            if let Some(other) = other.filter(|other| other.statement != quorum.statement)
+                && self.is_genuine(other)
+            {
+                self.keep_evidence(other, Vote { statement: quorum.statement, signer, signature });
+            }
+        }
+    }
+
+    /// Whether `from` may have these checked now.
+    pub(super) fn afford(&mut self, from: ValidatorId, votes: usize, quorums: &[Quorum]) -> bool {
+        let unknown = quorums.iter().filter(|quorum| self.epoch.tally.known(&quorum.statement).is_none());
+        let checks = votes + unknown.map(|quorum| quorum.signatures.len()).sum::<usize>();
+        let affordable = self.peers.afford_checks(self.now, from, checks);
+        self.counters.frames_dropped += u64::from(!affordable);
+        affordable
+    }
+
+    pub(super) fn on_note(&mut self, from: ValidatorId, note: WireNote) {
+        let within_limits = note.body.len() <= NOTE_BODY_BYTES_MAX
+            && note.votes.len() <= self.peers.committee().size() + 1
+            && note.quorums.len() <= NOTE_QUORUMS_MAX
+            && note.proposals.len() <= NOTE_PROPOSALS_MAX;
+        if !within_limits {
+            return self.peers.convict(self.now, from, &"its note exceeds a limit");
+        }
+        if !self.may_sign() {
+            return self.on_proposals(from, note.proposals, None);
+        }
+        if !self.afford(from, note.votes.len(), &note.quorums) {
+            return;
+        }
+        let fresh: Vec<_> =
+            note.quorums.iter().map(|quorum| self.epoch.tally.known(&quorum.statement).is_none()).collect();
+        match check_note(self.epochs.current(), &mut self.epoch.tally, note) {
+            Ok(note) => {
+                note.quorums
+                    .iter()
+                    .zip(fresh)
+                    .filter(|(_, fresh)| *fresh)
+                    .for_each(|(quorum, _)| self.cross_check(quorum));
+                self.epoch.events.push_back(Event::Note(from, note));
+            }
+            Err(error) => self.peers.convict(self.now, from, &error),
+        }
+    }
+
+    /// Signs `statement`, and holds the vote until that is on disk.
+    pub(super) fn cast(&mut self, statement: Statement) -> bool {
+        let Some(vote) = self.guard.sign(self.epochs.current(), statement) else { return false };
+        self.outbox.want_checkpoint();
+        self.outbox.hold(Held::Vote(vote.into_inner()));
+        true
+    }
+
+    pub fn on_durable(&mut self, ticket: u64) {
+        while let Some(write) = self.outbox.pop_durable(ticket) {
+            if write.epoch == self.epoch_number() {
+                write.held.into_iter().for_each(|held| self.release(held));
+            }
+        }
+        self.chain_stirred = true;
+    }
+
+    /// Releases what turns out to wait for no write. True if there was any.
+    pub fn release_unblocked(&mut self) -> bool {
+        let unblocked = self.outbox.take_unblocked(self.epoch_number());
+        let any = !unblocked.is_empty();
+        unblocked.into_iter().for_each(|held| self.release(held));
+        any
+    }
+
+    pub(super) fn release(&mut self, held: Held) {
+        match held {
+            Held::Vote(vote) => {
+                self.send_vote(Recipient::Others, vote);
+                if self.epoch.own_votes.is_empty() {
+                    self.postpone_vote_repeat();
+                }
+                if !self.epoch.own_votes.contains(&vote) {
+                    self.epoch.own_votes.push_back(vote);
+                }
+                if self.epoch.own_votes.len() > OWN_VOTES_MAX {
+                    self.epoch.own_votes.pop_front();
+                }
+                self.on_vote(vote);
+            }
+            Held::Note(Recipient::One(to), note) if to == self.me() => {
+                self.epoch.events.push_back(Event::Note(to, note))
+            }
+            Held::Note(to, note) => {
+                let (epoch, mark) = (self.epoch_number(), self.outbox.mark);
+                self.outbox.send(to, &Message::Note { epoch, note: to_wire(note), mark });
+            }
+        }
+    }
+
+    fn send_vote(&mut self, to: Recipient, vote: Vote) {
+        let mark = self.outbox.mark.expect("a vote leaves only after a checkpoint");
+        let Vote { statement, signature, .. } = vote;
+        self.outbox.send(to, &Message::Vote { epoch: self.epoch_number(), statement, signature, mark });
+    }
+
+    pub(super) fn postpone_vote_repeat(&mut self) {
+        let stalled = (self.now - self.last_commit).min(ms(8000));
+        let backoff = if self.epoch.own_votes.len() > 1 { stalled / 4 } else { ms(0) };
+        self.schedule.vote_repeat = self.now + ms(200) + self.peers.round_trip() * 2 + backoff;
+    }
+
+    pub(super) fn repeat_votes(&mut self, to: Recipient) {
+        for index in 0..self.epoch.own_votes.len() {
+            self.send_vote(to, self.epoch.own_votes[index]);
+        }
+    }
+}

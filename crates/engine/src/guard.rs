@@ -1,0 +1,88 @@
+//! The only holder of the validator's key. It signs one statement for each slot, also across restarts.
+
+use std::collections::BTreeMap;
+
+use switchyard_crypto::{Context, Purpose};
+use switchyard_types::*;
+
+use crate::wire::SignedMark;
+
+/// Older slots are closed, rather than remembered.
+const REMEMBERED_PER_KIND_MAX: usize = 512;
+
+/// The statement with the highest slot, for each kind that has been signed.
+pub type HighWater = Vec<Statement>;
+
+#[derive(Default)]
+struct Kind {
+    signed: BTreeMap<Slot, Statement>,
+    /// Nothing new is signed at or below it.
+    floor: Option<Slot>,
+}
+
+pub struct Guard {
+    me: ValidatorId,
+    key: SecretKey,
+    public_key: PublicKey,
+    network: NetworkId,
+    kinds: [Kind; KINDS_MAX as usize],
+}
+
+impl Guard {
+    pub fn new(me: ValidatorId, key: SecretKey, network: NetworkId, high_water: &[Statement]) -> Self {
+        let mut kinds: [Kind; KINDS_MAX as usize] = Default::default();
+        for statement in high_water {
+            let signed = BTreeMap::from([(statement.slot, *statement)]);
+            kinds[usize::from(statement.slot.kind)] = Kind { signed, floor: Some(statement.slot) };
+        }
+        Self { me, public_key: key.public_key(), key, network, kinds }
+    }
+
+    pub fn is_listed_in(&self, epoch: &Epoch) -> bool {
+        epoch.config.validators.get(self.me.index()) == Some(&self.public_key)
+    }
+
+    pub fn start_epoch(&mut self) {
+        self.kinds = Default::default();
+    }
+
+    /// The caller must save [`Self::high_water`] before the vote leaves.
+    pub fn sign(&mut self, epoch: &Epoch, statement: Statement) -> Option<Verified<Vote>> {
+        let kind = &mut self.kinds[usize::from(statement.slot.kind)];
+        let allowed = match kind.signed.get(&statement.slot) {
+            Some(signed) => *signed == statement,
+            None => Some(statement.slot) > kind.floor,
+        };
+        if !allowed {
+            return None;
+        }
+        kind.signed.insert(statement.slot, statement);
+        if kind.signed.len() > REMEMBERED_PER_KIND_MAX {
+            kind.floor = kind.signed.pop_first().map(|(slot, _)| slot).max(kind.floor);
+        }
+        Some(epoch.sign(self.me, &self.key, statement))
+    }
+
+    pub fn high_water(&self) -> HighWater {
+        self.kinds.iter().filter_map(|kind| kind.signed.values().next_back().copied()).collect()
+    }
+
+    pub fn sign_mark(&self, mark: Mark) -> SignedMark {
+        SignedMark { mark, signature: self.key.sign(&self.mark_context(), &encode(&mark)) }
+    }
+
+    pub fn has_signed(&self, signed: &SignedMark) -> bool {
+        self.public_key.verifies(&self.mark_context(), &encode(&signed.mark), &signed.signature)
+    }
+
+    fn mark_context(&self) -> Context {
+        Context::new(Purpose::Mark, &self.network)
+    }
+
+    pub fn sign_rejoin(&self, id: SubmissionId, nonce: u128) -> Verified<Batch> {
+        let action = Action::Rejoin(Rejoin { validator: self.me, nonce });
+        let submission = Submission::sign(&self.network, &self.key, Content { id, name: None, action });
+        let batch = Batch::of(&[submission]).expect("a rejoin is small");
+        batch.check(&self.network).expect("it was signed just now")
+    }
+}

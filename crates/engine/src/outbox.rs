@@ -1,0 +1,152 @@
+//! Collects outputs, and holds each message back until the write that it depends on is durable.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use switchyard_protocol::{Note, Recipient};
+use switchyard_types::*;
+
+use crate::wire::{Message, SignedMark};
+use crate::{Output, ms};
+
+/// A validator that signs nothing still syncs this often, so that it notices a hung disk.
+const UNSYNCED_BYTES_MAX: usize = 4 << 20;
+/// A disk that has not answered for this long is hung.
+const WRITE_PATIENCE: Duration = ms(1000);
+
+pub enum Held {
+    Vote(Vote),
+    Note(Recipient, Note),
+}
+
+/// A synced write, and what waits for it.
+pub struct Write {
+    ticket: u64,
+    started: Time,
+    pub epoch: EpochNumber,
+    /// Present if it holds a checkpoint.
+    pub mark: Option<SignedMark>,
+    pub held: Vec<Held>,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    outputs: Vec<Output>,
+    records: Vec<Record>,
+    /// Waits for the next checkpoint.
+    held: Vec<Held>,
+    checkpoint_wanted: bool,
+    /// Whether a proposal has been logged since the last synced write.
+    proposal_unsynced: bool,
+    unsynced_bytes: usize,
+    writes: VecDeque<Write>,
+    last_ticket: u64,
+    /// The newest mark that is on disk.
+    pub mark: Option<SignedMark>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    pub fn send(&mut self, to: Recipient, message: &Message) {
+        self.push(Output::Send { to, lane: message.lane(), frame: message.encode() });
+    }
+
+    pub fn send_to(&mut self, peer: ValidatorId, message: &Message) {
+        self.send(Recipient::One(peer), message);
+    }
+
+    /// Queues `record` for the next write.
+    pub fn log(&mut self, record: Record) {
+        if let Record::Proposal { proposal, .. } = &record {
+            self.proposal_unsynced = true;
+            self.unsynced_bytes += proposal.batch_bytes() + (4 << 10);
+        }
+        self.records.push(record);
+    }
+
+    /// Writes the queued records without waiting for the disk.
+    pub fn write_unsynced(&mut self) {
+        let records = std::mem::take(&mut self.records);
+        self.push(Output::Write { records, ticket: None });
+    }
+
+    pub fn want_checkpoint(&mut self) {
+        self.checkpoint_wanted = true;
+    }
+
+    /// Whether all that has been signed or asked to be saved is on disk.
+    pub fn is_durable(&self) -> bool {
+        !self.checkpoint_wanted && self.writes.is_empty()
+    }
+
+    pub fn hold(&mut self, held: Held) {
+        self.held.push(held);
+    }
+
+    pub fn needs_checkpoint(&self) -> bool {
+        self.checkpoint_wanted || (self.proposal_unsynced && !self.held.is_empty())
+    }
+
+    /// Where no checkpoint is needed, what is held waits for the last write, or for nothing and is returned.
+    pub fn take_unblocked(&mut self, epoch: EpochNumber) -> Vec<Held> {
+        if self.needs_checkpoint() {
+            return Vec::new();
+        }
+        if let Some(write) = self.writes.back_mut().filter(|write| write.epoch == epoch) {
+            write.held.append(&mut self.held);
+        }
+        std::mem::take(&mut self.held)
+    }
+
+    pub fn is_sync_overdue(&self) -> bool {
+        self.unsynced_bytes > UNSYNCED_BYTES_MAX
+    }
+
+    /// Writes and syncs the queued records, and `checkpoint` after them.
+    pub fn write_synced(&mut self, now: Time, epoch: EpochNumber, checkpoint: Option<(SignedMark, Vec<u8>)>) {
+        let mark = checkpoint.as_ref().map(|(mark, _)| *mark);
+        if let Some((signed, state)) = checkpoint {
+            self.records.push(Record::Checkpoint(Checkpoint { mark: signed.mark, state }));
+            (self.checkpoint_wanted, self.proposal_unsynced) = (false, false);
+        }
+        self.unsynced_bytes = 0;
+        self.last_ticket += 1;
+        let (ticket, records) = (self.last_ticket, std::mem::take(&mut self.records));
+        self.writes.push_back(Write {
+            ticket,
+            started: now,
+            epoch,
+            mark,
+            held: std::mem::take(&mut self.held),
+        });
+        self.push(Output::Write { records, ticket: Some(ticket) });
+    }
+
+    /// The next write that `ticket` makes durable.
+    pub fn pop_durable(&mut self, ticket: u64) -> Option<Write> {
+        let write = self.writes.pop_front_if(|write| write.ticket <= ticket)?;
+        self.mark = write.mark.or(self.mark);
+        Some(write)
+    }
+
+    /// How long the oldest unfinished write has taken.
+    pub fn disk_wait(&self, now: Time) -> Duration {
+        self.writes.front().map_or(Duration::ZERO, |write| now - write.started)
+    }
+
+    pub fn is_disk_hung(&self, now: Time) -> bool {
+        self.disk_wait(now) > WRITE_PATIENCE
+    }
+
+    /// What was signed for an epoch that has ended never leaves.
+    pub fn start_epoch(&mut self) {
+        self.held.clear();
+    }
+
+    pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.outputs);
+    }
+}

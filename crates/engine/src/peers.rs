@@ -1,0 +1,306 @@
+//! What is known of each peer: whether it lives, how far away it is, its clock and its record.
+
+use std::time::Duration;
+
+use switchyard_protocol::Standing;
+use switchyard_types::*;
+
+use crate::wire::{Heartbeat, Position, SignedMark};
+use crate::{PeerStatus, ms};
+
+pub const HEARTBEAT_INTERVAL: Duration = ms(100);
+/// With a round trip on top, this outlasts the repair of one lost packet.
+const SILENCE: Duration = ms(250);
+const DISTRUST: Duration = ms(60_000);
+/// How long a peer that left a request unanswered is asked only as a last resort.
+const SHUN: Duration = ms(10_000);
+/// Signature checks a second that all peers together can make this validator do outside the tally.
+const CHECKS_PER_SECOND: u64 = 48_000;
+/// A longer round trip is a pause, not a distance.
+const ROUND_TRIP_MAX: Duration = ms(2000);
+
+#[derive(Clone, Default)]
+pub struct Peer {
+    pub linked_since: Option<Time>,
+    heard: Option<Time>,
+    pub voting: bool,
+    pub position: Position,
+    /// Since when this validator has not once reached the position in its previous heartbeat.
+    pub ahead_since: Option<Time>,
+    pub mark: Option<SignedMark>,
+    pub withholders: ValidatorSet,
+    pub version: String,
+    pub protocols: Vec<String>,
+    /// Its last heartbeat's `sent`, and when that arrived.
+    echo: Option<(Time, Time)>,
+    round_trip: Option<Duration>,
+    /// The round trip without queueing.
+    distance: Option<Duration>,
+    reach: Option<Duration>,
+    /// Its wall clock less this process's monotonic one.
+    clock_offset_us: Option<i64>,
+    offences: u64,
+    convicted_until: Time,
+    distrusted_until: Time,
+    shunned_until: Time,
+    /// When its allowance of signature checks is whole again.
+    checks_repaid: Time,
+}
+
+pub struct Peers {
+    me: ValidatorId,
+    committee: Committee,
+    peers: Vec<Peer>,
+    /// These four are refreshed with each heartbeat sent.
+    network_height: Height,
+    round_trip: Duration,
+    best_reach: Option<Duration>,
+    clock_offset_us: i64,
+    next_to_ask: usize,
+}
+
+fn offset_us(wall_clock: Timestamp, now: Time) -> i64 {
+    (wall_clock.0.min(1 << 62) as i64).saturating_sub(now.0 as i64)
+}
+
+/// The `rank`th smallest, counted from 1, or the largest if there are fewer.
+fn ranked<T: Ord + Copy>(values: impl Iterator<Item = T>, rank: usize) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(rank - 1).or(values.last()).copied()
+}
+
+impl Peers {
+    pub fn new(now: Time, me: ValidatorId, committee: Committee, wall_clock: Timestamp) -> Self {
+        let mut peers = vec![Peer::default(); committee.size()];
+        let clock_offset_us = offset_us(wall_clock, now);
+        let zero = Some(Duration::ZERO);
+        peers[me.index()] = Peer {
+            round_trip: zero,
+            distance: zero,
+            clock_offset_us: Some(clock_offset_us),
+            ..Peer::default()
+        };
+        Self {
+            me,
+            committee,
+            peers,
+            network_height: Height(0),
+            round_trip: ms(100),
+            best_reach: None,
+            clock_offset_us,
+            next_to_ask: me.index(),
+        }
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        let me = self.me;
+        self.committee.validators().filter(move |&peer| peer != me)
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    pub fn is_peer(&self, validator: ValidatorId) -> bool {
+        validator != self.me && validator.index() < self.peers.len()
+    }
+
+    pub fn set_link(&mut self, now: Time, peer: ValidatorId, up: bool) {
+        self[peer].linked_since = up.then_some(now);
+    }
+
+    pub fn hear(&mut self, now: Time, peer: ValidatorId) {
+        self[peer].heard = Some(now);
+    }
+
+    pub fn set_own_clock(&mut self, now: Time, wall_clock: Timestamp) {
+        self.peers[self.me.index()].clock_offset_us = Some(offset_us(wall_clock, now));
+    }
+
+    pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat, own: Position) {
+        let peer = &mut self[from];
+        let still_ahead = peer.ahead_since.filter(|_| peer.position > own);
+        peer.ahead_since = (heartbeat.position > own).then(|| still_ahead.unwrap_or(now));
+        (peer.voting, peer.position) = (heartbeat.voting, heartbeat.position);
+        peer.withholders = heartbeat.withholders;
+        peer.echo = Some((heartbeat.sent, now));
+        peer.reach =
+            (heartbeat.reach_us < u32::MAX).then(|| Duration::from_micros(heartbeat.reach_us.into()));
+        // An echo from before this process started is on another clock.
+        let echo = heartbeat
+            .echo
+            .filter(|&echo| echo <= now && peer.linked_since.is_some_and(|since| since <= echo));
+        if let Some(sample) = echo.map(|echo| (now - echo).min(ROUND_TRIP_MAX)) {
+            peer.round_trip = Some(peer.round_trip.map_or(sample, |old| (old * 7 + sample) / 8));
+            let crept = |old: Duration| old + old / 256 + Duration::from_micros(5);
+            peer.distance = Some(peer.distance.map_or(sample, |old| crept(old).min(sample)));
+        }
+        let travel = peer.distance.unwrap_or_default() / 2;
+        peer.clock_offset_us = Some(offset_us(heartbeat.wall_clock + travel, now));
+    }
+
+    pub fn take_mark(&mut self, from: ValidatorId, mark: Option<SignedMark>) {
+        if mark.map(|signed| signed.mark) > self[from].mark.map(|signed| signed.mark) {
+            self[from].mark = mark;
+        }
+    }
+
+    pub fn echo_for(&self, now: Time, peer: ValidatorId) -> Option<Time> {
+        self[peer].echo.map(|(sent, arrived)| sent + (now - arrived))
+    }
+
+    /// Recomputes what depends on all peers. Ranks keep the liars from moving any of it far.
+    pub fn refresh(&mut self, now: Time, voting: bool) {
+        let quorum = self.committee.quorum(FaultModel::Byzantine);
+        let live = || self.committee.validators().filter(|&v| self.is_live(now, v)).map(|v| &self[v]);
+        let round_trip = ranked(live().filter_map(|peer| peer.round_trip), quorum);
+        let measured = live().filter(|peer| peer.distance.is_some()).count();
+        let enough = measured >= self.committee.quorum(FaultModel::Crash);
+        let reach = ranked(live().filter_map(|peer| peer.distance), quorum).filter(|_| enough);
+        let offsets = || self.peers.iter().filter_map(|peer| peer.clock_offset_us);
+        self.clock_offset_us = ranked(offsets(), offsets().count() / 2 + 1).expect("one clock is our own");
+        self.network_height = self.claimed_height(now);
+        self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
+        let me = &mut self.peers[self.me.index()];
+        (me.reach, me.voting) = (reach, voting);
+        let fit = self.committee.validators().filter(|&v| self.is_fit(now, v));
+        self.best_reach = fit.filter_map(|v| self[v].reach).min();
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn own_reach_us(&self) -> u32 {
+        self[self.me].reach.map_or(u32::MAX, |reach| reach.as_micros() as u32)
+    }
+
+    pub fn own_clock(&self, now: Time) -> Timestamp {
+        Timestamp(now.0.saturating_add_signed(self[self.me].clock_offset_us.unwrap_or_default()))
+    }
+
+    pub fn network_time(&self, now: Time) -> Timestamp {
+        Timestamp(now.0.saturating_add_signed(self.clock_offset_us))
+    }
+
+    pub fn is_live(&self, now: Time, validator: ValidatorId) -> bool {
+        let peer = &self[validator];
+        let patience = SILENCE + self.round_trip.max(peer.distance.unwrap_or_default().min(SILENCE));
+        validator == self.me
+            || (peer.linked_since.is_some() && peer.heard.is_some_and(|at| now - at < patience))
+    }
+
+    pub fn is_voter(&self, now: Time, validator: ValidatorId) -> bool {
+        self.is_live(now, validator) && self[validator].voting
+    }
+
+    pub fn voters(&self, now: Time) -> usize {
+        self.committee.validators().filter(|&v| self.is_voter(now, v)).count()
+    }
+
+    fn is_fit(&self, now: Time, validator: ValidatorId) -> bool {
+        self.is_voter(now, validator) && now >= self[validator].distrusted_until
+    }
+
+    /// Whether it is known to be clearly further from a quorum than another validator is.
+    pub fn is_remote(&self, validator: ValidatorId) -> bool {
+        self[validator].reach.zip(self.best_reach).is_some_and(|(its, best)| its > best + best / 10 + ms(3))
+    }
+
+    pub fn standing(&self, now: Time, validator: ValidatorId) -> Standing {
+        match self.is_fit(now, validator) {
+            false => Standing::Unfit,
+            true if self.is_remote(validator) || self[validator].reach.is_none() => Standing::Live,
+            true => Standing::Central,
+        }
+    }
+
+    /// For what an honest validator might also do on a bad day.
+    pub fn distrust(&mut self, now: Time, peer: ValidatorId) {
+        self[peer].distrusted_until = now + DISTRUST;
+    }
+
+    /// For what no honest validator does.
+    pub fn convict(&mut self, now: Time, peer: ValidatorId, offence: &dyn std::fmt::Display) {
+        if !self.is_convicted(now, peer) {
+            tracing::warn!(%peer, %offence, "a peer broke the rules");
+        }
+        self.distrust(now, peer);
+        self[peer].convicted_until = now + DISTRUST;
+        self[peer].offences += 1;
+    }
+
+    pub fn is_convicted(&self, now: Time, peer: ValidatorId) -> bool {
+        now < self[peer].convicted_until
+    }
+
+    pub fn shun(&mut self, now: Time, peer: ValidatorId) {
+        self[peer].shunned_until = now + SHUN;
+    }
+
+    /// The next live peer in rotation that is `suitable`, preferring those that have answered before.
+    pub fn pick(&mut self, now: Time, suitable: impl Fn(ValidatorId, &Peer) -> bool) -> Option<ValidatorId> {
+        let count = self.peers.len();
+        let rotation = (1..=count).map(|step| ValidatorId(((self.next_to_ask + step) % count) as u16));
+        let able = rotation.filter(|&v| v != self.me && self.is_live(now, v) && suitable(v, &self[v]));
+        let picked = able.min_by_key(|&v| self[v].shunned_until.max(self[v].convicted_until).max(now))?;
+        self.next_to_ask = picked.index();
+        Some(picked)
+    }
+
+    /// Whether `peer` may cost `checks` more signature checks now.
+    pub fn afford_checks(&mut self, now: Time, peer: ValidatorId, checks: usize) -> bool {
+        let validators = self.peers.len() as u32;
+        let each = Duration::from_micros(1_000_000 / CHECKS_PER_SECOND) * validators;
+        let repaid = self[peer].checks_repaid.max(now) + each * checks as u32;
+        let affordable = repaid - now <= each * (12 * validators + 256);
+        if affordable {
+            self[peer].checks_repaid = repaid;
+        }
+        affordable
+    }
+
+    /// The height that enough live peers claim for one of them to be honest.
+    pub fn network_height(&self) -> Height {
+        self.network_height
+    }
+
+    fn claimed_height(&self, now: Time) -> Height {
+        let live = self.others().filter(|&v| self.is_live(now, v));
+        let mut heights: Vec<_> = live.map(|v| self[v].position.height).collect();
+        heights.sort_unstable();
+        heights.iter().rev().nth(self.committee.liars_max()).copied().unwrap_or_default()
+    }
+
+    pub fn status(&self, now: Time, validator: ValidatorId) -> PeerStatus {
+        let peer = &self[validator];
+        PeerStatus {
+            validator,
+            live: self.is_live(now, validator),
+            voting: peer.voting,
+            height: peer.position.height,
+            round_trip_us: peer.round_trip.map(|time| time.as_micros() as u64),
+            clock_skew_us: peer
+                .clock_offset_us
+                .map_or(0, |offset| offset.saturating_sub(self.clock_offset_us)),
+            version: peer.version.clone(),
+            protocols: peer.protocols.clone(),
+            offences: peer.offences,
+        }
+    }
+}
+
+impl std::ops::Index<ValidatorId> for Peers {
+    type Output = Peer;
+
+    fn index(&self, validator: ValidatorId) -> &Peer {
+        &self.peers[validator.index()]
+    }
+}
+
+impl std::ops::IndexMut<ValidatorId> for Peers {
+    fn index_mut(&mut self, validator: ValidatorId) -> &mut Peer {
+        &mut self.peers[validator.index()]
+    }
+}

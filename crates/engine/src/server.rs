@@ -1,0 +1,108 @@
+//! Gives peers' requests fair turns: one at a time for each peer, at a bounded rate.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use crate::budget::SERVING_BYTES_MAX;
+use crate::wire::{Lane, Request};
+
+/// All peers together are served at most this much a second.
+const BYTES_PER_SECOND: u64 = 192 << 20;
+/// What even an empty answer is charged.
+const ANSWER_BYTES_MIN: usize = 8 << 10;
+const QUEUE_BYTES_PER_PEER_MAX: usize = 24 << 10;
+/// A peer that has asked for nothing lately may have this much of its rate at once.
+const BURST: Duration = crate::ms(50);
+
+#[derive(Clone, Debug)]
+pub enum Ask {
+    Request(Request),
+    Proposal { proposal: ProposalId, after: Sequence },
+}
+
+impl Ask {
+    fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Request(Request::Batches { batches, .. }) => size_of_val(&batches[..]),
+                Self::Request(Request::Snapshot(bytes)) => bytes.len(),
+                _ => 0,
+            }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Client {
+    queue: VecDeque<Ask>,
+    queue_bytes: usize,
+    in_service: bool,
+    repaid: Time,
+}
+
+pub struct Server {
+    clients: Vec<Client>,
+    /// Those with a queue, in turn.
+    turns: VecDeque<ValidatorId>,
+    in_service: usize,
+}
+
+impl Server {
+    pub fn new(committee: Committee) -> Self {
+        Self { clients: vec![Client::default(); committee.size()], turns: VecDeque::new(), in_service: 0 }
+    }
+
+    /// False if the peer's queue is full.
+    pub fn enqueue(&mut self, peer: ValidatorId, ask: Ask) -> bool {
+        let client = &mut self.clients[peer.index()];
+        if client.queue_bytes + ask.bytes() > QUEUE_BYTES_PER_PEER_MAX {
+            return false;
+        }
+        if client.queue.is_empty() {
+            self.turns.push_back(peer);
+        }
+        client.queue_bytes += ask.bytes();
+        client.queue.push_back(ask);
+        true
+    }
+
+    fn turn_of(&self, peer: ValidatorId) -> Option<Time> {
+        let client = &self.clients[peer.index()];
+        let has_room = (self.in_service + 1) * Lane::Bulk.frame_bytes_max() <= SERVING_BYTES_MAX;
+        (has_room && !client.in_service)
+            .then(|| Time(client.repaid.0.saturating_sub(BURST.as_micros() as u64)))
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.turns.iter().filter_map(|&peer| self.turn_of(peer)).min()
+    }
+
+    /// The next request whose turn has come. [`Self::finish`] must follow.
+    pub fn start(&mut self, now: Time) -> Option<(ValidatorId, Ask)> {
+        let index = self.turns.iter().position(|&peer| self.turn_of(peer).is_some_and(|turn| turn <= now))?;
+        let peer = self.turns.remove(index)?;
+        let client = &mut self.clients[peer.index()];
+        let ask = client.queue.pop_front()?;
+        client.queue_bytes -= ask.bytes();
+        client.in_service = true;
+        self.in_service += 1;
+        if !client.queue.is_empty() {
+            self.turns.push_back(peer);
+        }
+        Some((peer, ask))
+    }
+
+    pub fn finish(&mut self, now: Time, peer: ValidatorId, answer_bytes: usize) {
+        let share = BYTES_PER_SECOND / self.clients.len() as u64;
+        let cost = Duration::from_micros(answer_bytes.max(ANSWER_BYTES_MIN) as u64 * 1_000_000 / share);
+        let client = &mut self.clients[peer.index()];
+        self.in_service -= usize::from(std::mem::take(&mut client.in_service));
+        client.repaid = client.repaid.max(now) + cost;
+    }
+
+    pub fn bytes(&self) -> usize {
+        let queued: usize = self.clients.iter().map(|client| client.queue_bytes).sum();
+        queued + self.in_service * Lane::Bulk.frame_bytes_max()
+    }
+}

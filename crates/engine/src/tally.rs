@@ -1,0 +1,148 @@
+//! Counts votes by slot, and checks their signatures in one batch once there is a quorum.
+//!
+//! A vote comes only from its signer's own connection, so a bad signature convicts the sender and cannot
+//! displace anybody else's vote.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use switchyard_types::*;
+
+use crate::Map;
+
+/// A signer's oldest vote makes way for its newest: room for two full pipelines and more.
+const VOTES_PER_SIGNER_MAX: usize = 256;
+/// A vote that is alone in its slot, with the slot.
+const VOTE_BYTES_MAX: usize = 512;
+const KNOWN_QUORUMS_MAX: usize = 128;
+
+struct Candidate {
+    statement: Statement,
+    signatures: Vec<(ValidatorId, Signature)>,
+}
+
+#[derive(Default)]
+struct Votes {
+    voters: ValidatorSet,
+    candidates: Vec<Candidate>,
+    decided: bool,
+}
+
+impl Votes {
+    fn of(&self, signer: ValidatorId) -> Option<Vote> {
+        self.candidates.iter().filter(|_| self.voters.contains(signer)).find_map(|candidate| {
+            let (_, signature) = *candidate.signatures.iter().find(|(voter, _)| *voter == signer)?;
+            Some(Vote { statement: candidate.statement, signer, signature })
+        })
+    }
+
+    fn remove(&mut self, signer: ValidatorId) {
+        self.voters.remove(signer);
+        self.candidates.retain_mut(|candidate| {
+            candidate.signatures.retain(|(voter, _)| *voter != signer);
+            !candidate.signatures.is_empty()
+        });
+    }
+
+    fn insert(&mut self, vote: Vote) -> &mut Candidate {
+        self.voters.insert(vote.signer);
+        let known = self.candidates.iter().position(|candidate| candidate.statement == vote.statement);
+        let index = known.unwrap_or_else(|| {
+            self.candidates.reserve_exact(1);
+            self.candidates.push(Candidate { statement: vote.statement, signatures: Vec::with_capacity(1) });
+            self.candidates.len() - 1
+        });
+        self.candidates[index].signatures.push((vote.signer, vote.signature));
+        &mut self.candidates[index]
+    }
+}
+
+pub enum Counted {
+    Nothing,
+    Quorum(Verified<Quorum>),
+    /// These signers' votes had bad signatures, and are gone.
+    Forged(Vec<ValidatorId>),
+}
+
+pub struct Tally {
+    slots: BTreeMap<(Sequence, Slot), Votes>,
+    by_signer: Vec<VecDeque<Slot>>,
+    /// Lately checked quorums. Another for the same statement is replaced by the one here, unread.
+    known: Map<Statement, Verified<Quorum>>,
+    known_order: VecDeque<Statement>,
+}
+
+impl Tally {
+    pub fn new(committee: Committee) -> Self {
+        let by_signer = vec![VecDeque::new(); committee.size()];
+        Self { slots: BTreeMap::new(), by_signer, known: Map::default(), known_order: VecDeque::new() }
+    }
+
+    /// The unchecked vote that `signer` has in `slot`.
+    pub fn vote_of(&self, signer: ValidatorId, slot: Slot) -> Option<Vote> {
+        self.slots.get(&(slot.sequence, slot))?.of(signer)
+    }
+
+    pub fn remove(&mut self, signer: ValidatorId, slot: Slot) {
+        let Some(votes) = self.slots.get_mut(&(slot.sequence, slot)) else { return };
+        votes.remove(signer);
+        if votes.voters.is_empty() {
+            self.slots.remove(&(slot.sequence, slot));
+        }
+    }
+
+    /// The signer must have no vote in the slot.
+    pub fn count(&mut self, epoch: &Epoch, vote: Vote) -> Counted {
+        let (signer, slot) = (vote.signer, vote.statement.slot);
+        self.by_signer[signer.index()].push_back(slot);
+        if self.by_signer[signer.index()].len() > VOTES_PER_SIGNER_MAX
+            && let Some(oldest) = self.by_signer[signer.index()].pop_front()
+        {
+            self.remove(signer, oldest);
+        }
+        let votes = self.slots.entry((slot.sequence, slot)).or_default();
+        let decided = votes.decided;
+        let candidate = votes.insert(vote);
+        if decided || candidate.signatures.len() < epoch.signers_needed(&vote.statement) {
+            return Counted::Nothing;
+        }
+        candidate.signatures.sort_unstable_by_key(|(voter, _)| *voter);
+        let quorum = Quorum { statement: vote.statement, signatures: candidate.signatures.clone() };
+        if let Ok(quorum) = epoch.check_quorum(quorum) {
+            votes.decided = true;
+            self.remember(&quorum);
+            return Counted::Quorum(quorum);
+        }
+        let is_forged = |&(signer, signature): &(ValidatorId, Signature)| {
+            epoch.check_votes(vec![Vote { signer, signature, ..vote }]).is_err().then_some(signer)
+        };
+        let forgers: Vec<_> = candidate.signatures.iter().filter_map(is_forged).collect();
+        forgers.iter().for_each(|&forger| self.remove(forger, slot));
+        Counted::Forged(forgers)
+    }
+
+    pub fn known(&self, statement: &Statement) -> Option<&Verified<Quorum>> {
+        self.known.get(statement)
+    }
+
+    pub fn remember(&mut self, quorum: &Verified<Quorum>) {
+        if self.known.insert(quorum.statement, quorum.clone()).is_none() {
+            self.known_order.push_back(quorum.statement);
+        }
+        if self.known_order.len() > KNOWN_QUORUMS_MAX
+            && let Some(oldest) = self.known_order.pop_front()
+        {
+            self.known.remove(&oldest);
+        }
+    }
+
+    pub fn forget_before(&mut self, sequence: Sequence) {
+        while let Some(oldest) = self.slots.first_entry().filter(|oldest| oldest.key().0 < sequence) {
+            oldest.remove();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let bytes = |votes: &Votes| votes.candidates.len() * VOTE_BYTES_MAX + votes.voters.len() * 66;
+        self.slots.values().map(bytes).sum()
+    }
+}

@@ -1,0 +1,276 @@
+//! The proposals beyond the anchor, as a tree: what is wanted, held, executed and known to be final.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use crate::budget::{PINNED_BYTES_MAX, PROPOSALS_BYTES_MAX};
+use crate::pool::Pool;
+use crate::wire::proposal_bytes;
+use crate::{Map, ms};
+
+/// Nothing further beyond the anchor than this is kept, vote or proposal.
+const SEQUENCE_WINDOW: u64 = 4096;
+/// A proposal that is not final is forgotten unless it becomes ready in this time.
+const UNREADY_LIFETIME: Duration = ms(5000);
+const WANTS_MAX: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// For its parent, or for room.
+    Waiting,
+    /// Has room, and its batches are being gathered.
+    Pinned,
+    Ready,
+}
+
+pub struct Node {
+    pub proposal: Proposal,
+    pub stage: Stage,
+    /// A certificate covers it.
+    pub is_final: bool,
+    /// When it reached its stage.
+    pub since: Time,
+    /// When it or a descendant was last accepted.
+    accepted: Time,
+    /// Its execution, and the newest header after it.
+    pub executed: Option<(Arc<Execution>, Header)>,
+}
+
+/// A proposal that is known only by its id.
+pub struct Want {
+    pub sequence: Sequence,
+    pub is_final: bool,
+    pub since: Time,
+}
+
+pub struct Tree {
+    pub anchor: Anchor,
+    nodes: Map<ProposalId, Node>,
+    /// Parents come first.
+    unready: BTreeSet<(Sequence, ProposalId)>,
+    pub wants: BTreeMap<ProposalId, Want>,
+    pinned_bytes: usize,
+    proposal_bytes: usize,
+    /// The highest final proposal that is linked to the anchor.
+    final_reach: Sequence,
+}
+
+/// The room that a proposal takes. An empty one always fits, so that a filler can end any jam; the others
+/// pay for their own size eightfold, which keeps the ready ones within [`PROPOSALS_BYTES_MAX`].
+fn room_bytes(proposal: &Proposal) -> usize {
+    if proposal.batches.is_empty() { 0 } else { proposal.batch_bytes() + 8 * proposal_bytes(proposal) }
+}
+
+fn node_bytes(proposal: &Proposal) -> usize {
+    proposal_bytes(proposal) + size_of::<Node>()
+}
+
+impl Tree {
+    pub fn new(anchor: Anchor) -> Self {
+        let (nodes, unready, wants) = Default::default();
+        Self {
+            final_reach: anchor.sequence,
+            anchor,
+            nodes,
+            unready,
+            wants,
+            pinned_bytes: 0,
+            proposal_bytes: 0,
+        }
+    }
+
+    pub fn get(&self, id: ProposalId) -> Option<&Node> {
+        self.nodes.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: ProposalId) -> Option<&mut Node> {
+        self.nodes.get_mut(&id)
+    }
+
+    pub fn is_ahead_in_window(&self, sequence: Sequence) -> bool {
+        sequence > self.anchor.sequence && sequence.0 - self.anchor.sequence.0 <= SEQUENCE_WINDOW
+    }
+
+    /// The stage and sequence of a proposal or the anchor.
+    pub fn place(&self, id: ProposalId) -> Option<(Stage, Sequence)> {
+        let anchor = (id == self.anchor.id).then_some((Stage::Ready, self.anchor.sequence));
+        anchor.or_else(|| self.get(id).map(|node| (node.stage, node.proposal.sequence)))
+    }
+
+    pub fn is_ready(&self, id: ProposalId) -> bool {
+        self.place(id).is_some_and(|(stage, _)| stage == Stage::Ready)
+    }
+
+    /// `id` and its ancestors, as far as they are here.
+    pub fn ancestry(&self, id: ProposalId) -> impl Iterator<Item = &Node> {
+        std::iter::successors(self.get(id), |node| self.get(node.proposal.parent))
+    }
+
+    pub fn child_of(&self, id: ProposalId) -> Option<&Node> {
+        self.unready.iter().map(|(_, id)| &self.nodes[id]).find(|node| node.proposal.parent == id)
+    }
+
+    pub fn ready(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values().filter(|node| node.stage == Stage::Ready)
+    }
+
+    /// Those whose batches are being gathered, parents first.
+    pub fn gathering(&self) -> impl Iterator<Item = &Node> {
+        self.unready.iter().map(|(_, id)| &self.nodes[id]).filter(|node| node.stage == Stage::Pinned)
+    }
+
+    pub fn is_incomplete(&self) -> bool {
+        !self.unready.is_empty() || !self.wants.is_empty()
+    }
+
+    pub fn final_reach(&self) -> Sequence {
+        self.final_reach.max(self.anchor.sequence)
+    }
+
+    pub fn pinned_bytes(&self) -> usize {
+        self.pinned_bytes
+    }
+
+    pub fn proposal_bytes(&self) -> usize {
+        self.proposal_bytes
+    }
+
+    /// Asks for `id` and its ancestors, and marks them final if it is.
+    pub fn want(&mut self, now: Time, mut id: ProposalId, mut sequence: Sequence, is_final: bool) {
+        while let Some(node) = self.nodes.get_mut(&id) {
+            if node.is_final || (node.stage == Stage::Ready && !is_final) {
+                return;
+            }
+            node.is_final = is_final;
+            if node.stage != Stage::Ready {
+                node.accepted = now;
+            }
+            if is_final && node.stage >= Stage::Pinned {
+                self.final_reach = self.final_reach.max(node.proposal.sequence);
+            }
+            (id, sequence) = (node.proposal.parent, Sequence(node.proposal.sequence.0 - 1));
+        }
+        if self.is_ahead_in_window(sequence) && (is_final || self.wants.len() < WANTS_MAX) {
+            self.wants.entry(id).or_insert(Want { sequence, is_final, since: now }).is_final |= is_final;
+        }
+    }
+
+    pub fn insert(&mut self, now: Time, proposal: Proposal, pool: &mut Pool) {
+        let (id, sequence) = (proposal.id(), proposal.sequence);
+        let is_final = self.wants.remove(&id).is_some_and(|want| want.is_final);
+        if !self.is_ahead_in_window(sequence) {
+            return;
+        }
+        if !self.nodes.contains_key(&id) {
+            self.proposal_bytes += node_bytes(&proposal);
+            self.unready.insert((sequence, id));
+            self.nodes.insert(
+                id,
+                Node {
+                    proposal,
+                    stage: Stage::Waiting,
+                    is_final: false,
+                    since: now,
+                    accepted: now,
+                    executed: None,
+                },
+            );
+        }
+        self.want(now, id, sequence, is_final);
+        while self.proposal_bytes > PROPOSALS_BYTES_MAX {
+            let least_useful =
+                self.unready.iter().max_by_key(|(sequence, id)| (!self.nodes[id].is_final, *sequence));
+            let Some(&(_, id)) = least_useful else { break };
+            self.discard(id, pool);
+        }
+    }
+
+    /// Moves proposals on as far as their parents, the room and their batches allow. Returns those that
+    /// became ready, parents first, and whether any waits for a signature check.
+    pub fn advance(&mut self, now: Time, pool: &mut Pool, room_unlimited: bool) -> (Vec<Proposal>, bool) {
+        let (mut ready, mut awaits_check) = (Vec::new(), false);
+        for &(sequence, id) in &self.unready {
+            let parent = self.place(self.nodes[&id].proposal.parent);
+            let Some((parent_stage, _)) = parent.filter(|(_, its)| its.next() == sequence) else { continue };
+            let node = self.nodes.get_mut(&id).expect("it is listed");
+            let room = room_bytes(&node.proposal);
+            let limit = if node.is_final { 2 * PINNED_BYTES_MAX } else { PINNED_BYTES_MAX };
+            let fits = room == 0 || room_unlimited || self.pinned_bytes + room <= limit;
+            if node.stage == Stage::Waiting && parent_stage >= Stage::Pinned && fits {
+                (node.stage, node.since) = (Stage::Pinned, now);
+                self.pinned_bytes += room;
+                node.proposal.batches.iter().for_each(|batch| pool.pin(batch.id));
+                if node.is_final {
+                    self.final_reach = self.final_reach.max(sequence);
+                }
+            }
+            if node.stage != Stage::Pinned {
+                continue;
+            }
+            let mut held = node.proposal.batches.iter().map(|batch| pool.get(batch.id));
+            if parent_stage == Stage::Ready && held.clone().all(|held| held.is_some_and(|held| held.checked))
+            {
+                (node.stage, node.since) = (Stage::Ready, now);
+                ready.push(node.proposal.clone());
+            } else if !awaits_check {
+                awaits_check = held.any(|held| held.is_some_and(|held| !held.checked));
+            }
+        }
+        for proposal in &ready {
+            self.unready.remove(&(proposal.sequence, proposal.id()));
+        }
+        (ready, awaits_check)
+    }
+
+    /// Takes a proposal out. Its batches stay pinned if it had them pinned.
+    pub fn take(&mut self, id: ProposalId) -> Option<Node> {
+        let node = self.nodes.remove(&id)?;
+        self.unready.remove(&(node.proposal.sequence, id));
+        self.proposal_bytes -= node_bytes(&node.proposal);
+        self.pinned_bytes -= if node.stage >= Stage::Pinned { room_bytes(&node.proposal) } else { 0 };
+        Some(node)
+    }
+
+    fn discard(&mut self, id: ProposalId, pool: &mut Pool) {
+        if let Some(node) = self.take(id).filter(|node| node.stage >= Stage::Pinned) {
+            node.proposal.batches.iter().for_each(|batch| pool.unpin(batch.id));
+        }
+    }
+
+    /// Discards all that cannot descend from `anchor`, once the proposals up to it have been taken.
+    pub fn move_anchor(&mut self, anchor: Anchor, pool: &mut Pool) {
+        self.wants.retain(|_, want| want.sequence > anchor.sequence);
+        let mut by_sequence: Vec<_> =
+            self.nodes.iter().map(|(id, node)| (node.proposal.sequence, *id)).collect();
+        by_sequence.sort_unstable();
+        let mut dead = crate::Set::default();
+        for (sequence, id) in by_sequence {
+            let parent = self.nodes[&id].proposal.parent;
+            let is_rival = sequence <= anchor.sequence.next() && parent != anchor.id;
+            if is_rival || dead.contains(&parent) {
+                dead.insert(id);
+                self.discard(id, pool);
+            }
+        }
+        self.anchor = anchor;
+    }
+
+    /// Unpins everything, at the end of an epoch.
+    pub fn discard_all(&mut self, pool: &mut Pool) {
+        self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.discard(id, pool));
+    }
+
+    pub fn expire(&mut self, now: Time, pool: &mut Pool) {
+        let is_stale = |is_final: bool, since: Time| !is_final && now - since > UNREADY_LIFETIME;
+        self.wants.retain(|_, want| !is_stale(want.is_final, want.since));
+        let unready = self.unready.iter().map(|(_, id)| &self.nodes[id]);
+        let stale: Vec<_> = unready
+            .filter(|node| is_stale(node.is_final, node.accepted))
+            .map(|node| node.proposal.id())
+            .collect();
+        stale.into_iter().for_each(|id| self.discard(id, pool));
+    }
+}
