@@ -1,0 +1,150 @@
+//! What the frames of a segment hold.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_types::*;
+
+use crate::frame::{Place, Span};
+
+/// A proposal's place in the whole chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Point {
+    pub epoch: EpochNumber,
+    pub sequence: Sequence,
+}
+
+impl Point {
+    pub fn of(tip: &Tip) -> Self {
+        let epoch = tip.header.next_epoch.as_ref().map_or(tip.header.epoch, |next| next.number);
+        Self { epoch, sequence: tip.anchor.sequence }
+    }
+}
+
+/// How far the certified chain reaches, by each measure that history is searched by. None ever falls.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reach {
+    pub point: Point,
+    pub height: Height,
+    pub time: Timestamp,
+}
+
+impl Reach {
+    pub fn of(tip: &Tip) -> Self {
+        Self { point: Point::of(tip), height: tip.header.height, time: tip.header.time }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Item {
+    /// A segment's first frame.
+    Summary(Summary),
+    /// A segment's second frame.
+    Carried(Box<Carried>),
+    /// The rest of the frame is batches, end to end.
+    Bodies,
+    Proposal(StoredProposal),
+    Execution(Arc<Execution>),
+    Checkpoint(StoredCheckpoint),
+    Commit(Box<StoredCommit>),
+    Evidence(Box<Equivocation>),
+    /// A segment's last frame: its commits, in order.
+    Index(Vec<IndexEntry>),
+}
+
+impl Item {
+    pub fn decode(mut payload: &[u8]) -> Option<Self> {
+        Self::deserialize(&mut payload).ok().filter(|item| payload.is_empty() || matches!(item, Self::Bodies))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Summary {
+    /// Before this segment's commits.
+    pub reach: Reach,
+    /// The oldest segment to which this one, or any after it, refers.
+    pub needs: u32,
+    /// The segment from which the commits up to here have no gap.
+    pub floor: u32,
+    /// That of the segment before.
+    pub index: Option<Span>,
+}
+
+/// All that a start needs of the segments before.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Carried {
+    pub tip: Tip,
+    pub checkpoint: Option<StoredCheckpoint>,
+    /// In the order logged.
+    pub pending: Vec<Pending>,
+    pub evidence: Vec<Equivocation>,
+}
+
+/// A logged proposal that no commit has settled.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pending {
+    pub stored: StoredProposal,
+    pub span: Span,
+    pub execution: Option<Span>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredProposal {
+    pub epoch: EpochNumber,
+    pub proposal: Proposal,
+    /// Where each of its batches starts.
+    pub bodies: Vec<Place>,
+}
+
+impl StoredProposal {
+    pub fn point(&self) -> Point {
+        Point { epoch: self.epoch, sequence: self.proposal.sequence }
+    }
+
+    pub fn bodies(&self) -> impl Iterator<Item = (BatchId, Place)> {
+        self.proposal.batches.iter().map(|batch| batch.id).zip(self.bodies.iter().copied())
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredCheckpoint {
+    /// The mark file's count when this was written.
+    pub lapses: u64,
+    pub checkpoint: Checkpoint,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredCommit {
+    pub epoch: EpochNumber,
+    pub steps: Vec<StoredStep>,
+    pub certificate: Certificate,
+    /// After this commit.
+    pub tip: Tip,
+    pub keys: KeyRange,
+    /// One for the id of each included submission, and one for its name if it has one.
+    pub fingerprints: Vec<u32>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredStep {
+    pub sequence: Sequence,
+    pub proposal: Span,
+    pub execution: Span,
+}
+
+/// Rules out most commits in a search for a submission.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct KeyRange {
+    /// The earliest and the latest time in the included ids.
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+    pub has_names: bool,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IndexEntry {
+    /// After the commit.
+    pub reach: Reach,
+    pub keys: KeyRange,
+    pub span: Span,
+}

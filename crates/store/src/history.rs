@@ -1,0 +1,216 @@
+//! The certified chain, read from any thread.
+
+use std::sync::Arc;
+
+use switchyard_types::*;
+
+use crate::format::*;
+use crate::reader::Reader;
+use crate::segments::{Segment, Shared};
+use crate::{ReadError, StoreError};
+
+/// A commit can be read once the log has been flushed. Calls wait for the disk, but never for the writer's.
+#[derive(Clone)]
+pub struct History(pub(crate) Arc<Shared>);
+
+/// Walks the index, a segment at a time, up to the tip.
+pub(crate) struct Cursor {
+    history: History,
+    pub reader: Reader,
+    entries: std::vec::IntoIter<IndexEntry>,
+    /// The segment to load next.
+    next: Option<u32>,
+}
+
+impl History {
+    /// The newest block.
+    pub fn tip(&self) -> Header {
+        self.0.view.lock().tip.header.clone()
+    }
+
+    /// The oldest block that is held, or the next to come.
+    pub fn oldest(&self) -> Height {
+        self.0.view.lock().first.summary.reach.height.next()
+    }
+
+    /// How far the commits that a crash cannot take reach.
+    pub fn durable(&self) -> Point {
+        self.0.view.lock().durable_point
+    }
+
+    /// Every handoff since the genesis, pruned or not.
+    pub fn handoffs(&self) -> Vec<Handoff> {
+        self.0.view.lock().handoffs.clone()
+    }
+
+    /// The commit that holds the block at `height`.
+    pub fn commit(&self, height: Height) -> Result<Commit, ReadError> {
+        self.commits_from(height).next().unwrap_or_else(|| Err(self.behind()))
+    }
+
+    /// That commit and all after it, those without blocks too, as far as the tip.
+    pub fn commits_from(&self, height: Height) -> impl Iterator<Item = Result<Commit, ReadError>> + use<> {
+        Self::commits(self.seek(|reach| reach.height >= height))
+    }
+
+    /// The commits that reach past `point`.
+    pub fn commits_after(&self, point: Point) -> impl Iterator<Item = Result<Commit, ReadError>> + use<> {
+        Self::commits(self.seek(|reach| reach.point > point))
+    }
+
+    fn commits(cursor: Result<Cursor, ReadError>) -> impl Iterator<Item = Result<Commit, ReadError>> {
+        let mut cursor = Some(cursor);
+        std::iter::from_fn(move || {
+            let step = cursor.take()?.and_then(|mut open| {
+                let Some(stored) = open.next_stored()? else { return Ok(None) };
+                let commit = open.read(|reader| reader.commit(stored))?;
+                cursor = Some(Ok(open));
+                Ok(Some(commit))
+            });
+            step.transpose()
+        })
+    }
+
+    pub fn header(&self, height: Height) -> Result<Header, ReadError> {
+        self.first_header(|at, _| at >= height)
+    }
+
+    /// The first block at or after `time`. It is `Pruned` if a pruned block may be the one.
+    pub fn height_at(&self, time: Timestamp) -> Result<Height, ReadError> {
+        Ok(self.first_header(|height, at| height > Height(0) && at >= time)?.height)
+    }
+
+    fn first_header(&self, reached: impl Fn(Height, Timestamp) -> bool) -> Result<Header, ReadError> {
+        let mut cursor = self.seek(|reach| reached(reach.height, reach.time))?;
+        for step in cursor.next_stored()?.map(|commit| commit.steps).unwrap_or_default() {
+            let execution = cursor.read(|reader| reader.execution(step.execution))?;
+            if let Some(header) = execution.headers.iter().find(|header| reached(header.height, header.time))
+            {
+                return Ok(header.clone());
+            }
+        }
+        Err(self.behind())
+    }
+
+    /// The certified proposals of `after`'s epoch that follow it, up to the first certificate at which
+    /// `is_enough`, which sees each proposal once, has said so.
+    pub fn stretch(
+        &self,
+        after: Point,
+        mut is_enough: impl FnMut(&Proposal) -> bool,
+    ) -> Result<Option<Stretch>, ReadError> {
+        let mut cursor = self.seek(|reach| reach.point > after)?;
+        let (mut proposals, mut certificate, mut enough) = (Vec::new(), None, false);
+        while !enough && let Some(commit) = cursor.next_stored()?.filter(|commit| commit.epoch == after.epoch)
+        {
+            for step in commit.steps.iter().filter(|step| step.sequence > after.sequence) {
+                let proposal = cursor.read(|reader| reader.proposal(step.proposal))?.proposal;
+                enough |= is_enough(&proposal);
+                proposals.push(proposal);
+            }
+            certificate = Some(commit.certificate).filter(|_| !proposals.is_empty());
+        }
+        Ok(certificate.map(|certificate| Stretch { proposals, certificate }))
+    }
+
+    /// Those of `wanted` that the certified proposal at `point` names, in the order asked.
+    pub fn batches(&self, point: Point, wanted: &[BatchId]) -> Result<Vec<Batch>, ReadError> {
+        let mut cursor = self.seek(|reach| reach.point >= point)?;
+        let commit = cursor.next_stored()?.filter(|commit| commit.epoch == point.epoch);
+        let step =
+            commit.and_then(|commit| commit.steps.into_iter().find(|step| step.sequence == point.sequence));
+        let Some(step) = step else { return Ok(Vec::new()) };
+        cursor.read(|reader| {
+            let stored = reader.proposal(step.proposal)?;
+            reader.batches(wanted.iter().filter_map(|id| stored.bodies().find(|(held, _)| held == id)))
+        })
+    }
+
+    fn behind(&self) -> ReadError {
+        ReadError::Behind { newest: self.0.view.lock().tip.header.height }
+    }
+
+    /// Starts at the first commit after which the chain has `reached` something.
+    pub(crate) fn seek(&self, reached: impl Fn(&Reach) -> bool) -> Result<Cursor, ReadError> {
+        let first = self.0.view.lock().first;
+        if reached(&first.summary.reach) {
+            return Err(ReadError::Pruned { oldest: self.oldest() });
+        }
+        self.seek_from(first, reached)
+    }
+
+    /// The same, among the commits from `first` on.
+    pub(crate) fn seek_from(
+        &self,
+        first: Segment,
+        reached: impl Fn(&Reach) -> bool,
+    ) -> Result<Cursor, ReadError> {
+        let reader = Reader::new(&self.0.disk);
+        let mut cursor = Cursor { history: self.clone(), reader, entries: Default::default(), next: None };
+        let segment = self.explain(first.number, self.last_short_of(first, &mut cursor.reader, &reached))?;
+        cursor.load(segment.number, reached)?;
+        Ok(cursor)
+    }
+
+    /// The last segment before which the chain had not `reached` something, or else `first`.
+    pub(crate) fn last_short_of(
+        &self,
+        first: Segment,
+        reader: &mut Reader,
+        reached: impl Fn(&Reach) -> bool,
+    ) -> Result<Segment, StoreError> {
+        let current = self.0.view.lock().current;
+        if !reached(&current.summary.reach) {
+            return Ok(current);
+        }
+        let (mut low, mut high) = (first, current.number);
+        while low.number + 1 < high {
+            let number = low.number.midpoint(high);
+            match reader.summary(number)? {
+                summary if reached(&summary.reach) => high = number,
+                summary => low = Segment { number, summary },
+            }
+        }
+        Ok(low)
+    }
+
+    /// A read of `segment` that fails because it was pruned meanwhile has found no damage.
+    fn explain<T>(&self, segment: u32, result: Result<T, StoreError>) -> Result<T, ReadError> {
+        result.map_err(|error| {
+            let pruned = segment < self.0.view.lock().first.number;
+            if pruned { ReadError::Pruned { oldest: self.oldest() } } else { error.into() }
+        })
+    }
+}
+
+impl Cursor {
+    fn load(&mut self, segment: u32, reached: impl Fn(&Reach) -> bool) -> Result<(), ReadError> {
+        let rest =
+            |index: &[IndexEntry]| index[index.partition_point(|entry| !reached(&entry.reach))..].to_vec();
+        let view = self.history.0.view.lock();
+        let current = (view.current.number == segment).then(|| rest(&view.index));
+        drop(view);
+        self.next = current.is_none().then_some(segment + 1);
+        let entries = current.map_or_else(|| self.read(|reader| Ok(rest(&reader.index(segment)?))), Ok)?;
+        self.entries = entries.into_iter();
+        Ok(())
+    }
+
+    pub fn next(&mut self) -> Result<Option<IndexEntry>, ReadError> {
+        while let (0, Some(segment)) = (self.entries.len(), self.next) {
+            self.load(segment, |_| true)?;
+        }
+        Ok(self.entries.next())
+    }
+
+    fn next_stored(&mut self) -> Result<Option<StoredCommit>, ReadError> {
+        self.next()?.map(|entry| self.read(|reader| reader.stored_commit(entry.span))).transpose()
+    }
+
+    pub fn read<T>(
+        &mut self,
+        read: impl FnOnce(&mut Reader) -> Result<T, StoreError>,
+    ) -> Result<T, ReadError> {
+        self.history.explain(self.next.map_or(u32::MAX, |next| next - 1), read(&mut self.reader))
+    }
+}

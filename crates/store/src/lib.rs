@@ -1,0 +1,31 @@
+//! A validator's storage: one checksummed, segmented, group-committed log, and the mark that exposes an old
+//! copy of it. `docs/storage.md` describes the format.
+//!
+//! [`set_up`] runs once. Each start makes a [`Scan`] and opens it, which gives a [`Log`] to write to, a
+//! [`History`] to read from any thread, and the [`Upkeep`] that stays off the commit path.
+
+mod disk;
+mod error;
+mod format;
+mod frame;
+mod history;
+mod log;
+mod mark;
+mod open;
+mod reader;
+mod scan;
+mod search;
+mod segments;
+mod state;
+mod upkeep;
+
+pub use disk::{Disk, Disks, File, MemoryDisk, RealDisk};
+pub use error::{ReadError, StoreError};
+pub use format::Point;
+pub use frame::{FORMAT_VERSION, Preamble};
+pub use history::History;
+pub use log::{Log, SEGMENT_BYTES_DEFAULT, tip_after};
+pub use open::{Store, set_up};
+pub use scan::{Base, Scan};
+pub use search::Search;
+pub use upkeep::Upkeep;

@@ -1,0 +1,256 @@
+//! The writer. Records gather in memory, so one write and one sync carry a whole group.
+
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use switchyard_types::*;
+
+use crate::format::*;
+use crate::frame::{FRAME_HEADER_BYTES, Frame, Place, Span, Witness};
+use crate::search::fingerprints;
+use crate::segments::*;
+use crate::state::State;
+use crate::{File, Preamble, StoreError};
+
+pub const SEGMENT_BYTES_DEFAULT: u32 = 16 << 20;
+/// A group that grows past this is written in parts.
+const BUFFER_BYTES_MAX: usize = 1 << 20;
+
+/// After one failure every call fails: a sync that is retried can report success for data that is gone.
+pub struct Log {
+    shared: Arc<Shared>,
+    network: NetworkId,
+    lapses: u64,
+    state: State,
+    tail: Tail,
+    failed: bool,
+}
+
+/// The end of a segment that is being written.
+pub(crate) struct Tail {
+    file: Box<dyn File>,
+    /// Where the buffer will go.
+    written: Place,
+    buffer: Vec<u8>,
+    witness: Witness,
+}
+
+impl Tail {
+    pub fn new(file: Box<dyn File>, written: Place, witness: Witness) -> Self {
+        Self { file, written, buffer: Vec::new(), witness }
+    }
+
+    /// Starts a segment in `file`. All before `witness.synced` must be durable.
+    pub fn begin(
+        file: Box<dyn File>,
+        network: &NetworkId,
+        segment: Segment,
+        carried: &Carried,
+        witness: Witness,
+    ) -> Self {
+        let mut tail = Self::new(file, Place { segment: segment.number, offset: 0 }, witness);
+        tail.buffer = Preamble::encode(network);
+        tail.put(&Item::Summary(segment.summary), &[]);
+        tail.put(&Item::Carried(Box::new(carried.clone())), &[]);
+        tail
+    }
+
+    /// Ends the segment, durably. Returns its index's place and the witness for the next segment.
+    pub fn close(&mut self, index: &[IndexEntry]) -> Result<(Span, Witness), StoreError> {
+        let span = self.put(&Item::Index(index.to_vec()), &[]);
+        self.sync()?;
+        Ok((span, self.witness))
+    }
+
+    fn end(&self) -> Place {
+        self.written.plus(self.buffer.len())
+    }
+
+    fn put(&mut self, item: &Item, bodies: &[&Batch]) -> Span {
+        let start = self.end();
+        Frame::write(&mut self.buffer, start, self.witness, |buffer| {
+            item.serialize(buffer).expect("writing to memory cannot fail");
+            bodies.iter().for_each(|batch| buffer.extend_from_slice(batch.bytes()));
+        })
+    }
+
+    fn write(&mut self) -> Result<(), StoreError> {
+        if !self.buffer.is_empty() {
+            self.file.write(self.written.offset.into(), &self.buffer)?;
+            self.written = self.end();
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.write()?;
+        if self.witness.synced != self.written {
+            self.file.sync()?;
+            self.witness.synced = self.written;
+        }
+        Ok(())
+    }
+}
+
+impl Log {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        network: NetworkId,
+        lapses: u64,
+        state: State,
+        tail: Tail,
+    ) -> Self {
+        Self { shared, network, lapses, state, tail, failed: false }
+    }
+
+    pub fn append(&mut self, records: &[Record]) -> Result<(), StoreError> {
+        self.guarded(|log| records.iter().try_for_each(|record| log.append_one(record)))
+    }
+
+    /// Hands what has been appended to the operating system, and shows it to readers.
+    pub fn flush(&mut self) -> Result<(), StoreError> {
+        self.guarded(Self::publish)
+    }
+
+    /// Flushes, and makes all that has been appended durable.
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        self.guarded(|log| {
+            log.publish()?;
+            log.tail.sync()?;
+            let mut view = log.shared.view.lock();
+            (view.durable_point, view.durable_mark) = (Point::of(&view.tip), log.state.mark());
+            Ok(())
+        })
+    }
+
+    fn guarded(&mut self, act: impl FnOnce(&mut Self) -> Result<(), StoreError>) -> Result<(), StoreError> {
+        if self.failed {
+            return Err(StoreError::Stopped);
+        }
+        act(self).inspect_err(|_| self.failed = true)
+    }
+
+    fn append_one(&mut self, record: &Record) -> Result<(), StoreError> {
+        if self.tail.end().offset >= self.shared.segment_bytes {
+            self.roll()?;
+        } else if self.tail.buffer.len() >= BUFFER_BYTES_MAX {
+            self.publish()?;
+        }
+        match record {
+            Record::Proposal { epoch, proposal, batches } => self.put_proposal(*epoch, proposal, batches),
+            Record::Execution(execution) => self.put_execution(execution),
+            Record::Checkpoint(checkpoint) => {
+                self.put(Item::Checkpoint(StoredCheckpoint {
+                    lapses: self.lapses,
+                    checkpoint: checkpoint.clone(),
+                }));
+            }
+            Record::Commit(commit) => self.put_commit(commit),
+            Record::Evidence(evidence) if self.state.wants(evidence) => {
+                self.put(Item::Evidence(evidence.clone()));
+            }
+            Record::Evidence(_) => {}
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, item: Item) {
+        let span = self.tail.put(&item, &[]);
+        self.state.apply(item, span);
+    }
+
+    fn put_proposal(&mut self, epoch: EpochNumber, proposal: &Proposal, batches: &[Batch]) {
+        if self.state.pending(proposal.id()).is_some() {
+            return;
+        }
+        let named = proposal.batches.iter().map(|batch| batch.id);
+        assert!(named.eq(batches.iter().map(Batch::id)), "a proposal is logged with exactly its batches");
+        let mut next = self.tail.end().plus(FRAME_HEADER_BYTES + size_of::<u8>());
+        let (mut bodies, mut fresh) = (Vec::with_capacity(batches.len()), Vec::new());
+        for batch in batches {
+            bodies.push(*self.state.bodies.entry(batch.id()).or_insert_with(|| {
+                fresh.push(batch);
+                let after = next.plus(batch.bytes().len());
+                std::mem::replace(&mut next, after)
+            }));
+        }
+        if !fresh.is_empty() {
+            self.tail.put(&Item::Bodies, &fresh);
+        }
+        self.put(Item::Proposal(StoredProposal { epoch, proposal: proposal.clone(), bodies }));
+    }
+
+    /// An execution is a function of its proposal, so a second one adds nothing.
+    fn put_execution(&mut self, execution: &Arc<Execution>) {
+        if self.state.pending(execution.proposal).is_some_and(|pending| pending.execution.is_none()) {
+            self.put(Item::Execution(execution.clone()));
+        }
+    }
+
+    fn put_commit(&mut self, commit: &Commit) {
+        let before = self.state.carried.tip.clone();
+        let point = Point::of(&before);
+        let follows = (commit.epoch, commit.steps[0].proposal.parent) == (point.epoch, before.anchor.id);
+        assert!(follows, "a commit must follow the log's tip, {point:?}");
+        let steps = commit.steps.iter().map(|step| self.put_step(commit.epoch, step)).collect();
+        let (keys, fingerprints) = fingerprints(commit);
+        let (epoch, certificate, tip) = (commit.epoch, commit.certificate.clone(), tip_after(before, commit));
+        self.put(Item::Commit(Box::new(StoredCommit { epoch, steps, certificate, tip, keys, fingerprints })));
+    }
+
+    fn put_step(&mut self, epoch: EpochNumber, step: &Step) -> StoredStep {
+        self.put_proposal(epoch, &step.proposal, &step.batches);
+        self.put_execution(&step.execution);
+        let pending = self.state.pending(step.proposal.id()).expect("the proposal was just logged");
+        let execution = pending.execution.expect("a step's execution is that of its proposal");
+        StoredStep { sequence: step.proposal.sequence, proposal: pending.span, execution }
+    }
+
+    fn publish(&mut self) -> Result<(), StoreError> {
+        self.tail.write()?;
+        let view = &mut *self.shared.view.lock();
+        view.written_bytes = self.tail.written.offset;
+        if view.index.len() < self.state.index.len() {
+            view.index.extend_from_slice(&self.state.index[view.index.len()..]);
+            view.tip = self.state.carried.tip.clone();
+            view.handoffs.append(&mut self.state.handoffs);
+        }
+        Ok(())
+    }
+
+    fn roll(&mut self) -> Result<(), StoreError> {
+        self.publish()?;
+        let (index, witness) = self.tail.close(&self.state.index)?;
+        let closed = self.shared.view.lock().current;
+        let (reach, needs) = (Reach::of(&self.state.carried.tip), self.state.next_segment(closed.number));
+        let summary = Summary { reach, needs, floor: closed.summary.floor, index: Some(index) };
+        let segment = Segment { number: closed.number + 1, summary };
+        let file = self.new_file(segment.number)?;
+        self.tail = Tail::begin(file, &self.network, segment, &self.state.carried, witness);
+        self.tail.write()?;
+        let mut view = self.shared.view.lock();
+        (view.current, view.written_bytes) = (segment, self.tail.written.offset);
+        view.index.clear();
+        Ok(())
+    }
+
+    fn new_file(&self, number: u32) -> Result<Box<dyn File>, StoreError> {
+        let (disk, name) = (&self.shared.disk, segment_name(number));
+        if self.shared.view.lock().spare_ready {
+            disk.rename(SPARE_FILE, &name)?;
+            self.shared.view.lock().spare_ready = false;
+        }
+        let file = disk.open(&name)?.map_or_else(|| disk.create(&name), Ok)?;
+        disk.sync()?;
+        Ok(file)
+    }
+}
+
+/// The end of the chain once `commit` has followed `before`.
+pub fn tip_after(before: Tip, commit: &Commit) -> Tip {
+    let newest = commit.headers().next_back();
+    let last = &commit.steps.last().expect("a commit is never empty").proposal;
+    let anchor = newest.and_then(Epoch::after).map_or_else(|| last.anchor(), |next| next.origin());
+    Tip { header: newest.cloned().unwrap_or(before.header), anchor }
+}

@@ -1,0 +1,96 @@
+//! Reads frames and batches from known places, and checks all that it reads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_types::*;
+
+use crate::format::*;
+use crate::frame::{Frame, Place, Span};
+use crate::segments::{damaged, segment_name};
+use crate::{Disk, File, Preamble, StoreError};
+
+/// Covers the frame of a summary.
+const SUMMARY_BYTES_MAX: usize = 128;
+
+/// Keeps the last file open, as reads mostly stay in one segment.
+pub(crate) struct Reader {
+    disk: Arc<dyn Disk>,
+    open: Option<(u32, Box<dyn File>)>,
+}
+
+impl Reader {
+    pub fn new(disk: &Arc<dyn Disk>) -> Self {
+        Self { disk: disk.clone(), open: None }
+    }
+
+    fn bytes(&mut self, start: Place, length: usize) -> Result<Vec<u8>, StoreError> {
+        let file = match &mut self.open {
+            Some((number, file)) if *number == start.segment => file,
+            open => {
+                let file = self.disk.open(&segment_name(start.segment))?.ok_or_else(|| damaged(start))?;
+                &mut open.insert((start.segment, file)).1
+            }
+        };
+        file.read(start.offset.into(), length)
+    }
+
+    /// `pick` takes the kind of item that should be there.
+    fn item<T>(&mut self, span: Span, pick: impl FnOnce(Item) -> Option<T>) -> Result<T, StoreError> {
+        let bytes = self.bytes(span.start, span.bytes as usize)?;
+        let item = Frame::read(&bytes, span.start).and_then(|frame| Item::decode(frame.payload));
+        item.and_then(pick).ok_or_else(|| damaged(span.start))
+    }
+
+    pub fn summary(&mut self, segment: u32) -> Result<Summary, StoreError> {
+        let start = Place { segment, offset: Preamble::BYTES as u32 };
+        let span = Span { start, bytes: SUMMARY_BYTES_MAX as u32 };
+        self.item(span, |item| if let Item::Summary(summary) = item { Some(summary) } else { None })
+    }
+
+    /// The index of a segment that has been closed.
+    pub fn index(&mut self, segment: u32) -> Result<Vec<IndexEntry>, StoreError> {
+        let span = self.summary(segment + 1)?.index.ok_or_else(|| damaged(Place { segment, offset: 0 }))?;
+        self.item(span, |item| if let Item::Index(index) = item { Some(index) } else { None })
+    }
+
+    pub fn stored_commit(&mut self, span: Span) -> Result<StoredCommit, StoreError> {
+        self.item(span, |item| if let Item::Commit(commit) = item { Some(*commit) } else { None })
+    }
+
+    pub fn proposal(&mut self, span: Span) -> Result<StoredProposal, StoreError> {
+        self.item(span, |item| if let Item::Proposal(proposal) = item { Some(proposal) } else { None })
+    }
+
+    pub fn execution(&mut self, span: Span) -> Result<Arc<Execution>, StoreError> {
+        self.item(span, |item| if let Item::Execution(execution) = item { Some(execution) } else { None })
+    }
+
+    /// Neighbours are read in one go. A batch's digest stands in for its frame's checksum.
+    pub fn batches(
+        &mut self,
+        bodies: impl Iterator<Item = (BatchId, Place)>,
+    ) -> Result<Vec<Batch>, StoreError> {
+        let bodies: Vec<_> = bodies.collect();
+        let mut batches = Vec::with_capacity(bodies.len());
+        for run in bodies.chunk_by(|(id, place), (_, next)| place.plus(id.bytes as usize) == *next) {
+            let length = run.iter().map(|(id, _)| id.bytes as usize).sum();
+            let mut bytes = Bytes::from(self.bytes(run[0].1, length)?);
+            for (id, place) in run {
+                let batch = Batch::new(bytes.split_to(bytes.len().min(id.bytes as usize)));
+                batches.push(batch.ok().filter(|batch| batch.id() == *id).ok_or_else(|| damaged(*place))?);
+            }
+        }
+        Ok(batches)
+    }
+
+    pub fn commit(&mut self, stored: StoredCommit) -> Result<Commit, StoreError> {
+        let step = |step: &StoredStep| {
+            let stored = self.proposal(step.proposal)?;
+            let (batches, execution) = (self.batches(stored.bodies())?, self.execution(step.execution)?);
+            Ok(Step { proposal: stored.proposal, batches, execution })
+        };
+        let steps = stored.steps.iter().map(step).collect::<Result<_, StoreError>>()?;
+        Ok(Commit { epoch: stored.epoch, steps, certificate: stored.certificate })
+    }
+}

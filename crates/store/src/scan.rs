@@ -1,0 +1,168 @@
+//! The first half of a start: reads the log from a base onwards and judges it, changing nothing.
+
+use switchyard_types::*;
+
+use crate::format::*;
+use crate::frame::{Frame, Place};
+use crate::mark::{self, Marked};
+use crate::reader::Reader;
+use crate::segments::*;
+use crate::state::State;
+use crate::{Disks, Preamble, StoreError};
+
+/// A point of the chain whose ledger state the caller has: the genesis or a snapshot.
+#[derive(Clone)]
+pub struct Base {
+    pub epochs: EpochChain,
+    pub tip: Tip,
+}
+
+impl Base {
+    pub fn genesis(genesis: &Genesis) -> Self {
+        let epochs = EpochChain::new(genesis);
+        Self { tip: Tip { header: genesis.header(), anchor: epochs.current().origin() }, epochs }
+    }
+}
+
+pub struct Scan {
+    pub(crate) disks: Disks,
+    pub(crate) base: Base,
+    pub(crate) marked: Option<Marked>,
+    pub(crate) prefix: Option<Prefix>,
+    pub(crate) damage: Option<StoreError>,
+}
+
+/// The log as far as it is sound.
+pub(crate) struct Prefix {
+    pub state: State,
+    /// The oldest segment whose commits can be read.
+    pub first: Option<Segment>,
+    pub last: Segment,
+    pub end: Place,
+}
+
+/// The two frames that open a segment.
+struct Opening {
+    summary: Summary,
+    carried: Carried,
+    /// Where the segment before it ended.
+    follows: Place,
+    end: Place,
+}
+
+impl Scan {
+    pub fn new(disks: &Disks, base: Base) -> Result<Self, StoreError> {
+        let marked = mark::read(&*disks.mark, base.epochs.network())?.map(|(marked, _)| marked);
+        let mut scan = Self { disks: disks.clone(), base, marked, prefix: None, damage: None };
+        let numbers = list_segments(&*disks.data)?;
+        let start = scan.start(&numbers)?;
+        for &number in numbers.iter().filter(|number| **number >= start) {
+            let bytes = scan.read(number)?;
+            let whole = scan.follow(number, &bytes)?;
+            let end = scan.prefix.as_ref().map_or(Place { segment: start, offset: 0 }, |prefix| prefix.end);
+            let token = marked.map_or(disks.fresh_token, |marked| marked.token);
+            if !whole || Frame::any_synced_past(&bytes, number, token, end) {
+                scan.damage = Some(damaged(end));
+                break;
+            }
+        }
+        if let Some(prefix) = &mut scan.prefix {
+            prefix.first = first_segment(&mut Reader::new(&disks.data), &numbers, prefix.last)?;
+        }
+        Ok(scan)
+    }
+
+    /// Whether the log's history runs through the base. If not, opening drops it and goes on from the base.
+    pub fn holds_base(&self) -> bool {
+        let Some(Prefix { first: Some(first), state, .. }) = &self.prefix else { return false };
+        (first.summary.reach.point..=Point::of(&state.carried.tip)).contains(&Point::of(&self.base.tip))
+    }
+
+    /// The oldest segment that a replay from the base reads.
+    fn start(&self, numbers: &[u32]) -> Result<u32, StoreError> {
+        let (mut reader, base) = (Reader::new(&self.disks.data), Point::of(&self.base.tip));
+        let mut needed = None;
+        for &number in numbers.iter().rev() {
+            let Some(summary) = sound(reader.summary(number))? else { continue };
+            if summary.reach.point <= base || summary.floor == number {
+                needed.get_or_insert(summary.needs);
+            }
+            if needed.is_some_and(|needed| number <= needed)
+                && self.opening(number, &self.read(number)?)?.is_some()
+            {
+                return Ok(number);
+            }
+        }
+        Ok(numbers.first().copied().unwrap_or_default())
+    }
+
+    fn read(&self, number: u32) -> Result<Vec<u8>, StoreError> {
+        let Some(file) = self.disks.data.open(&segment_name(number))? else { return Ok(Vec::new()) };
+        file.read(0, file.size()? as usize)
+    }
+
+    fn opening(&self, number: u32, bytes: &[u8]) -> Result<Option<Opening>, StoreError> {
+        let known = Preamble::check(bytes, self.base.epochs.network(), &segment_name(number))?;
+        let mut frames = frames(bytes, Place { segment: number, offset: Preamble::BYTES as u32 });
+        let (true, Some(first), Some(second)) = (known, frames.next(), frames.next()) else {
+            return Ok(None);
+        };
+        Ok(match (Item::decode(first.payload), Item::decode(second.payload)) {
+            (Some(Item::Summary(summary)), Some(Item::Carried(carried))) => Some(Opening {
+                summary,
+                carried: *carried,
+                follows: first.witness.synced,
+                end: second.span.end(),
+            }),
+            _ => None,
+        })
+    }
+
+    /// Extends the prefix by the segment's sound frames. False if they cannot be the log's next frames.
+    fn follow(&mut self, number: u32, bytes: &[u8]) -> Result<bool, StoreError> {
+        let Some(Opening { summary, carried, follows, mut end }) = self.opening(number, bytes)? else {
+            return Ok(true);
+        };
+        let mut state = State::new(carried);
+        if let Some(before) = &mut self.prefix {
+            if (before.last.number + 1, before.end) != (number, follows) {
+                return Ok(false);
+            }
+            state.handoffs = std::mem::take(&mut before.state.handoffs);
+        }
+        let whole = frames(bytes, end).all(|frame| {
+            let Some(item) = Item::decode(frame.payload) else { return false };
+            state.apply(item, frame.span);
+            end = frame.span.end();
+            true
+        });
+        self.prefix = Some(Prefix { state, first: None, last: Segment { number, summary }, end });
+        Ok(whole)
+    }
+}
+
+fn frames(segment: &[u8], mut place: Place) -> impl Iterator<Item = Frame<'_>> {
+    std::iter::from_fn(move || {
+        Frame::read(segment.get(place.offset as usize..)?, place).inspect(|frame| place = frame.span.end())
+    })
+}
+
+/// The oldest segment from which no file is missing that a commit refers to.
+fn first_segment(reader: &mut Reader, numbers: &[u32], last: Segment) -> Result<Option<Segment>, StoreError> {
+    let mut runs = numbers.chunk_by(|number, next| number + 1 == *next);
+    let lowest = runs.find(|run| run.contains(&last.number)).map_or(last.number, |run| run[0]);
+    for number in lowest.max(last.summary.floor)..=last.number {
+        if let Some(summary) = sound(reader.summary(number))?.filter(|summary| summary.needs >= lowest) {
+            return Ok(Some(Segment { number, summary }));
+        }
+    }
+    Ok(None)
+}
+
+/// Damage is for the scan to judge, but a disk that cannot be read is an error.
+fn sound<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match result {
+        Err(StoreError::Damaged { .. }) => Ok(None),
+        other => other.map(Some),
+    }
+}

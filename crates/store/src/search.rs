@@ -1,0 +1,103 @@
+//! Finding a submission. The index rules out nearly all commits by the times in their ids, and the
+//! fingerprints beside a certificate rule out the rest, so that only the right one's batches are read.
+
+use borsh::BorshSerialize;
+use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
+use switchyard_types::*;
+
+use crate::format::{IndexEntry, KeyRange, Reach};
+use crate::history::Cursor;
+use crate::{History, ReadError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    Found(Height),
+    /// Certified time is past the id's window, all the window's blocks are held, and none includes it.
+    Absent,
+    /// It is not in the blocks held, but part of its window is pruned or still to come.
+    Unsure,
+}
+
+fn fingerprint(scope: Scope, lookup: &Lookup, scratch: &mut Vec<u8>) -> u32 {
+    scratch.clear();
+    (scope, lookup).serialize(scratch).expect("writing to memory cannot fail");
+    crc32fast::hash(scratch)
+}
+
+fn lookups(content: Content) -> impl Iterator<Item = Lookup> {
+    let name = content.name.map(|name| Lookup::Name { label: name.label, part: name.part });
+    std::iter::once(Lookup::Id(content.id)).chain(name)
+}
+
+/// The included submissions' contents, each with the height of its block.
+fn included(commit: &Commit) -> impl Iterator<Item = (Content, Height)> {
+    commit.steps.iter().flat_map(|step| {
+        let submissions = step.batches.iter().flat_map(Batch::submissions).zip(&step.execution.fates);
+        let included = submissions.filter(|(_, fate)| **fate == Fate::Included);
+        let heights = |header: &Header| std::iter::repeat_n(header.height, header.entries as usize);
+        included
+            .map(|((submission, _), _)| submission.content)
+            .zip(step.execution.headers.iter().flat_map(heights))
+    })
+}
+
+pub(crate) fn fingerprints(commit: &Commit) -> (KeyRange, Vec<u32>) {
+    let mut keys = KeyRange { earliest: Timestamp(u64::MAX), latest: Timestamp(0), has_names: false };
+    let (mut fingerprints, mut scratch) = (Vec::new(), Vec::new());
+    for (content, _) in included(commit) {
+        let (scope, time) = (content.scope(), content.id.time());
+        (keys.earliest, keys.latest) = (keys.earliest.min(time), keys.latest.max(time));
+        keys.has_names |= content.name.is_some();
+        fingerprints.extend(lookups(content).map(|lookup| fingerprint(scope, &lookup, &mut scratch)));
+    }
+    (keys, fingerprints)
+}
+
+fn look_in(
+    cursor: &mut Cursor,
+    entry: IndexEntry,
+    scope: Scope,
+    lookup: &Lookup,
+) -> Result<Option<Height>, ReadError> {
+    cursor.read(|reader| {
+        let stored = reader.stored_commit(entry.span)?;
+        if !stored.fingerprints.contains(&fingerprint(scope, lookup, &mut Vec::new())) {
+            return Ok(None);
+        }
+        let commit = reader.commit(stored)?;
+        let mut in_scope = included(&commit).filter(|(content, _)| content.scope() == scope);
+        Ok(in_scope
+            .find_map(|(content, height)| lookups(content).any(|its| its == *lookup).then_some(height)))
+    })
+}
+
+impl History {
+    pub fn find(&self, scope: Scope, id: SubmissionId) -> Result<Search, ReadError> {
+        let (time, first) = (id.time(), self.0.view.lock().first);
+        let has_opened = |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= time;
+        let mut cursor = self.seek_from(first, has_opened)?;
+        while let Some(entry) = cursor.next()? {
+            if (entry.keys.earliest..=entry.keys.latest).contains(&time)
+                && let Some(height) = look_in(&mut cursor, entry, scope, &Lookup::Id(id))?
+            {
+                return Ok(Search::Found(height));
+            }
+            if entry.reach.time > time + ID_LATE_MAX {
+                return Ok(if has_opened(&first.summary.reach) { Search::Unsure } else { Search::Absent });
+            }
+        }
+        Ok(Search::Unsure)
+    }
+
+    /// The newest block held that includes this part of a named job. It reads the whole index.
+    pub fn find_name(&self, scope: Scope, label: &str, part: u32) -> Result<Option<Height>, ReadError> {
+        let (lookup, first) = (Lookup::Name { label: label.into(), part }, self.0.view.lock().first);
+        let (mut cursor, mut newest) = (self.seek_from(first, |_| true)?, None);
+        while let Some(entry) = cursor.next()? {
+            if entry.keys.has_names {
+                newest = look_in(&mut cursor, entry, scope, &lookup)?.or(newest);
+            }
+        }
+        Ok(newest)
+    }
+}

@@ -1,0 +1,83 @@
+//! The segment files, and what the writer tells the other threads about them.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use switchyard_types::*;
+
+use crate::format::{IndexEntry, Point, Summary};
+use crate::frame::Place;
+use crate::state::State;
+use crate::{Disk, StoreError};
+
+/// A zero-filled file that becomes the next segment.
+pub(crate) const SPARE_FILE: &str = "spare";
+
+pub(crate) fn segment_name(number: u32) -> String {
+    format!("{number:010}.log")
+}
+
+/// In ascending order.
+pub(crate) fn list_segments(disk: &dyn Disk) -> Result<Vec<u32>, StoreError> {
+    let number =
+        |name: &String| name.strip_suffix(".log")?.parse().ok().filter(|n| segment_name(*n) == *name);
+    Ok(disk.list()?.iter().filter_map(number).collect())
+}
+
+pub(crate) fn remove_segments(disk: &dyn Disk, is_doomed: impl Fn(u32) -> bool) -> Result<(), StoreError> {
+    for number in list_segments(disk)?.into_iter().filter(|number| is_doomed(*number)) {
+        disk.remove(&segment_name(number))?;
+    }
+    disk.sync()
+}
+
+pub(crate) fn damaged(place: Place) -> StoreError {
+    StoreError::Damaged { file: segment_name(place.segment), offset: place.offset.into() }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Segment {
+    pub number: u32,
+    pub summary: Summary,
+}
+
+pub(crate) struct Shared {
+    pub disk: Arc<dyn Disk>,
+    pub segment_bytes: u32,
+    /// Never held across I/O.
+    pub view: Mutex<View>,
+}
+
+/// Covers only what has been written to the files.
+pub(crate) struct View {
+    /// The oldest segment whose commits can be read.
+    pub first: Segment,
+    pub current: Segment,
+    /// The current segment's. Those of the others stay on disk, so memory does not grow with history.
+    pub index: Vec<IndexEntry>,
+    pub tip: Tip,
+    pub handoffs: Vec<Handoff>,
+    pub durable_point: Point,
+    pub durable_mark: Mark,
+    /// Of the current segment.
+    pub written_bytes: u32,
+    /// Set by the upkeep, which then leaves the spare alone until the writer has taken it.
+    pub spare_ready: bool,
+}
+
+impl View {
+    /// At a start, when all of `state` is durable.
+    pub fn new(first: Segment, current: Segment, state: &State, handoffs: &[Handoff]) -> Self {
+        Self {
+            first,
+            current,
+            index: Vec::new(),
+            tip: state.carried.tip.clone(),
+            handoffs: handoffs.to_vec(),
+            durable_point: Point::of(&state.carried.tip),
+            durable_mark: state.mark(),
+            written_bytes: 0,
+            spare_ready: false,
+        }
+    }
+}

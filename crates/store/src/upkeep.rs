@@ -1,0 +1,68 @@
+//! Work that must stay off the commit path: the mark, the next segment's file, and pruning.
+
+use crate::mark::MarkFile;
+use crate::reader::Reader;
+use crate::segments::{SPARE_FILE, remove_segments};
+use crate::{File, History, Point, StoreError};
+
+/// The most zeros written in one step.
+const FILL_BYTES_MAX: u32 = 512 << 10;
+
+pub struct Upkeep {
+    history: History,
+    mark: MarkFile,
+    /// The spare, and how much of it is filled.
+    filling: Option<(Box<dyn File>, u32)>,
+}
+
+impl Upkeep {
+    pub(crate) fn new(history: History, mark: MarkFile) -> Self {
+        Self { history, mark, filling: None }
+    }
+
+    /// Brings the mark file up to the newest durable checkpoint.
+    pub fn raise_mark(&mut self) -> Result<(), StoreError> {
+        let mark = self.history.0.view.lock().durable_mark;
+        self.mark.raise(mark)
+    }
+
+    /// Takes one step in zero-filling the next segment, whose syncs then need not record a new size or new
+    /// blocks. It keeps a little ahead of the writer, so an idle validator writes nothing.
+    pub fn prepare_segment(&mut self) -> Result<(), StoreError> {
+        let shared = &self.history.0;
+        let view = shared.view.lock();
+        let (ready, due) = (view.spare_ready, view.written_bytes + view.written_bytes / 4);
+        drop(view);
+        let filled = self.filling.as_ref().map_or(0, |(_, filled)| *filled);
+        let step = FILL_BYTES_MAX.min(shared.segment_bytes - filled);
+        if ready || due < filled + step {
+            return Ok(());
+        }
+        let file = match self.filling.take() {
+            Some((file, _)) => file,
+            None => shared.disk.remove(SPARE_FILE).and_then(|()| shared.disk.create(SPARE_FILE))?,
+        };
+        file.write(filled.into(), &vec![0; step as usize])?;
+        file.sync()?;
+        if filled + step < shared.segment_bytes {
+            self.filling = Some((file, filled + step));
+        } else {
+            shared.view.lock().spare_ready = true;
+        }
+        Ok(())
+    }
+
+    /// Removes the segments that a replay from `base` does not need. The caller must durably hold the ledger's
+    /// state and the handoffs at `base`. Evidence and the newest checkpoint are in every segment.
+    pub fn prune(&mut self, base: Point) -> Result<(), StoreError> {
+        let (shared, reader) = (&self.history.0, &mut Reader::new(&self.history.0.disk));
+        let (first, base) = (shared.view.lock().first, base.min(self.history.durable()));
+        // Short of `base`, not at it: a durable commit then lies in the segment, so its opening is durable.
+        let kept = self.history.last_short_of(first, reader, |reach| reach.point >= base)?;
+        if kept.number > first.number {
+            shared.view.lock().first = kept;
+            remove_segments(&*shared.disk, |number| number < kept.summary.needs)?;
+        }
+        Ok(())
+    }
+}
