@@ -1,0 +1,110 @@
+//! Appending, acknowledging and committing entries.
+
+use switchyard_protocol::*;
+
+use crate::notes::{ACKNOWLEDGE, Body, Entry};
+use crate::rules;
+use crate::server::{Role, Server};
+
+const SEAL_ROUND: Round = Round(0);
+
+impl Server {
+    pub fn propose(&mut self, host: &mut dyn Host) {
+        let Role::Leader { proposed, release } = &mut self.role else { return };
+        let (term, log) = (self.state.term, self.state.log);
+        if proposed.is_some_and(|entry| entry.rank() > log.rank()) {
+            return;
+        }
+        // Entries of older terms are committed only by way of one of this term.
+        let opens_term = log.term < term;
+        if (opens_term || host.is_due(log.id))
+            && let Some(proposal) = host.propose(log.id, term, Vec::new())
+        {
+            *proposed = Some(Entry::of(&proposal));
+            if *release == Release::WhenDurable {
+                host.persist();
+            }
+            host.send(
+                Recipient::Others,
+                Note { proposals: vec![proposal], ..Note::of(&Body::Append) },
+                *release,
+            );
+        }
+    }
+
+    /// Sends the last entry, from which a follower can fetch the rest.
+    pub fn resend_log(&self, host: &mut dyn Host) {
+        let Role::Leader { release, .. } = self.role else { return };
+        if let Some(last) = host.proposal(self.state.log.id).filter(|last| last.round == self.state.term) {
+            let (proposals, quorums) = (vec![last.clone()], self.commit.iter().cloned().collect());
+            host.send(Recipient::Others, Note { proposals, quorums, ..Note::of(&Body::Append) }, release);
+        }
+    }
+
+    pub fn on_append(
+        &mut self,
+        now: Time,
+        sender: ValidatorId,
+        note: &Note,
+        host: &mut dyn Host,
+    ) -> Result<(), Misbehaviour> {
+        let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
+        require(proposal.proposer == sender, "a leader appends only its own entries")?;
+        if note.quorums.iter().any(|quorum| quorum.statement.slot.kind != ACKNOWLEDGE) {
+            return Err(Misbehaviour::Malformed);
+        }
+        let entry = Entry::of(proposal);
+        self.on_leader(now, sender, entry.term, host);
+        if entry.term == self.state.term && entry.index > self.anchor.index {
+            if host.is_ready(entry.id) {
+                self.on_ready(entry, host);
+            } else {
+                host.accept(proposal.clone());
+            }
+        }
+        for commit in &note.quorums {
+            self.on_committed(commit.clone(), host);
+        }
+        Ok(())
+    }
+
+    pub fn on_leader(&mut self, now: Time, leader: ValidatorId, term: Round, host: &mut dyn Host) {
+        self.observe_term(term);
+        if term < self.state.term {
+            host.send(Recipient::One(leader), Note::of(&Body::Stale { term: self.state.term }), Release::Now);
+        } else if self.state.leader.is_none() {
+            self.state.leader = Some(leader);
+            self.role = Role::Follower { stand_at: None };
+            self.doubt_until = now;
+            self.wait = None;
+        }
+    }
+
+    pub fn on_ready(&mut self, entry: Entry, host: &mut dyn Host) {
+        if rules::may_adopt(&self.state, entry) {
+            self.state.log = entry;
+        }
+        self.acknowledge(entry, host);
+    }
+
+    pub fn acknowledge(&self, entry: Entry, host: &mut dyn Host) {
+        if rules::may_acknowledge(&self.state, entry) && entry != self.anchor {
+            host.vote(entry.acknowledgement());
+        }
+    }
+
+    pub fn on_committed(&mut self, quorum: Verified<Quorum>, host: &mut dyn Host) {
+        let entry = Entry::of_quorum(&quorum);
+        self.observe_term(entry.term);
+        if let Role::Leader { release, .. } = &mut self.role {
+            *release = Release::Now;
+        }
+        if entry.index > self.anchor.index {
+            host.fetch(entry.id, entry.index);
+            host.seal(entry.id, SEAL_ROUND);
+        }
+        if self.commit.as_ref().is_none_or(|known| Entry::of_quorum(known).index < entry.index) {
+            self.commit = Some(quorum);
+        }
+    }
+}

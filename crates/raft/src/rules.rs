@@ -1,0 +1,32 @@
+//! The numbered rules of the crate's documentation.
+
+use switchyard_protocol::*;
+
+use crate::notes::{Entry, Saved};
+
+/// Rule 1.
+pub fn may_vote(state: &Saved, term: Round, candidate: ValidatorId, log: Entry) -> bool {
+    term == state.term
+        && state.voted_for.is_none_or(|voted| voted == candidate)
+        && log.rank() >= state.log.rank()
+}
+
+/// Rule 2, for an election.
+pub fn is_elected(committee: Committee, votes: ValidatorSet) -> bool {
+    votes.len() >= committee.quorum(FaultModel::Crash)
+}
+
+/// Rule 2, for a start.
+pub fn leads_unelected(start: &Start) -> bool {
+    start.me == start.first_leader && start.saved.is_none() && start.anchor.id == start.origin
+}
+
+/// Rule 3.
+pub fn may_adopt(state: &Saved, log: Entry) -> bool {
+    log.rank() > state.log.rank() && log.term <= state.term
+}
+
+/// Rule 4.
+pub fn may_acknowledge(state: &Saved, entry: Entry) -> bool {
+    entry == state.log && entry.term == state.term
+}

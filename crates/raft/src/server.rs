@@ -1,0 +1,188 @@
+//! One validator's state, its events and its timers.
+
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+use crate::election::Campaign;
+use crate::notes::{Body, Entry, Saved};
+use crate::rules;
+
+/// Generous, because the core reports a dead or idle leader sooner.
+const STALL_SLACK: Duration = Duration::from_millis(500);
+const STALL_ROUND_TRIPS: u32 = 4;
+/// How long one report against the leader holds. The core repeats them several times as often.
+const DOUBT: Duration = Duration::from_millis(200);
+
+pub struct Server {
+    pub me: ValidatorId,
+    pub committee: Committee,
+    pub state: Saved,
+    pub role: Role,
+    pub anchor: Entry,
+    /// The acknowledgements of the newest entry known to be committed.
+    pub commit: Option<Verified<Quorum>>,
+    /// Until when this validator would help to replace its leader.
+    pub doubt_until: Time,
+    /// Elections since the last certificate.
+    pub failures: u32,
+    pub random: u64,
+    /// Present while the log waits for a certificate.
+    pub wait: Option<Wait>,
+    resumed: bool,
+}
+
+pub enum Role {
+    /// It stands for election at `stand_at`, which is set while it trusts no leader.
+    Follower {
+        stand_at: Option<Time>,
+    },
+    Candidate(Campaign),
+    /// Its entries wait for the disk until it knows that its leadership is saved.
+    Leader {
+        proposed: Option<Entry>,
+        release: Release,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub struct Wait {
+    resend_at: Time,
+    stalled_at: Time,
+}
+
+impl Server {
+    pub fn new(start: Start) -> Self {
+        let anchor = Entry::of_anchor(&start.anchor);
+        let state = match &start.saved {
+            Some(note) => note.read().expect("the checkpoint is this module's own"),
+            None => Saved { term: Round(0), voted_for: None, leader: Some(start.first_leader), log: anchor },
+        };
+        let mut server = Self {
+            me: start.me,
+            committee: start.committee,
+            state,
+            role: Role::Follower { stand_at: None },
+            anchor,
+            commit: None,
+            doubt_until: start.now,
+            failures: 0,
+            random: start.seed,
+            wait: None,
+            resumed: false,
+        };
+        server.on_certified(anchor);
+        if rules::leads_unelected(&start) {
+            server.role = Role::Leader { proposed: None, release: Release::WhenDurable };
+        } else if server.state.leader == Some(server.me) {
+            server.resign(start.now);
+        }
+        server
+    }
+
+    /// Moves up to `term` if it is later.
+    pub fn observe_term(&mut self, term: Round) {
+        if term > self.state.term {
+            self.state = Saved { term, voted_for: None, leader: None, log: self.state.log };
+            self.role = Role::Follower { stand_at: None };
+            self.failures = self.failures.saturating_add(1);
+        }
+    }
+
+    /// Standing again at once tells the followers that their leader is gone.
+    fn resign(&mut self, now: Time) {
+        self.state.leader = None;
+        self.role = Role::Follower { stand_at: Some(now) };
+    }
+
+    pub fn trusts_leader(&self, now: Time) -> bool {
+        self.state.leader.is_some_and(|leader| leader == self.me || now >= self.doubt_until)
+    }
+
+    fn on_note(
+        &mut self,
+        now: Time,
+        sender: ValidatorId,
+        note: &Note,
+        host: &mut dyn Host,
+    ) -> Result<(), Misbehaviour> {
+        match note.read()? {
+            Body::Append => return self.on_append(now, sender, note, host),
+            Body::Leading { term } => self.on_leader(now, sender, term, host),
+            Body::Stale { term } => self.observe_term(term),
+            Body::Request { ballot, log } => self.on_request(now, sender, ballot, log, host),
+            Body::Grant { ballot } => self.on_grant(now, sender, ballot, host),
+            Body::BetterLog { log } => self.on_better_log(log, host),
+        }
+        Ok(())
+    }
+
+    fn on_certified(&mut self, anchor: Entry) {
+        self.anchor = anchor;
+        self.observe_term(anchor.term);
+        if rules::may_adopt(&self.state, anchor) {
+            self.state.log = anchor;
+        }
+        self.failures = 0;
+        self.wait = None;
+    }
+
+    fn on_timer(&mut self, now: Time, host: &mut dyn Host) {
+        if !std::mem::replace(&mut self.resumed, true) {
+            self.acknowledge(self.state.log, host);
+        }
+        let Some(wait) = self.wait.as_mut().filter(|wait| now >= wait.resend_at) else { return };
+        let interval = resend_interval(host);
+        wait.resend_at = now + interval;
+        match (&self.role, now >= wait.stalled_at) {
+            (Role::Leader { .. }, false) => self.resend_log(host),
+            // Check-quorum: a leader that no majority follows must not keep its few followers loyal.
+            (Role::Leader { .. }, true) => self.resign(now),
+            (_, true) => self.doubt_until = now + interval + DOUBT,
+            (_, false) => {}
+        }
+    }
+
+    fn watch(&mut self, now: Time, host: &dyn Host) {
+        if self.state.log == self.anchor || self.state.leader.is_none() {
+            self.wait = None;
+        } else if self.wait.is_none() {
+            let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
+            self.wait = Some(Wait { resend_at: now + resend_interval(host), stalled_at: now + timeout });
+        }
+    }
+}
+
+impl Module for Server {
+    fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
+        match event {
+            Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
+            Event::Quorum(quorum) => self.on_committed(quorum, host),
+            Event::Ready(proposal) => self.on_ready(Entry::of(&proposal), host),
+            Event::Certified(anchor) => self.on_certified(Entry::of_anchor(&anchor)),
+            Event::Timer => self.on_timer(now, host),
+            Event::Suspect(leader) if Some(leader) == self.state.leader => {
+                self.doubt_until = self.doubt_until.max(now + DOUBT);
+            }
+            Event::Suspect(_) | Event::Work => {}
+        }
+        self.campaign(now, host);
+        self.propose(host);
+        self.watch(now, host);
+        Ok(())
+    }
+
+    fn status(&self) -> Status {
+        let election = match &self.role {
+            Role::Follower { stand_at } => *stand_at,
+            Role::Candidate(campaign) => Some(campaign.resend_at),
+            Role::Leader { .. } => None,
+        };
+        let timer = election.into_iter().chain(self.wait.map(|wait| wait.resend_at)).min();
+        Status { leader: self.state.leader, round: self.state.term, timer }
+    }
+
+    fn checkpoint(&self) -> Note {
+        Note::of(&self.state)
+    }
+}
