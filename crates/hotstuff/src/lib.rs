@@ -1,0 +1,51 @@
+//! Chained HotStuff (Yin and others, 2019) in its two-chain form (Jolteon: Gelashvili and others, 2022),
+//! with a new leader each round. A validator's *lock* is the highest quorum of votes that it holds.
+//!
+//! # Rules
+//!
+//! 1. **Vote once.** Vote in a round only if you have neither voted nor timed out in it or in a later one.
+//! 2. **Extend a quorum.** Vote only for the child of a proposal that has a quorum, and raise your lock to
+//!    that quorum first. A certificate proves such a quorum. It must be of the round just before, or no lower
+//!    than every claim in a quorum of timeouts that end the round just before.
+//! 3. **Claim.** A timeout ends its round and all before it, and claims the round of your lock.
+//! 4. **Seal on a quorum.** On a proposal's quorum, raise your lock, and seal the proposal in its own round
+//!    unless you have timed out in that round or a later one.
+//! 5. **Seal on a two-chain.** A proposal whose child has a quorum in the very next round is final. Seal it
+//!    in its own round even if you have timed out.
+//!
+//! # Safety
+//!
+//! A round has at most one quorum (1). Let a quorum seal P, of round r. If an honest member sealed by rule 5,
+//! a quorum voted for P's child in round r + 1 with locks of r or more, before timing out there (1, 2).
+//! Otherwise its honest members all held locks of r or more before timing out in r or later (4). Either
+//! way, any quorum of timeouts that could open a round to a rival holds an honest claim of r or more (3).
+//! So every later proposal with a quorum has a parent of round r or later (2), and by induction on rounds
+//! descends from P.
+//!
+//! The rounds voted and timed out in, and the lock, are in the checkpoint. Who leads matters only to
+//! liveness: validators that disagree on it lose a round.
+//!
+//! # Departures from the papers
+//!
+//! - Votes go to everyone, so a leader cannot hide its predecessor's quorum, and a silent leader costs only
+//!   its own round. With rule 4, one good round is enough to commit.
+//! - A timeout counts for earlier rounds too, and only once the receiver's own lock covers its claim. So no
+//!   proof travels with it unless it has to be repeated.
+//! - Leaders that miss their round sit out for a while: see `rota.rs`.
+//! - With nothing to order and nothing uncertified, no round runs and no timer is set.
+
+mod notes;
+mod pacemaker;
+mod replica;
+mod rota;
+mod rules;
+mod timeouts;
+mod voting;
+
+use switchyard_protocol::{FaultModel, Protocol};
+
+pub const PROTOCOL: Protocol = Protocol {
+    name: "hotstuff",
+    model: FaultModel::Byzantine,
+    start: |start| Box::new(replica::Replica::new(start)),
+};

@@ -1,0 +1,82 @@
+//! What HotStuff signs, sends and saves.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_protocol::*;
+
+pub const VOTE: u8 = 1;
+pub const TIMEOUT: u8 = 2;
+
+/// A note's body. The rest is in its votes, quorums and proposals.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// One proposal; its parent's quorum, unless the parent is certified; and the timeouts that ended the
+    /// round before, unless that is the parent's.
+    Propose,
+    /// The sender is waiting for the receiver to propose in `round`. With the sender's lock.
+    Nudge { round: Round },
+    /// The sender's timeout and, when repeated, its lock.
+    Timeout,
+}
+
+/// The checkpoint's body. Its quorum is the lock, and its vote is the newest timeout.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Saved {
+    pub voted: Round,
+}
+
+/// A proposal, with the round that it was made in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub round: Round,
+    pub sequence: Sequence,
+    pub id: ProposalId,
+}
+
+impl Place {
+    pub fn of(proposal: &Proposal) -> Self {
+        Self { round: proposal.round, sequence: proposal.sequence, id: proposal.id() }
+    }
+
+    pub fn of_anchor(anchor: &Anchor) -> Self {
+        Self { round: anchor.round, sequence: anchor.sequence, id: anchor.id }
+    }
+
+    pub fn of_quorum(quorum: &Quorum) -> Self {
+        let Statement { slot, subject, .. } = quorum.statement;
+        Self { round: slot.round, sequence: slot.sequence, id: subject }
+    }
+
+    pub fn vote(self) -> Statement {
+        let slot = Slot { kind: VOTE, round: self.round, sequence: self.sequence };
+        Statement { slot, subject: self.id, claim: Claim::None }
+    }
+}
+
+/// What a signed timeout says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timeout {
+    pub round: Round,
+    pub claim: Round,
+}
+
+impl Timeout {
+    pub fn of(vote: &Vote) -> Option<Self> {
+        match vote.statement {
+            Statement {
+                slot: Slot { kind: TIMEOUT, round, .. },
+                claim: Claim::Lock { round: claim, .. },
+                ..
+            } => Some(Self { round, claim }),
+            _ => None,
+        }
+    }
+}
+
+/// The note's quorum of votes, if it carries a quorum.
+pub fn lock_in(note: &Note) -> Result<Option<&Verified<Quorum>>, Misbehaviour> {
+    match &note.quorums[..] {
+        [] => Ok(None),
+        [lock] if lock.statement.slot.kind == VOTE => Ok(Some(lock)),
+        _ => Err(Misbehaviour::Malformed),
+    }
+}

@@ -1,0 +1,112 @@
+//! A round that does not go well: nudge its leader, then time out.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+use crate::notes::{Body, Timeout};
+use crate::replica::Replica;
+use crate::rules;
+
+/// Outlasts a disk's stall. Every liar's turn can cost this much more, so it is no larger.
+const ROUND_SLACK: Duration = Duration::from_millis(200);
+const PACE_ROUNDS: usize = 16;
+
+/// How long recent rounds took to reach a quorum.
+#[derive(Default)]
+pub struct Pace(VecDeque<Duration>);
+
+impl Pace {
+    pub fn record(&mut self, round: Duration) {
+        self.0.truncate(PACE_ROUNDS - 1);
+        self.0.push_front(round);
+    }
+
+    /// The lower quartile, which slow disks and full proposals raise but a few slow leaders cannot.
+    fn usual(&self) -> Duration {
+        let mut rounds = Vec::from(self.0.clone());
+        rounds.sort();
+        rounds.get(rounds.len() / 4).copied().unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Wait {
+    pub since: Time,
+    pub next_at: Time,
+    ends_at: Time,
+}
+
+impl Replica {
+    pub fn watch(&mut self, now: Time, host: &dyn Host) {
+        let is_offered = self.current.leader.and_then(|leader| self.offers[leader.index()].as_ref());
+        let is_busy = self.round > self.anchor.round.next()
+            || self.voted.max(self.timed_out()) >= self.round
+            || is_offered.is_some_and(|offer| offer.proposal.round == self.round)
+            || host.is_due(self.highest().id);
+        if !is_busy {
+            self.current.wait = None;
+        } else if self.current.wait.is_none() {
+            // While all goes well, the proposal before is still being sealed.
+            let failures =
+                self.round.0.saturating_sub(self.anchor.round.0 + 2).try_into().unwrap_or(u32::MAX);
+            let timeout = backed_off(ROUND_SLACK + 2 * host.round_trip().max(self.pace.usual()), failures);
+            self.current.wait = Some(Wait { since: now, next_at: now + timeout / 2, ends_at: now + timeout });
+        }
+    }
+
+    pub fn on_timer(&mut self, now: Time, host: &mut dyn Host) {
+        let Some(wait) = self.current.wait.as_mut().filter(|wait| now >= wait.next_at) else { return };
+        let is_over = now >= wait.ends_at;
+        wait.next_at = if is_over { now + resend_interval(host) } else { wait.ends_at };
+        if self.timed_out() >= self.round {
+            self.send_timeout(self.lock.clone(), host);
+        } else if is_over {
+            self.time_out(host);
+        } else {
+            self.nudge(host);
+        }
+    }
+
+    /// The leader may lack the last quorum, or see no work where others do. Neither should cost it its turn.
+    fn nudge(&mut self, host: &mut dyn Host) {
+        self.current.is_wanted = true;
+        let Some(leader) = self.current.leader else { return };
+        let is_offered =
+            self.offers[leader.index()].as_ref().is_some_and(|offer| offer.proposal.round == self.round);
+        if let Some(proposed) = &self.current.proposed {
+            host.send(Recipient::Others, proposed.clone(), Release::Now);
+        } else if leader != self.me && !is_offered {
+            let quorums = self.lock.iter().cloned().collect();
+            let note = Note { quorums, ..Note::of(&Body::Nudge { round: self.round }) };
+            host.send(Recipient::One(leader), note, Release::Now);
+        }
+    }
+
+    pub fn time_out(&mut self, host: &mut dyn Host) {
+        if self.timed_out() >= self.round {
+            return;
+        }
+        let lock = self.locked();
+        let Some(vote) = host.sign(rules::timeout(self.round, lock)) else { return };
+        self.timeouts.record(Timeout { round: self.round, claim: lock.round }, vote.clone());
+        self.timeout = Some(vote);
+        self.send_timeout(None, host);
+    }
+
+    fn send_timeout(&self, lock: Option<Verified<Quorum>>, host: &mut dyn Host) {
+        let (votes, quorums) = (self.timeout.iter().cloned().collect(), lock.into_iter().collect());
+        host.send(Recipient::Others, Note { votes, quorums, ..Note::of(&Body::Timeout) }, Release::Now);
+    }
+
+    /// Joins a timeout that cannot be the liars' alone, and leaves a round that a quorum has given up.
+    pub fn follow_timeouts(&mut self, host: &mut dyn Host) {
+        let Some(abandoned) = self.timeouts.abandoned(self.round) else { return };
+        self.enter(abandoned);
+        self.time_out(host);
+        if let Some((ended, _)) = self.timeouts.ended(self.round, self.highest().round) {
+            self.enter(ended.next());
+        }
+    }
+}

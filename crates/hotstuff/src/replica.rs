@@ -1,0 +1,179 @@
+//! One validator's state and its events.
+
+use switchyard_protocol::*;
+
+use crate::notes::{self, Body, Place, Saved, Timeout};
+use crate::pacemaker::{Pace, Wait};
+use crate::rota::Rota;
+use crate::timeouts::Timeouts;
+use crate::voting::Offer;
+
+pub struct Replica {
+    pub me: ValidatorId,
+    pub committee: Committee,
+    first_leader: ValidatorId,
+    origin: ProposalId,
+    pub anchor: Anchor,
+
+    pub voted: Round,
+    pub timeout: Option<Verified<Vote>>,
+    pub lock: Option<Verified<Quorum>>,
+
+    pub round: Round,
+    pub current: CurrentRound,
+    /// Each validator's newest proposal. Whose turn it is may not be known until the parent arrives.
+    pub offers: Vec<Option<Offer>>,
+    pub timeouts: Timeouts,
+    pub pace: Pace,
+    resumed: bool,
+}
+
+/// What is forgotten when a round ends.
+#[derive(Default)]
+pub struct CurrentRound {
+    /// None until the proposal to extend is known.
+    pub leader: Option<ValidatorId>,
+    /// Whether somebody needs this round to run, even with nothing to order.
+    pub is_wanted: bool,
+    pub proposed: Option<Note>,
+    /// Present while the round has something to do.
+    pub wait: Option<Wait>,
+}
+
+impl Replica {
+    pub fn new(start: Start) -> Self {
+        let mut note = start.saved.unwrap_or_else(|| Note::of(&Saved::default()));
+        let Saved { voted } = note.read().expect("the checkpoint is this module's own");
+        let mut replica = Self {
+            me: start.me,
+            committee: start.committee,
+            first_leader: start.first_leader,
+            origin: start.origin,
+            anchor: start.anchor,
+            voted,
+            timeout: note.votes.pop(),
+            lock: note.quorums.pop(),
+            round: Round(0),
+            current: CurrentRound::default(),
+            offers: vec![None; start.committee.size()],
+            timeouts: Timeouts::new(start.committee),
+            pace: Pace::default(),
+            resumed: false,
+        };
+        replica.round = replica.highest().round.next().max(voted).max(replica.timed_out());
+        replica
+    }
+
+    pub fn locked(&self) -> Place {
+        let origin = Place { round: Round(0), sequence: Sequence(0), id: self.origin };
+        self.lock.as_ref().map_or(origin, |lock| Place::of_quorum(lock))
+    }
+
+    /// The highest proposal known to have a quorum: the one to extend.
+    pub fn highest(&self) -> Place {
+        std::cmp::max_by_key(self.locked(), Place::of_anchor(&self.anchor), |place| place.round)
+    }
+
+    pub fn timed_out(&self) -> Round {
+        self.timeout.as_ref().map_or(Round(0), |vote| vote.statement.slot.round)
+    }
+
+    pub fn rota_after(&self, parent: ProposalId, host: &dyn Host) -> Option<Rota> {
+        let rota = |parent: &Anchor| Rota::after(self.committee, self.first_leader, parent);
+        if parent == self.anchor.id {
+            Some(rota(&self.anchor))
+        } else {
+            Some(rota(&host.proposal(parent)?.anchor()))
+        }
+    }
+
+    /// Moves up to `round` if it is later.
+    pub fn enter(&mut self, round: Round) {
+        if round > self.round {
+            self.round = round;
+            self.current = CurrentRound::default();
+        }
+    }
+
+    fn on_note(
+        &mut self,
+        now: Time,
+        sender: ValidatorId,
+        note: &Note,
+        host: &mut dyn Host,
+    ) -> Result<(), Misbehaviour> {
+        let lock = notes::lock_in(note)?;
+        let wanted = match note.read()? {
+            Body::Propose => {
+                self.on_proposal(sender, note, host)?;
+                None
+            }
+            Body::Nudge { round } => Some(round),
+            Body::Timeout => {
+                let [vote] = &note.votes[..] else { return Err(Misbehaviour::Malformed) };
+                let timeout =
+                    Timeout::of(vote).filter(|_| vote.signer == sender).ok_or(Misbehaviour::Malformed)?;
+                self.timeouts.record(timeout, vote.clone());
+                Some(timeout.round)
+            }
+        };
+        if let Some(lock) = lock {
+            self.on_quorum(now, lock.clone(), host);
+        }
+        self.current.is_wanted |= wanted.is_some_and(|round| round >= self.round);
+        Ok(())
+    }
+
+    /// Picks up what a restart interrupted.
+    fn resume(&mut self, now: Time, host: &mut dyn Host) {
+        if let Some(vote) = self.timeout.clone()
+            && let Some(timeout) = Timeout::of(&vote)
+        {
+            self.timeouts.record(timeout, vote);
+        }
+        if let Some(lock) = self.lock.clone() {
+            self.on_quorum(now, lock, host);
+        }
+    }
+}
+
+impl Module for Replica {
+    fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
+        match event {
+            Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
+            Event::Quorum(quorum) => self.on_quorum(now, quorum, host),
+            Event::Certified(anchor) => {
+                self.enter(anchor.round.next());
+                self.anchor = anchor;
+            }
+            Event::Timer if !std::mem::replace(&mut self.resumed, true) => self.resume(now, host),
+            Event::Timer => self.on_timer(now, host),
+            Event::Suspect(leader) if Some(leader) == self.current.leader && self.voted < self.round => {
+                self.time_out(host);
+            }
+            Event::Suspect(_) | Event::Ready(_) | Event::Work => {}
+        }
+        self.follow_timeouts(host);
+        self.current.leader = self.rota_after(self.highest().id, host).map(|rota| rota.leader(self.round));
+        self.propose(host);
+        self.vote(host);
+        self.watch(now, host);
+        Ok(())
+    }
+
+    fn status(&self) -> Status {
+        Status {
+            leader: self.current.leader,
+            round: self.round,
+            timer: self.current.wait.map(|wait| wait.next_at),
+        }
+    }
+
+    fn checkpoint(&self) -> Note {
+        Note {
+            votes: self.timeout.iter().cloned().collect(),
+            quorums: self.lock.iter().cloned().collect(),
+            ..Note::of(&Saved { voted: self.voted })
+        }
+    }
+}

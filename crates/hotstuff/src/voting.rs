@@ -1,0 +1,142 @@
+//! A round that goes well: propose, vote, seal.
+
+use switchyard_protocol::*;
+
+use crate::notes::{self, Body, Place};
+use crate::replica::Replica;
+use crate::rules;
+
+/// A proposal, with what its note proved.
+#[derive(Clone)]
+pub struct Offer {
+    pub proposal: Proposal,
+    /// The subject of the quorum that came with it.
+    backed: Option<Place>,
+    floor: Round,
+    is_accepted: bool,
+}
+
+impl Replica {
+    pub fn propose(&mut self, host: &mut dyn Host) {
+        if self.current.leader != Some(self.me) || self.current.proposed.is_some() || self.voted >= self.round
+        {
+            return;
+        }
+        let parent = self.highest();
+        let Some(timeouts) = self.reason_to_extend(parent, host) else { return };
+        let Some(rota) = self.rota_after(parent.id, host) else { return };
+        let memo = rota.memo(self.round, host.standing(self.me) != Standing::Central);
+        let Some(proposal) = host.propose(parent.id, self.round, memo) else { return };
+        let note = Note {
+            votes: timeouts,
+            quorums: self.lock.iter().filter(|lock| lock.statement.subject == parent.id).cloned().collect(),
+            proposals: vec![proposal],
+            ..Note::of(&Body::Propose)
+        };
+        self.on_proposal(self.me, &note, host).expect("a validator's own proposal keeps the rules");
+        host.send(Recipient::Others, note.clone(), Release::Now);
+        self.current.proposed = Some(note);
+    }
+
+    /// The timeouts that the proposal needs, if one is called for. After a failed round it always is.
+    fn reason_to_extend(&self, parent: Place, host: &dyn Host) -> Option<Vec<Verified<Vote>>> {
+        if parent.round.next() < self.round {
+            return self.timeouts.ended(Round(self.round.0 - 1), parent.round).map(|(_, proof)| proof);
+        }
+        let may_lack_seals = parent.round > self.anchor.round && self.timed_out() >= parent.round;
+        (self.current.is_wanted || may_lack_seals || host.is_due(parent.id)).then(Vec::new)
+    }
+
+    pub fn on_proposal(
+        &mut self,
+        sender: ValidatorId,
+        note: &Note,
+        host: &mut dyn Host,
+    ) -> Result<(), Misbehaviour> {
+        let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
+        require(proposal.proposer == sender, "a leader offers only its own proposals")?;
+        let floor = rules::parent_floor(self.committee, proposal.round, &note.votes)
+            .ok_or(Misbehaviour::BrokenRule { rule: "a quorum of timeouts ends the round before" })?;
+        let backed = notes::lock_in(note)?.map(|lock| Place::of_quorum(lock));
+        let is_sound = backed.is_none_or(|parent| rules::extends(proposal, parent, floor));
+        require(is_sound, "a proposal extends a high enough quorum")?;
+        if !note.votes.is_empty() {
+            self.enter(proposal.round);
+        }
+        if proposal.id() == self.locked().id && proposal.sequence > self.anchor.sequence {
+            host.accept(proposal.clone());
+        }
+        // A second offer is no proof of a lie: a leader sends before it writes, and may have restarted.
+        let newest = &mut self.offers[sender.index()];
+        if newest
+            .as_ref()
+            .is_none_or(|known| known.proposal.round < proposal.round || known.proposal == *proposal)
+        {
+            *newest = Some(Offer { proposal: proposal.clone(), backed, floor, is_accepted: false });
+        }
+        Ok(())
+    }
+
+    pub fn vote(&mut self, host: &mut dyn Host) {
+        for sender in 0..self.offers.len() {
+            let Some(offer) = self.offers[sender].as_ref().filter(|offer| self.is_valid(offer, host)) else {
+                continue;
+            };
+            let proposal = offer.proposal.clone();
+            if self.offers[sender]
+                .as_mut()
+                .is_some_and(|offer| !std::mem::replace(&mut offer.is_accepted, true))
+            {
+                host.accept(proposal.clone());
+            }
+            if rules::may_vote_in(proposal.round, self.voted, self.timed_out())
+                && host.is_ready(proposal.id())
+                && host.is_timely(&proposal)
+            {
+                self.voted = proposal.round;
+                host.vote(Place::of(&proposal).vote());
+            }
+        }
+    }
+
+    /// Whether this is the current round's proposal, by its rightful leader, and still lacks a vote.
+    fn is_valid(&self, Offer { proposal, backed, floor, .. }: &Offer, host: &dyn Host) -> bool {
+        if proposal.round != self.round || self.voted >= self.round {
+            return false;
+        }
+        let mut parents = backed.iter().copied().chain([self.locked(), Place::of_anchor(&self.anchor)]);
+        parents.any(|parent| rules::extends(proposal, parent, *floor))
+            && self.rota_after(proposal.parent, host).is_some_and(|rota| {
+                proposal.proposer == rota.leader(self.round)
+                    && [false, true]
+                        .iter()
+                        .any(|steps_aside| proposal.memo == rota.memo(self.round, *steps_aside))
+            })
+    }
+
+    pub fn on_quorum(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {
+        let backed = Place::of_quorum(&quorum);
+        if backed.round > self.locked().round {
+            self.lock = Some(quorum);
+        }
+        if let Some(wait) = self.current.wait.filter(|_| backed.round == self.round) {
+            self.pace.record(now - wait.since);
+        }
+        self.enter(backed.round.next());
+        if backed.round <= self.anchor.round {
+            return;
+        }
+        match self.offers.iter().flatten().find(|offer| offer.proposal.id() == backed.id) {
+            Some(offer) => host.accept(offer.proposal.clone()),
+            None => host.fetch(backed.id, backed.sequence),
+        }
+        if rules::may_seal(backed, self.locked(), self.timed_out()) {
+            host.seal(backed.id, backed.round);
+        } else if let Some(child) = host.proposal(backed.id)
+            && let Some(parent) = host.proposal(child.parent).map(Place::of)
+            && rules::is_two_chain(parent, child)
+        {
+            host.seal(parent.id, parent.round);
+        }
+    }
+}
