@@ -1,0 +1,39 @@
+//! Carries out the engine's ledger jobs.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use switchyard_engine::LedgerJob;
+use switchyard_ledger::Ledger;
+use switchyard_types::*;
+
+use crate::ReplicaError;
+
+pub struct Executor {
+    pub(crate) ledger: Arc<RwLock<Ledger>>,
+}
+
+impl Executor {
+    /// Returns the answer to an `Execute`.
+    pub fn run(&mut self, job: LedgerJob) -> Option<Arc<Execution>> {
+        match job {
+            LedgerJob::Execute { proposal, batches } => {
+                return Some(Arc::new(self.ledger.write().execute(&proposal, &batches)));
+            }
+            LedgerJob::Commit(commit) => self.ledger.write().commit(&commit),
+        }
+        None
+    }
+
+    /// Executes a stored commit again, which must give the same blocks.
+    pub(crate) fn replay(&mut self, commit: &Commit) -> Result<(), ReplicaError> {
+        let mut ledger = self.ledger.write();
+        for Step { proposal, batches, execution } in &commit.steps {
+            if ledger.execute(proposal, batches).headers != execution.headers {
+                return Err(ReplicaError::Diverged { after: ledger.certified().height });
+            }
+        }
+        ledger.commit(commit);
+        Ok(())
+    }
+}

@@ -1,0 +1,20 @@
+//! All that a validator does with its ledger and its disk, shared by the node and the simulator.
+//!
+//! [`open`] gives the parts. Each blocks, starts no thread and reads no clock, so the driver decides where and
+//! when it runs. An error from any of them must stop the validator.
+
+mod chores;
+mod executor;
+mod open;
+mod reader;
+mod serve;
+mod settings;
+mod writer;
+
+pub use chores::Chores;
+pub use executor::Executor;
+pub use open::{Replica, ReplicaError, open};
+pub use reader::Reader;
+pub use settings::Settings;
+pub use switchyard_store::{Disks, History, MemoryDisk, ReadError, Search, StoreError, set_up};
+pub use writer::Writer;

@@ -1,0 +1,50 @@
+//! Answers peers' requests from disk.
+
+use bytes::Bytes;
+use switchyard_engine::wire::*;
+use switchyard_store::{Point, ReadError};
+use switchyard_types::*;
+
+use crate::Reader;
+
+impl Reader {
+    /// The frames for `Input::Served`. What is damaged here is as good as pruned, so the peer asks another.
+    pub fn serve(&self, request: &Request) -> Vec<Bytes> {
+        let messages = match *request {
+            Request::Stretch { epoch, after } => self.stretch(Point { epoch, sequence: after }),
+            Request::Batches { epoch, sequence, ref batches } => {
+                self.batches(Point { epoch, sequence }, batches)
+            }
+            Request::Snapshot(_) => Ok(Vec::new()),
+        };
+        let messages = messages.unwrap_or_else(|error| match error {
+            ReadError::Behind { .. } => Vec::new(),
+            ReadError::Pruned { .. } => vec![Message::Pruned],
+            ReadError::Store(error) => {
+                tracing::error!(%error, "cannot serve history to a peer");
+                vec![Message::Pruned]
+            }
+        });
+        messages.iter().map(Message::encode).collect()
+    }
+
+    fn stretch(&self, after: Point) -> Result<Vec<Message>, ReadError> {
+        let (mut batch_bytes, mut own_bytes) = (0, 0);
+        let stretch = self.history.stretch(after, |proposal| {
+            batch_bytes += proposal.batch_bytes();
+            own_bytes += proposal_bytes(proposal);
+            batch_bytes > STRETCH_BATCH_BYTES || own_bytes > STRETCH_PROPOSAL_BYTES
+        })?;
+        Ok(stretch.map(|stretch| Message::of_stretch(after.epoch, stretch)).unwrap_or_default())
+    }
+
+    fn batches(&self, point: Point, asked: &[BatchId]) -> Result<Vec<Message>, ReadError> {
+        let mut bytes = 0;
+        let fits = |id: &&BatchId| {
+            bytes += id.bytes as usize;
+            bytes <= FETCH_BYTES_MAX
+        };
+        let count = asked.iter().take(limits::PROPOSAL_BATCHES_MAX).take_while(fits).count();
+        Ok(self.history.batches(point, &asked[..count])?.into_iter().map(Message::Batch).collect())
+    }
+}

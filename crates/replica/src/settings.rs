@@ -1,0 +1,26 @@
+use std::time::Duration;
+
+use switchyard_store::SEGMENT_BYTES_DEFAULT;
+use switchyard_types::ValidatorId;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Decides when this validator takes its snapshots.
+    pub me: ValidatorId,
+    pub segment_bytes: u32,
+    /// The fewest transfers between two snapshots.
+    pub snapshot_every_transfers: u64,
+    /// How much history to keep, in block time. None keeps all.
+    pub retain: Option<Duration>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            me: ValidatorId(0),
+            segment_bytes: SEGMENT_BYTES_DEFAULT,
+            snapshot_every_transfers: 250_000,
+            retain: None,
+        }
+    }
+}
