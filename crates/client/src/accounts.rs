@@ -68,23 +68,18 @@ impl Client {
         Ok(all)
     }
 
-    /// The account in a state no older than any acknowledged to anyone before the call. A proof cannot
-    /// show that a state is the latest, so this takes the newest from more validators than can lie.
-    pub async fn latest_account(&self, account: AccountId) -> Result<(Height, Account), Error> {
-        let read = self.freshest(&[account]).await?;
-        Ok((read.height, read.accounts[0]))
-    }
-
-    /// A header that is as fresh as [`Self::latest_account`].
+    /// A header that is as fresh as [`Self::latest_accounts`].
     pub async fn latest_header(&self) -> Result<Header, Error> {
-        let height = self.freshest(&[]).await?.height;
+        let height = self.latest_accounts(&[]).await?.height;
         match self.shared.chain.header(height) {
             Some(header) => Ok(header),
             None => Ok(self.block(height).await?.block.header),
         }
     }
 
-    async fn freshest(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
+    /// Up to 1,000 accounts, in a state no older than any acknowledged to anyone before the call. A proof
+    /// cannot show that a state is the latest, so this takes the newest from more validators than can lie.
+    pub async fn latest_accounts(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
         let question = self.question(accounts, None, Proofs::Checked);
         let mut answers = Vec::new();
         let judge = |answer: Accounts| {
