@@ -50,6 +50,7 @@ pub fn execution_without_blocks(proposal: &Proposal) -> Execution {
         outcomes: Vec::new(),
         batches_used: 0,
         trees: Vec::new(),
+        starts: Vec::new(),
     }
 }
 
@@ -72,6 +73,7 @@ impl<'a> Cutter<'a> {
         let mut window = Vec::new();
         while self.look_ahead(&mut candidates, &mut window) {
             for (batch, candidate) in &window {
+                self.note_start(*batch);
                 let Some(fate) = self.decide(candidate) else {
                     return Execution { batches_used: *batch, ..self.execution };
                 };
@@ -80,6 +82,16 @@ impl<'a> Cutter<'a> {
         }
         self.close_block(true);
         Execution { batches_used: batches.len() as u32, ..self.execution }
+    }
+
+    fn note_start(&mut self, batch: u32) {
+        let Execution { headers, fates, outcomes, starts, .. } = &mut self.execution;
+        if starts.len() <= batch as usize {
+            let entries =
+                headers.iter().map(|header| header.entries).sum::<u32>() + self.block.leaves.len() as u32;
+            let start = BatchStart { fates: fates.len() as u32, entries, outcomes: outcomes.len() as u32 };
+            starts.resize(batch as usize + 1, start);
+        }
     }
 
     /// Fills `window` anew, unless no candidate is left.

@@ -48,6 +48,17 @@ pub struct Execution {
     /// One for each header, when fresh from the ledger; empty when read from disk.
     #[borsh(skip)]
     pub trees: Vec<MerkleTree>,
+    /// One for each batch that was begun, when fresh from the ledger; empty when read from disk.
+    #[borsh(skip)]
+    pub starts: Vec<BatchStart>,
+}
+
+/// How many of a proposal's fates, included submissions and outcomes come before a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchStart {
+    pub fates: u32,
+    pub entries: u32,
+    pub outcomes: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
