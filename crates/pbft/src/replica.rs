@@ -37,8 +37,8 @@ pub struct Replica {
     pub new_view: Option<Note>,
 
     pub entered_at: Time,
-    /// How many views in a row were soon left, whether or not they certified anything.
-    pub short_views: u32,
+    /// How many views in a row certified nothing, or were soon left.
+    pub poor_views: u32,
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
@@ -74,7 +74,7 @@ impl Replica {
             view_changes: vec![None; start.committee.size()],
             new_view: None,
             entered_at: start.now,
-            short_views: 0,
+            poor_views: 0,
             failures: 0,
             quiet_until: start.now,
             wait: None,

@@ -10,7 +10,7 @@ use crate::rules;
 
 /// A view that is left sooner than this had a poor leader.
 const SHORT_VIEW: Duration = Duration::from_secs(5);
-/// After this many short views in a row, the central validators may all be liars.
+/// After this many poor views in a row, the central validators may all be liars.
 const CENTRAL_ATTEMPTS: u32 = 3;
 
 /// A claim with its proof.
@@ -44,7 +44,7 @@ impl Replica {
     /// validator has its turn.
     fn preferred_view(&self, host: &dyn Host) -> Round {
         let size = self.committee.size() as u32;
-        let good_enough = match self.short_views {
+        let good_enough = match self.poor_views {
             failed if failed < CENTRAL_ATTEMPTS => Standing::Central,
             failed if failed < CENTRAL_ATTEMPTS + size => Standing::Live,
             _ => Standing::Unfit,
@@ -101,8 +101,8 @@ impl Replica {
     }
 
     fn enter(&mut self, now: Time, view: Round) {
-        self.short_views =
-            if now - self.entered_at < SHORT_VIEW { self.short_views.saturating_add(1) } else { 0 };
+        let was_poor = self.anchor.view < self.view || now - self.entered_at < SHORT_VIEW;
+        self.poor_views = if was_poor { self.poor_views.saturating_add(1) } else { 0 };
         self.failures = self.failures.saturating_add(1);
         self.entered_at = now;
         self.view = view;
