@@ -1,0 +1,58 @@
+use switchyard_modules::all;
+use switchyard_protocol::*;
+
+use crate::network::Network;
+use crate::world::Packet;
+
+#[test]
+fn work_is_certified_and_then_all_is_quiet() {
+    for protocol in all() {
+        for size in [1, 2, 3, 4, 7] {
+            let mut network = Network::new(protocol, size);
+            network.submit(5);
+            assert_eq!(network.certified(), vec![5; size], "{}", protocol.name);
+            assert!((0..size).all(|index| network.status(index).timer.is_none()), "{}", protocol.name);
+        }
+    }
+}
+
+#[test]
+fn a_lost_proposal_is_sent_again() {
+    for protocol in all() {
+        let mut network = Network::new(protocol, 4);
+        network.lose(Packet::is_proposal);
+        network.submit(1);
+        network.heal();
+        network.run(250);
+        assert_eq!(network.proposers(), [0], "{}", protocol.name);
+    }
+}
+
+#[test]
+fn what_one_validator_saw_certified_survives_a_restart_of_all_the_others() {
+    for protocol in all() {
+        let mut network = Network::new(protocol, 4);
+        network.lose(|packet| packet.is_seal() && packet.to != 0);
+        network.submit(1);
+        assert_eq!(network.certified(), [1, 0, 0, 0]);
+        let first = network.chain().remove(0);
+
+        network.lose(|packet| packet.is_seal() || packet.from == 0 || packet.to == 0);
+        (1..4).for_each(|index| network.restart(index));
+        network.cut_off(&[0]);
+        network.run(5000);
+        assert!(network.certified()[1..].iter().all(|count| *count > 1), "{}", protocol.name);
+        assert_eq!(network.chain()[0], first);
+    }
+}
+
+#[test]
+fn a_note_that_cannot_be_read_is_blamed() {
+    for protocol in all() {
+        let mut network = Network::new(protocol, 4);
+        for body in [vec![], vec![0], vec![200; 9]] {
+            let note = Note { body, ..Note::default() };
+            assert_eq!(network.step(1, Event::Note(ValidatorId(0), note)), Err(Misbehaviour::Malformed));
+        }
+    }
+}

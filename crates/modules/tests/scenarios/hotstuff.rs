@@ -1,0 +1,95 @@
+use switchyard_hotstuff::PROTOCOL;
+use switchyard_protocol::*;
+use switchyard_types::ProposalContent;
+
+use crate::network::Network;
+use crate::world::Packet;
+
+fn rounds(network: &Network) -> Vec<u64> {
+    network.chain().iter().map(|proposal| proposal.round.0).collect()
+}
+
+#[test]
+fn every_round_has_a_new_leader() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.submit(8);
+    assert_eq!(network.proposers(), [0, 2, 4, 6, 1, 3, 5, 0]);
+}
+
+#[test]
+fn a_silent_leader_costs_one_round_and_then_sits_out() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.cut_off(&[1]);
+    network.submit(7);
+    network.run(500);
+    assert_eq!(network.proposers(), [0, 2, 3, 0, 2, 3, 0]);
+    assert_eq!(rounds(&network), [1, 3, 4, 5, 6, 7, 8]);
+}
+
+#[test]
+fn a_remote_leader_steps_aside_and_is_tried_again_later() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.world.standings[1] = Standing::Live;
+    network.submit(300);
+    assert_eq!(network.proposers().iter().filter(|proposer| **proposer == 1).count(), 2);
+}
+
+#[test]
+fn a_lone_timeout_on_an_idle_network_is_answered_with_one_empty_round() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.suspect(0, [3]);
+    network.run(1000);
+    assert_eq!(network.certified(), [1; 4]);
+    assert!((0..4).all(|index| network.status(index).timer.is_none()));
+}
+
+#[test]
+fn a_validator_that_timed_out_does_not_seal_that_round_even_after_a_restart() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.lose(|packet| packet.from == 3);
+    network.suspect(0, [3]);
+    network.restart(3);
+    network.submit(1);
+    assert_eq!(network.certified(), [1; 4]);
+    assert!(network.sent.iter().all(|packet| packet.from != 3 || packet.note().is_some()));
+}
+
+#[test]
+fn a_leader_cannot_bench_another_or_take_its_turn() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.lose(Packet::is_proposal);
+    network.submit(1);
+    let genuine = network.sent.iter().find_map(Packet::note).unwrap().clone();
+    let content = ProposalContent::clone(&genuine.proposals[0]);
+    let benching =
+        ProposalContent { memo: encode(&(ValidatorId(1), vec![ValidatorId(2)])), ..content.clone() };
+    let usurping = ProposalContent { proposer: ValidatorId(2), ..content };
+    for forged in [benching, usurping].map(Proposal::new) {
+        let event = Event::Note(forged.proposer, Note { proposals: vec![forged], ..genuine.clone() });
+        network.step(3, event).unwrap();
+        network.settle();
+    }
+    assert!(network.sent.iter().all(|packet| packet.from != 3));
+}
+
+#[test]
+fn a_proposal_after_a_failed_round_must_prove_its_parent() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.lose(|packet| packet.is_seal() || (packet.is_proposal() && packet.from != 0));
+    network.submit(1);
+    network.run(400);
+    let genuine =
+        network.sent.iter().filter_map(Packet::note).find(|note| note.votes.len() == 3).unwrap().clone();
+    let without_timeouts = Note { votes: vec![], ..genuine.clone() };
+    let one_signer = Note { votes: vec![genuine.votes[0].clone(); 3], ..genuine.clone() };
+    for forged in [without_timeouts, one_signer] {
+        assert!(network.step(3, Event::Note(ValidatorId(2), forged)).is_err());
+    }
+
+    let content = ProposalContent::clone(&genuine.proposals[0]);
+    let rival =
+        Proposal::new(ProposalContent { parent: network.world.epoch.id, sequence: Sequence(1), ..content });
+    let below_the_claims = Note { proposals: vec![rival.clone()], quorums: vec![], ..genuine };
+    network.step(3, Event::Note(ValidatorId(2), below_the_claims)).unwrap();
+    assert!(!network.world.cores[3].ready.contains(&rival.id()));
+}

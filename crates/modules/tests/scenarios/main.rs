@@ -1,0 +1,8 @@
+//! Scripted scenarios for each module, on a stand-in for the core. The simulator covers the rest.
+
+mod every_module;
+mod hotstuff;
+mod network;
+mod pbft;
+mod raft;
+mod world;

@@ -1,0 +1,72 @@
+use switchyard_protocol::*;
+use switchyard_raft::PROTOCOL;
+
+use crate::network::Network;
+use crate::world::Packet;
+
+#[test]
+fn a_bare_majority_elects_a_central_leader_without_waiting() {
+    let mut network = Network::new(PROTOCOL, 5);
+    network.world.standings[..3].copy_from_slice(&[Standing::Unfit, Standing::Unfit, Standing::Live]);
+    network.cut_off(&[0, 1]);
+    network.suspect(0, 2..5);
+    assert_eq!(network.proposers(), [3]);
+}
+
+#[test]
+fn one_suspicious_follower_cannot_disturb_a_leader() {
+    let mut network = Network::new(PROTOCOL, 5);
+    for _ in 0..100 {
+        network.suspect(0, [1]);
+        network.run(50);
+    }
+    network.submit(1);
+    assert_eq!((network.status(1).round, network.proposers()), (Round(0), vec![0]));
+}
+
+#[test]
+fn nothing_is_sealed_before_it_is_committed() {
+    let mut network = Network::new(PROTOCOL, 5);
+    network.cut_off(&[0, 1]);
+    network.submit(1);
+    assert!(network.sent.iter().any(Packet::is_vote));
+    assert!(!network.sent.iter().any(Packet::is_seal));
+}
+
+#[test]
+fn a_leader_left_with_a_minority_steps_down_and_its_entries_are_replaced() {
+    let mut network = Network::new(PROTOCOL, 5);
+    network.cut_off(&[0, 1]);
+    network.submit(3);
+    network.suspect(0, 2..5);
+    network.run(1000);
+    assert_eq!((network.leader(0), network.leader(1)), (None, None));
+
+    network.heal();
+    network.run(3000);
+    network.submit(1);
+    assert_eq!(network.certified(), [4; 5]);
+    assert!(!network.proposers().contains(&0));
+}
+
+#[test]
+fn a_candidate_with_a_short_log_fetches_the_committed_entry_before_it_wins() {
+    let mut network = Network::new(PROTOCOL, 3);
+    network.cut_off(&[1]);
+    network.submit(1);
+    network.cut_off(&[0]);
+    network.suspect(0, [1, 2]);
+    network.run(50);
+    assert_eq!(network.proposers(), [0, 1]);
+}
+
+#[test]
+fn a_restarted_leader_must_be_elected_again() {
+    let mut network = Network::new(PROTOCOL, 3);
+    network.submit(1);
+    network.restart(0);
+    network.run(50);
+    network.submit(1);
+    let terms: Vec<_> = network.chain().iter().map(|entry| entry.round.0).collect();
+    assert_eq!(terms, [0, 1, 1]);
+}
