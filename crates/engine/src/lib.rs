@@ -25,6 +25,7 @@ mod watchdog;
 pub mod wire;
 
 pub use engine::Engine;
+pub use flow::high_water_of;
 pub use io::*;
 pub use pace::Pace;
 pub use status::*;

@@ -11,6 +11,7 @@ mod votes;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub use restart::high_water_of;
 use switchyard_protocol::Event;
 use switchyard_types::*;
 

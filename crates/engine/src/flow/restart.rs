@@ -33,6 +33,11 @@ fn restore(checkpoint: Option<&Checkpoint>, epoch: EpochNumber) -> Saved {
     }
 }
 
+/// The highest statement of each kind that `checkpoint` records as signed, in its mark's epoch.
+pub fn high_water_of(checkpoint: &Checkpoint) -> Vec<Statement> {
+    restore(Some(checkpoint), checkpoint.mark.epoch).high_water
+}
+
 impl Core {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
         let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia } = recovered;

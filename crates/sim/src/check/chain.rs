@@ -1,0 +1,98 @@
+//! The one chain on which everything final must lie.
+
+use std::collections::BTreeMap;
+
+use switchyard_types::*;
+
+use super::Violation;
+
+pub struct Chain {
+    epochs: EpochChain,
+    /// By height, from the genesis: what some validator has committed.
+    headers: Vec<Header>,
+    /// Also what no validator has committed, but a certificate could be formed for.
+    final_blocks: BTreeMap<Height, Digest>,
+    final_proposals: BTreeMap<(EpochNumber, Sequence), ProposalId>,
+    /// Of every proposal that any validator has logged.
+    parents: BTreeMap<ProposalId, ProposalId>,
+}
+
+impl Chain {
+    pub fn new(genesis: &Genesis) -> Self {
+        let header = genesis.header();
+        Self {
+            epochs: EpochChain::new(genesis),
+            final_blocks: [(header.height, header.hash())].into(),
+            headers: vec![header],
+            final_proposals: BTreeMap::new(),
+            parents: BTreeMap::new(),
+        }
+    }
+
+    pub fn epochs(&self) -> &EpochChain {
+        &self.epochs
+    }
+
+    pub fn newest(&self) -> &Header {
+        self.headers.last().expect("the genesis is always there")
+    }
+
+    pub fn headers(&self) -> &[Header] {
+        &self.headers
+    }
+
+    pub(super) fn note_proposal(&mut self, proposal: &Proposal) {
+        self.parents.insert(proposal.id(), proposal.parent);
+    }
+
+    /// Takes in that a certificate for `seal` exists, or could.
+    pub(super) fn finalise(&mut self, epoch: EpochNumber, seal: &Statement) -> Result<(), Violation> {
+        if let Claim::Block { height, hash, .. } = seal.claim {
+            self.finalise_block(height, hash)?;
+        }
+        let mut proposal = seal.subject;
+        for sequence in (1..=seal.slot.sequence.0).rev().map(Sequence) {
+            match self.final_proposals.insert((epoch, sequence), proposal) {
+                Some(first) if first == proposal => break,
+                Some(first) => {
+                    return Err(Violation::TwoProposals { epoch, sequence, first, second: proposal });
+                }
+                None => {}
+            }
+            let Some(&parent) = self.parents.get(&proposal) else { break };
+            proposal = parent;
+        }
+        Ok(())
+    }
+
+    pub(super) fn finalise_block(&mut self, height: Height, hash: Digest) -> Result<(), Violation> {
+        match *self.final_blocks.entry(height).or_insert(hash) {
+            first if first == hash => Ok(()),
+            first => Err(Violation::TwoBlocks { height, first, second: hash }),
+        }
+    }
+
+    /// Takes in a committed block, and says whether it is the first sight of it.
+    pub(super) fn add(&mut self, header: &Header) -> Result<bool, Violation> {
+        self.finalise_block(header.height, header.hash())?;
+        let newest = self.newest();
+        if header.height <= newest.height {
+            return Ok(false);
+        }
+        let follows = header.height == newest.height.next()
+            && header.parent == newest.hash()
+            && header.time >= newest.time
+            && header.epoch == self.epochs.current().config.number
+            && newest.pending_switch.as_ref().is_none_or(|switch| header.height < switch.height);
+        if !follows {
+            return Err(Violation::BrokenChain { height: header.height });
+        }
+        self.headers.push(header.clone());
+        Ok(true)
+    }
+
+    pub(super) fn hand_off(&mut self, handoff: &Handoff) -> Result<(), Violation> {
+        let epoch = handoff.header.epoch;
+        self.epochs.extend(handoff).map_err(|error| Violation::BadCertificate { epoch, error })
+    }
+}

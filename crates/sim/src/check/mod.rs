@@ -1,0 +1,177 @@
+//! Watches everything that validators send, save and commit, and holds it against the promises.
+
+mod books;
+mod chain;
+mod saved;
+mod violation;
+
+use std::collections::{BTreeMap, HashMap};
+
+pub use books::Books;
+pub use chain::Chain;
+pub(crate) use saved::Saved;
+use switchyard_engine::wire::Message;
+use switchyard_types::*;
+pub use violation::Violation;
+
+pub struct Witness {
+    pub chain: Chain,
+    pub books: Books,
+    /// Validators of whom nothing is expected.
+    pub faulty: ValidatorSet,
+    validators: usize,
+    /// What each honest validator has let out.
+    signed: BTreeMap<(EpochNumber, ValidatorId, Slot), Vote>,
+    sealers: HashMap<(EpochNumber, Statement), ValidatorSet>,
+    /// Who has had each proposal's execution on disk.
+    holders: BTreeMap<ProposalId, ValidatorSet>,
+}
+
+impl Witness {
+    pub fn new(genesis: &Genesis, accounts: &[Account]) -> Self {
+        Self {
+            chain: Chain::new(genesis),
+            books: Books::new(genesis, accounts),
+            faulty: ValidatorSet::default(),
+            validators: genesis.members.len(),
+            signed: BTreeMap::new(),
+            sealers: HashMap::new(),
+            holders: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn saw_durable(&mut self, validator: ValidatorId, record: &Record) {
+        match record {
+            Record::Proposal { proposal, .. } => self.chain.note_proposal(proposal),
+            Record::Execution(execution) => {
+                self.holders.entry(execution.proposal).or_default().insert(validator);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn saw_sent(
+        &mut self,
+        sender: ValidatorId,
+        saved: &Saved,
+        message: &Message,
+    ) -> Result<(), Violation> {
+        match message {
+            &Message::Vote { epoch, statement, signature, .. } => {
+                self.saw_vote(epoch, Vote { statement, signer: sender, signature }, saved)
+            }
+            Message::Note { epoch, note, .. } => {
+                let in_quorums = note.quorums.iter().flat_map(votes_of);
+                let mut own =
+                    note.votes.iter().copied().chain(in_quorums).filter(|vote| vote.signer == sender);
+                own.try_for_each(|vote| self.saw_vote(*epoch, vote, saved))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Any validator's commit counts as an acknowledgement to clients.
+    pub(crate) fn saw_commit(
+        &mut self,
+        validator: ValidatorId,
+        saved: &Saved,
+        commit: &Commit,
+    ) -> Result<(), Violation> {
+        let Commit { epoch, steps, certificate } = commit;
+        for own in votes_of(certificate).filter(|vote| vote.signer == validator) {
+            self.saw_vote(*epoch, own, saved)?;
+        }
+        self.check_certificate(*epoch, certificate)?;
+        self.check_durable(*epoch, &certificate.statement)?;
+        steps.iter().for_each(|step| self.chain.note_proposal(&step.proposal));
+        self.chain.finalise(*epoch, &certificate.statement)?;
+        for step in steps {
+            for (part, header) in step.execution.headers.iter().enumerate() {
+                if self.chain.add(header)? {
+                    self.books.apply(&step.blocks()[part])?;
+                }
+            }
+        }
+        match commit.handoff().filter(|_| *epoch == self.chain.epochs().current().config.number) {
+            Some(handoff) => self.chain.hand_off(&handoff),
+            None => Ok(()),
+        }
+    }
+
+    fn saw_vote(&mut self, epoch: EpochNumber, vote: Vote, saved: &Saved) -> Result<(), Violation> {
+        let Vote { statement, signer, .. } = vote;
+        if self.faulty.contains(signer) {
+            return Ok(());
+        }
+        match self.signed.insert((epoch, signer, statement.slot), vote) {
+            Some(first) if first.statement == statement => return Ok(()),
+            Some(first) => {
+                return Err(Violation::SignedTwice {
+                    epoch,
+                    first: first.statement.into(),
+                    second: statement.into(),
+                });
+            }
+            None => saved.check_vote(epoch, &statement)?,
+        }
+        if statement.slot.kind == SEAL { self.saw_seal(epoch, signer, &statement) } else { Ok(()) }
+    }
+
+    /// Counts as many liars as a Byzantine epoch allows, whether or not this run has them: they could add
+    /// their seals at any later time, even to a crash epoch's.
+    fn saw_seal(
+        &mut self,
+        epoch: EpochNumber,
+        signer: ValidatorId,
+        seal: &Statement,
+    ) -> Result<(), Violation> {
+        let needed = self.signers_needed(epoch, seal);
+        let sealers = self.sealers.entry((epoch, *seal)).or_default();
+        sealers.insert(signer);
+        let honest = sealers.iter().filter(|&sealer| !self.faulty.contains(sealer)).count();
+        if honest + self.liars_max() >= needed { self.chain.finalise(epoch, seal) } else { Ok(()) }
+    }
+
+    fn check_certificate(&self, epoch: EpochNumber, certificate: &Certificate) -> Result<(), Violation> {
+        let bad = |error| Violation::BadCertificate { epoch, error };
+        let found = votes_of(certificate).map(|vote| vote.signer).collect::<ValidatorSet>().len();
+        let needed = self.signers_needed(epoch, &certificate.statement);
+        if found < needed {
+            return Err(bad(ProofError::TooFewSigners { found, needed }));
+        }
+        let seen = |vote: &Vote| self.signed.get(&(epoch, vote.signer, vote.statement.slot)) == Some(vote);
+        let unseen = votes_of(certificate).filter(|vote| !seen(vote)).collect();
+        self.chain.epochs().get(epoch).and_then(|epoch| epoch.check_votes(unseen)).map(drop).map_err(bad)
+    }
+
+    fn check_durable(&self, epoch: EpochNumber, seal: &Statement) -> Result<(), Violation> {
+        let holders = self.holders.get(&seal.subject).copied().unwrap_or_default();
+        let holders = holders.iter().chain(self.faulty.iter()).collect::<ValidatorSet>().len();
+        let needed = self.signers_needed(epoch, seal);
+        if holders < needed {
+            return Err(Violation::CommittedBeforeDurable { proposal: seal.subject, holders, needed });
+        }
+        Ok(())
+    }
+
+    /// The arithmetic is done afresh here, so that a mistake in the production code's shows.
+    fn signers_needed(&self, epoch: EpochNumber, seal: &Statement) -> usize {
+        let epoch =
+            self.chain.epochs().get(epoch).expect("an epoch starts only after its handoff is committed");
+        let ends_in_byzantine = matches!(seal.claim, Claim::Block { needs: FaultModel::Byzantine, .. });
+        let byzantine = ends_in_byzantine || epoch.config.model == FaultModel::Byzantine;
+        (self.validators + if byzantine { self.liars_max() } else { 0 }) / 2 + 1
+    }
+
+    fn liars_max(&self) -> usize {
+        (self.validators - 1) / 3
+    }
+}
+
+fn votes_of(quorum: &Quorum) -> impl Iterator<Item = Vote> {
+    quorum.signatures.iter().map(|&(signer, signature)| Vote {
+        statement: quorum.statement,
+        signer,
+        signature,
+    })
+}

@@ -1,0 +1,199 @@
+//! Payers that retry until their submission is in a block, readers, and the operators who switch protocol.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_engine::Input;
+use switchyard_types::limits::{BLOCK_TRANSFERS_MAX, ID_LATE_MAX};
+use switchyard_types::*;
+
+use super::{ACCOUNTS, Cluster, Event, MachineId, OPENING_BALANCE, protocol};
+use crate::trace::Brief;
+use crate::{Detail, Violation};
+
+const TURN: Duration = Duration::from_millis(10);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// Of the background load: submissions so large that two in one proposal make two blocks.
+const LARGE_PERCENT: u32 = 2;
+
+/// A read of the latest state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Read(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    At(Height),
+    Behind,
+}
+
+pub(super) struct Clients {
+    keys: TestNetwork,
+    account_keys: Vec<SecretKey>,
+    /// The mean gap between background payments, and when the next is due.
+    load: Option<(Duration, Time)>,
+    /// Each with the time of its next try.
+    retries: Vec<(Time, Submission)>,
+    reads: u64,
+    answers: BTreeMap<Read, Answer>,
+}
+
+impl Clients {
+    pub fn new(keys: TestNetwork) -> Self {
+        let account_keys =
+            (0..ACCOUNTS).map(|account| keys.key(TestKey::Account(AccountId(account)))).collect();
+        Self { keys, account_keys, load: None, retries: Vec::new(), reads: 0, answers: BTreeMap::new() }
+    }
+}
+
+impl Cluster {
+    /// Keeps payments and reads coming at random machines, about `gap` apart.
+    pub fn set_load(&mut self, gap: Option<Duration>) {
+        self.clients.load = gap.map(|gap| (gap, self.now()));
+    }
+
+    /// Submits a payment to this machine, once.
+    pub fn pay(&mut self, machine: MachineId) -> Submission {
+        let transfers = 1 + self.dice.below(3);
+        let payment = self.payment(transfers);
+        self.submit(machine, &payment);
+        payment
+    }
+
+    /// Expects one payment, submitted once to `machine`, to be committed on all of `everywhere`.
+    #[track_caller]
+    pub fn settle(&mut self, machine: MachineId, everywhere: &[MachineId], limit: Duration) -> Submission {
+        let end = self.now() + limit;
+        self.expect(&format!("{machine} takes submissions"), limit, |cluster| {
+            cluster.takes_submissions(machine)
+        });
+        let payment = self.pay(machine);
+        let committed =
+            |cluster: &Self| everywhere.iter().all(|&machine| cluster.has_committed(machine, &payment));
+        self.expect(
+            &format!("{machine}'s payment is committed on {everywhere:?}"),
+            end - self.now(),
+            committed,
+        );
+        payment
+    }
+
+    /// Signs transfers of which some overdraw, name no account or move nothing.
+    pub fn payment(&mut self, transfers: usize) -> Submission {
+        let from = self.dice.below(ACCOUNTS as usize);
+        let transfer = |_| Transfer {
+            from: AccountId(from as u32),
+            to: AccountId(self.dice.below(ACCOUNTS as usize + 1) as u32),
+            amount: self.dice.below(OPENING_BALANCE as usize / 2) as u64,
+            reference: String::new(),
+        };
+        let action = Action::Transfers((0..transfers).map(transfer).collect());
+        self.sign(&self.clients.account_keys[from].clone(), action)
+    }
+
+    /// Signs the motion to switch protocol `blocks` after the newest block, with every member's approval.
+    pub fn switch_order(&mut self, to: &str, blocks: u64) -> Submission {
+        let switch = Switch {
+            protocol: to.into(),
+            model: protocol(to).model,
+            height: Height(self.newest().height.0 + blocks),
+        };
+        let motion = Motion { number: self.newest().motions, switch, cancel: false };
+        let operator = |member| self.clients.keys.key(TestKey::Operator(member));
+        let approve = |member| (member, motion.approve(&self.network_id, &operator(member)));
+        let approvals = self.genesis.committee().validators().map(approve).collect();
+        self.order(0, MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })))
+    }
+
+    pub fn order(&mut self, member: MachineId, order: MemberOrder) -> Submission {
+        let member = self.machines[member].validator;
+        self.sign(&self.clients.keys.key(TestKey::Operator(member)), Action::Member { member, order })
+    }
+
+    /// Signs a rejoin for a validator that needs none: it starts a new epoch of the same protocol.
+    pub fn rejoin_order(&mut self, machine: MachineId) -> Submission {
+        let (validator, key) = (self.machines[machine].validator, self.machines[machine].key.clone());
+        self.sign(&key, Action::Rejoin(Rejoin { validator, nonce: 0 }))
+    }
+
+    pub fn submit(&mut self, machine: MachineId, submission: &Submission) {
+        let batch = Batch::of(std::slice::from_ref(submission)).expect("the submission fits a batch");
+        self.log(Detail::Events, format_args!("{machine} is given batch {}", Brief(&batch.id().digest)));
+        self.give(machine, Input::Submit(batch.check(&self.network_id).expect("the signature is good")));
+    }
+
+    /// Submits to random machines until the submission is in a block or has expired.
+    pub fn insist(&mut self, submission: &Submission) {
+        self.clients.retries.push((self.now(), submission.clone()));
+    }
+
+    pub fn is_final(&self, submission: &Submission) -> bool {
+        self.witness.books.height_of(submission).is_some()
+    }
+
+    /// Whether the submission is in a block that this machine has committed.
+    pub fn has_committed(&self, machine: MachineId, submission: &Submission) -> bool {
+        self.witness.books.height_of(submission).is_some_and(|height| self.height(machine) >= Some(height))
+    }
+
+    pub fn read(&mut self, machine: MachineId) -> Read {
+        self.clients.reads += 1;
+        let (token, acknowledged) = (self.clients.reads, self.newest().height);
+        if let Some(process) = &mut self.machines[machine].process {
+            process.reads.insert(token, acknowledged);
+        }
+        self.give(machine, Input::Read { token });
+        Read(token)
+    }
+
+    pub fn answer(&self, read: Read) -> Option<Answer> {
+        self.clients.answers.get(&read).copied()
+    }
+
+    pub(super) fn settle_reads(&mut self, machine: MachineId, token: u64, height: Option<Height>) {
+        let answer = height.map_or(Answer::Behind, Answer::At);
+        self.log(Detail::Messages, format_args!("{machine} answers reads up to {token}: {answer:?}"));
+        let settled: Vec<_> = self.process(machine).reads.extract_if(..=token, |_, _| true).collect();
+        for (token, acknowledged) in settled {
+            if let Some(answered) = height.filter(|&height| height < acknowledged && self.is_honest(machine))
+            {
+                self.enforce(machine, Err(Violation::StaleRead { answered, acknowledged }));
+            }
+            self.clients.answers.insert(Read(token), answer);
+        }
+    }
+
+    pub(super) fn run_clients(&mut self) {
+        let now = self.now();
+        self.agenda.at(now + TURN, Event::Clients);
+        while let Some((gap, due)) = self.clients.load.filter(|&(_, due)| due <= now) {
+            self.clients.load = Some((gap, due + self.dice.up_to(gap * 2)));
+            self.add_load();
+        }
+        let due: Vec<_> = self.clients.retries.extract_if(.., |(due, _)| *due <= now).collect();
+        for (_, submission) in due {
+            let expired = self.true_wall_clock() - submission.content.id.time() > ID_LATE_MAX;
+            // Now and then a client retries although the first try got through.
+            if !expired && (!self.is_final(&submission) || self.dice.percent(10)) {
+                let machine = self.dice.below(self.machines.len());
+                self.submit(machine, &submission);
+                self.clients.retries.push((now + RETRY_AFTER, submission));
+            }
+        }
+    }
+
+    fn add_load(&mut self) {
+        let large = self.dice.percent(LARGE_PERCENT);
+        for _ in 0..if large { 2 } else { 1 } {
+            let transfers = if large { BLOCK_TRANSFERS_MAX / 2 + 1 } else { 1 + self.dice.below(3) };
+            let payment = self.payment(transfers);
+            self.insist(&payment);
+        }
+        let reader = self.dice.below(self.machines.len());
+        self.read(reader);
+    }
+
+    fn sign(&mut self, key: &SecretKey, action: Action) -> Submission {
+        let id = SubmissionId::new(self.true_wall_clock(), &self.dice.bytes());
+        Submission::sign(&self.network_id, key, Content { id, name: None, action })
+    }
+}

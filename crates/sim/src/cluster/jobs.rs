@@ -1,0 +1,210 @@
+//! What the node's threads do, each after a seeded delay.
+
+use std::mem;
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+
+use switchyard_engine::budget::CAP_BYTES_DEFAULT;
+use switchyard_engine::{EngineStatus, Input, Output, Phase};
+use switchyard_types::*;
+
+use super::{Cluster, Job, MachineId};
+use crate::trace::Brief;
+use crate::{Detail, Violation};
+
+const TICK: Duration = Duration::from_secs(1);
+/// Keeps a deadline that has already passed from stopping the clock.
+const WAKE_GAP_MIN: Duration = Duration::from_micros(10);
+
+impl Cluster {
+    pub(super) fn run_job(&mut self, machine: MachineId, job: Job) {
+        let hung_until = self.machines[machine].disk_hung_until;
+        match job {
+            Job::Log | Job::Chores | Job::Serve { .. } if self.now() < hung_until => {
+                self.schedule(machine, hung_until.min(self.now() + TICK / 10), job);
+            }
+            Job::Wake => self.run_engine(machine),
+            Job::Tick => {
+                self.inspect(machine);
+                self.note_readmission(machine);
+                self.give(machine, Input::WallClock(self.wall_clock(machine)));
+                self.schedule(machine, self.now() + TICK, Job::Tick);
+            }
+            Job::Links => self.update_links(machine),
+            Job::Ledger => self.run_ledger(machine),
+            Job::Log => self.run_log(machine),
+            Job::Chores => self.run_chores(machine),
+            Job::Check { job, batches } => {
+                let verdicts = Batch::check_all(&self.network_id, &batches);
+                self.give(machine, Input::Checked { job, verdicts });
+            }
+            Job::Serve { peer, request } => {
+                let frames = self.process(machine).reader.serve(&request);
+                self.give(machine, Input::Served { peer, frames });
+            }
+        }
+    }
+
+    pub(super) fn wake_by(&mut self, machine: MachineId, time: Time) {
+        let process = self.process(machine);
+        if process.wake.is_none_or(|wake| time < wake) {
+            process.wake = Some(time);
+            self.schedule(machine, time, Job::Wake);
+        }
+    }
+
+    fn start_job(&mut self, machine: MachineId, job: Job) {
+        let done = self.now() + self.dice.tail(self.setup.job_max);
+        self.schedule(machine, done, job);
+    }
+
+    fn run_engine(&mut self, machine: MachineId) {
+        let (now, honest) = (self.now(), self.is_honest(machine));
+        let process = self.process(machine);
+        if process.wake.take_if(|wake| *wake == now).is_none() || process.paused_since.is_some() {
+            return;
+        }
+        let (clock, mut outputs) = (process.clock(now), Vec::new());
+        let stepped = panic::catch_unwind(AssertUnwindSafe(|| {
+            process.inbox.drain(..).for_each(|input| process.engine.handle(clock, input));
+            process.engine.flush(clock, &mut outputs);
+        }));
+        match stepped {
+            Ok(()) => {}
+            Err(cause) if honest => panic::resume_unwind(cause),
+            Err(_) => return self.stop_by_itself(machine, "a liar's engine met its own lie".into()),
+        }
+        let deadline = process.true_time(process.engine.deadline());
+        self.machines[machine].model = process.engine.epochs().current().config.model;
+        self.wake_by(machine, deadline.max(now + WAKE_GAP_MIN));
+        for output in outputs {
+            if self.machines[machine].is_running() {
+                self.carry_out(machine, output);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, machine: MachineId, output: Output) {
+        match output {
+            Output::Send { to, lane, frame } => self.send(machine, to, lane, frame),
+            Output::Check { job, batches } => self.start_job(machine, Job::Check { job, batches }),
+            Output::Serve { peer, request } => self.start_job(machine, Job::Serve { peer, request }),
+            Output::Ledger(job) => {
+                self.process(machine).ledger_jobs.push_back(job);
+                self.start_job(machine, Job::Ledger);
+            }
+            Output::Write { records, ticket } => {
+                if self.process(machine).writes.is_empty() {
+                    self.start_job(machine, Job::Log);
+                }
+                self.process(machine).writes.push((records, ticket));
+            }
+            Output::Committed(commit) => self.committed(machine, &commit),
+            Output::Dropped { batch, reason, .. } => {
+                self.log(
+                    Detail::Events,
+                    format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)),
+                );
+            }
+            Output::ReadSettled { token, height } => self.settle_reads(machine, token, height),
+            Output::WantSnapshot { .. } | Output::Snapshot { .. } => {}
+            Output::Halt(halt) => {
+                if self.is_honest(machine) {
+                    self.enforce(machine, Err(Violation::Halted { reason: halt.to_string() }));
+                }
+                self.stop_by_itself(machine, halt.to_string());
+            }
+        }
+    }
+
+    fn committed(&mut self, machine: MachineId, commit: &Commit) {
+        let seal = Brief(&commit.certificate.statement);
+        self.log(Detail::Events, format_args!("{machine} commits e{} {seal}", commit.epoch));
+        let source = &self.machines[machine];
+        let verdict = self.witness.saw_commit(source.validator, &source.saved, commit);
+        self.enforce(machine, verdict);
+        let Some(last) = commit.headers().next_back() else { return };
+        self.process(machine).height = last.height;
+        if let Some(next) = &last.next_epoch {
+            self.log(
+                Detail::Events,
+                format_args!("{machine} enters epoch {} ({})", next.number, next.protocol),
+            );
+            if self.epoch().config.model == FaultModel::Crash {
+                self.retire_twins();
+            }
+        }
+    }
+
+    fn run_ledger(&mut self, machine: MachineId) {
+        let process = self.process(machine);
+        let job = process.ledger_jobs.pop_front().expect("each job has its turn on the agenda");
+        if let Some(execution) = process.executor.run(job) {
+            self.give(machine, Input::Executed(execution));
+        }
+    }
+
+    fn run_log(&mut self, machine: MachineId) {
+        let process = self.process(machine);
+        let writes = mem::take(&mut process.writes);
+        let appended =
+            writes.iter().try_for_each(|(records, ticket)| process.writer.append(records, *ticket));
+        process.unsynced.extend(writes.into_iter().flat_map(|(records, _)| records));
+        match appended.and_then(|()| process.writer.finish()) {
+            Ok(Some(ticket)) => self.confirm(machine, ticket),
+            Ok(None) => {}
+            Err(error) => self.disk_failed(machine, error.to_string()),
+        }
+    }
+
+    fn confirm(&mut self, machine: MachineId, ticket: u64) {
+        for record in mem::take(&mut self.process(machine).unsynced) {
+            self.machines[machine].saved.add(&record);
+            self.witness.saw_durable(self.machines[machine].validator, &record);
+            self.overheard.saw_durable(&record);
+        }
+        self.log(Detail::Everything, format_args!("{machine} syncs write {ticket}"));
+        self.give(machine, Input::Durable { ticket });
+    }
+
+    fn run_chores(&mut self, machine: MachineId) {
+        let now = self.now();
+        let process = self.process(machine);
+        match process.chores.run(process.clock(now)) {
+            Ok(next) => {
+                let next =
+                    process.true_time(next).max(now + WAKE_GAP_MIN) + self.dice.tail(self.setup.job_max);
+                self.schedule(machine, next, Job::Chores);
+            }
+            Err(error) => self.disk_failed(machine, error.to_string()),
+        }
+    }
+
+    /// Checks what an honest validator says of itself and its peers.
+    pub fn inspect(&mut self, machine: MachineId) {
+        let Some(status) = self.status(machine).filter(|_| self.is_honest(machine)) else { return };
+        let EngineStatus { phase, buffered_bytes, peers, evidence, .. } = status;
+        let bytes = buffered_bytes.iter().map(|(_, bytes)| bytes).sum();
+        if bytes > CAP_BYTES_DEFAULT {
+            self.enforce(machine, Err(Violation::OverCap { bytes, cap_bytes: CAP_BYTES_DEFAULT }));
+        }
+        let offenders = peers.iter().filter(|peer| peer.offences > 0).map(|peer| peer.validator);
+        let mut accused = offenders.chain(evidence.iter().map(|evidence| evidence.first.signer));
+        if let Some(accused) = accused.find(|&accused| !self.witness.faulty.contains(accused)) {
+            self.enforce(machine, Err(Violation::FalseAccusation { accused }));
+        }
+        if phase != Phase::Voting {
+            self.log(Detail::Events, format_args!("{machine} is {phase:?}"));
+        }
+    }
+
+    /// A disk is whole again once its validator has voted for a tick, by when its mark is written too.
+    fn note_readmission(&mut self, machine: MachineId) {
+        let epoch = self.process(machine).engine.epochs().current().config.number;
+        let voting = self.machines[machine].saved.mark().epoch == epoch && self.is_voting(machine);
+        let was_voting = mem::replace(&mut self.process(machine).was_voting, voting);
+        if voting && was_voting && self.machines[machine].disk_hung_until + TICK < self.now() {
+            self.machines[machine].forgetful = false;
+        }
+    }
+}

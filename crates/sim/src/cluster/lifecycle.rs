@@ -1,0 +1,138 @@
+//! Starting and stopping processes.
+
+use std::time::Duration;
+
+use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
+use switchyard_engine::{Config, Engine};
+use switchyard_replica::{Disks, Replica, Settings};
+use switchyard_types::*;
+
+use super::{ACCOUNTS, Cluster, Job, Machine, MachineId, Process};
+use crate::{Detail, Violation};
+
+impl Cluster {
+    pub(super) fn set_up(&mut self, machine: MachineId) {
+        switchyard_replica::set_up(&self.disks(machine), &self.genesis).expect("the disks are new");
+    }
+
+    /// Starts the machine's validator on whatever its disks hold, unless it is running.
+    pub fn restart(&mut self, machine: MachineId) {
+        if self.machines[machine].is_running() {
+            return;
+        }
+        let Replica { recovered, executor, writer, reader, chores } = match self.open(machine) {
+            Ok(replica) => replica,
+            Err(error) => return self.disk_failed(machine, error),
+        };
+        let (height, amnesia) =
+            (recovered.tip.header.height, recovered.amnesia.as_deref().unwrap_or("intact"));
+        self.log(Detail::Events, format_args!("{machine} starts at height {height}, {amnesia}"));
+        self.enforce(machine, self.check_recovered(machine, &recovered));
+        self.machines[machine].saved.adopt(&recovered);
+        self.machines[machine].model = recovered.epochs.current().config.model;
+        self.machines[machine].failure = None;
+        self.machines[machine].life += 1;
+        self.machines[machine].process = Some(Process {
+            engine: Engine::new(Time(0), self.config(machine), recovered),
+            executor,
+            writer,
+            reader,
+            chores,
+            started: self.now(),
+            paused_since: None,
+            inbox: Vec::new(),
+            wake: None,
+            ledger_jobs: Default::default(),
+            writes: Vec::new(),
+            unsynced: Vec::new(),
+            links: vec![0; self.setup.validators],
+            reads: Default::default(),
+            height,
+            was_voting: false,
+        });
+        self.wake_by(machine, self.now());
+        self.schedule(machine, self.now() + Duration::from_secs(1), Job::Tick);
+        self.schedule(machine, self.now(), Job::Chores);
+        self.links_changed();
+    }
+
+    /// Cuts the power of every honest machine, and checks all that a start would find on its disk.
+    pub fn audit(&mut self) {
+        for machine in self.honest() {
+            self.inspect(machine);
+            self.cut_power(machine);
+            self.mend_disk(machine);
+            let replica = self.open(machine).unwrap_or_else(|error| panic!("machine {machine}: {error}"));
+            self.enforce(machine, self.check_recovered(machine, &replica.recovered));
+            let height = replica.recovered.tip.header.height;
+            let ids: Vec<_> = (0..ACCOUNTS).map(AccountId).collect();
+            let accounts = replica.reader.accounts_at(&ids, height).expect("the newest state can be read");
+            for (id, account) in ids.into_iter().zip(accounts) {
+                let balance = account.expect("no account is ever closed").balance;
+                self.enforce(machine, self.witness.books.check_balance(height, id, balance));
+            }
+        }
+    }
+
+    pub(super) fn disk_failed(&mut self, machine: MachineId, error: String) {
+        let Machine { failing, damaged, .. } = self.machines[machine];
+        assert!(failing || damaged, "machine {machine} stopped on a working disk: {error}");
+        self.stop_by_itself(machine, error);
+    }
+
+    pub(super) fn stop_by_itself(&mut self, machine: MachineId, reason: String) {
+        self.log(Detail::Events, format_args!("{machine} stops: {reason}"));
+        self.machines[machine].process = None;
+        self.machines[machine].failure = Some(reason);
+        self.links_changed();
+    }
+
+    pub(super) fn wall_clock(&self, machine: MachineId) -> Timestamp {
+        Timestamp(self.true_wall_clock().0.saturating_add_signed(self.machines[machine].skew_us))
+    }
+
+    fn disks(&self, machine: MachineId) -> Disks {
+        Disks::memory(&self.machines[machine].data_disk, &self.machines[machine].mark_disk)
+    }
+
+    fn open(&self, machine: MachineId) -> Result<Replica, String> {
+        let protocols: Vec<_> =
+            switchyard_modules::all().iter().map(|module| (module.name, module.model)).collect();
+        let settings = Settings {
+            me: self.machines[machine].validator,
+            segment_bytes: self.setup.segment_bytes,
+            snapshot_every_transfers: self.setup.snapshot_every_transfers,
+            retain: self.setup.retain,
+            ..Settings::default()
+        };
+        let accounts = || self.machines[machine].opening_accounts.iter().copied();
+        switchyard_replica::open(&self.disks(machine), &self.genesis, accounts, &protocols, settings)
+            .map_err(|error| error.to_string())
+    }
+
+    fn config(&mut self, machine: MachineId) -> Config {
+        Config {
+            me: self.machines[machine].validator,
+            key: self.machines[machine].key.clone(),
+            protocols: switchyard_modules::all(),
+            budget: Budget::new(CAP_BYTES_DEFAULT, self.genesis.committee())
+                .expect("the default cap suffices"),
+            verifiers: 1 + self.dice.below(3),
+            nonce: u128::from_le_bytes(self.dice.bytes()),
+            vouched: std::mem::take(&mut self.machines[machine].vouched),
+            wall_clock: self.wall_clock(machine),
+        }
+    }
+
+    fn check_recovered(&self, machine: MachineId, recovered: &Recovered) -> Result<(), Violation> {
+        let tip = &recovered.tip.header;
+        if self.witness.chain.headers().get(tip.height.0 as usize) != Some(tip) {
+            return Err(Violation::BrokenChain { height: tip.height });
+        }
+        match &recovered.amnesia {
+            _ if self.machines[machine].is_harmed() => Ok(()),
+            Some(reason) => Err(Violation::FalseAmnesia { reason: reason.clone() }),
+            None => self.machines[machine].saved.check_recovered(recovered),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! One machine, and the validator process that may be running on it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use switchyard_engine::wire::Request;
+use switchyard_engine::{Engine, Input, LedgerJob};
+use switchyard_replica::{Chores, Executor, MemoryDisk, Reader, Writer};
+use switchyard_types::*;
+
+use crate::check::Saved;
+use crate::liars::Liar;
+
+/// Validator `v` runs on machine `v`. Twins come after.
+pub type MachineId = usize;
+
+pub struct Machine {
+    pub validator: ValidatorId,
+    pub key: SecretKey,
+    /// The state from which its ledger starts.
+    pub opening_accounts: Vec<Account>,
+    pub data_disk: MemoryDisk,
+    pub mark_disk: MemoryDisk,
+    /// Its wall clock less the true time.
+    pub skew_us: i64,
+    /// Its disk finishes nothing before this.
+    pub disk_hung_until: Time,
+    /// Its operator's word at the next start that the disk is current.
+    pub vouched: bool,
+    /// Why its last process stopped by itself.
+    pub failure: Option<String>,
+    pub(super) process: Option<Process>,
+    /// Counts its starts, so that a dead process's jobs die with it.
+    pub(super) life: u64,
+    pub(super) saved: Saved,
+    /// Its disk has been wiped or rolled back, and it has not been readmitted since.
+    pub(super) forgetful: bool,
+    /// A byte on its disk is wrong, which it may find out at any later time.
+    pub(super) damaged: bool,
+    /// Its disk has been told to fail, so an error from it is no bug.
+    pub(super) failing: bool,
+    /// Of the epoch that it was last seen in.
+    pub(super) model: FaultModel,
+    pub(super) liar: Option<Liar>,
+}
+
+pub(super) struct Process {
+    pub engine: Engine,
+    pub executor: Executor,
+    pub writer: Writer,
+    pub reader: Reader,
+    pub chores: Chores,
+    /// Its monotonic clock starts here.
+    pub started: Time,
+    pub paused_since: Option<Time>,
+    pub inbox: Vec<Input>,
+    /// The earliest [`Job::Wake`] on the agenda.
+    pub wake: Option<Time>,
+    pub ledger_jobs: VecDeque<LedgerJob>,
+    pub writes: Vec<(Vec<Record>, Option<u64>)>,
+    /// Given to the log, with no sync since.
+    pub unsynced: Vec<Record>,
+    /// By peer: the lives of its machines that the link leads to, added up. Zero while the link is down.
+    pub links: Vec<u64>,
+    /// By token: the newest acknowledged block when the read arrived.
+    pub reads: BTreeMap<u64, Height>,
+    pub height: Height,
+    /// It was voting at the last tick, with a checkpoint of its epoch on disk.
+    pub was_voting: bool,
+}
+
+/// What a process's threads do next.
+pub(super) enum Job {
+    /// The consensus thread takes its inputs and runs its timers.
+    Wake,
+    /// The wall clock is read.
+    Tick,
+    /// The transport finds out which links are up.
+    Links,
+    Ledger,
+    Log,
+    Chores,
+    Check {
+        job: u64,
+        batches: Vec<Batch>,
+    },
+    Serve {
+        peer: ValidatorId,
+        request: Request,
+    },
+}
+
+impl Process {
+    pub fn clock(&self, now: Time) -> Time {
+        Time(0) + (now - self.started)
+    }
+
+    pub fn true_time(&self, clock: Time) -> Time {
+        self.started + Duration::from_micros(clock.0)
+    }
+}
+
+impl Machine {
+    pub(super) fn new(
+        validator: ValidatorId,
+        key: SecretKey,
+        accounts: &[Account],
+        model: FaultModel,
+    ) -> Self {
+        Self {
+            validator,
+            key,
+            opening_accounts: accounts.to_vec(),
+            data_disk: MemoryDisk::new(),
+            mark_disk: MemoryDisk::new(),
+            skew_us: 0,
+            disk_hung_until: Time(0),
+            vouched: false,
+            failure: None,
+            process: None,
+            life: 0,
+            saved: Saved::default(),
+            forgetful: false,
+            damaged: false,
+            failing: false,
+            model,
+            liar: None,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn is_harmed(&self) -> bool {
+        self.forgetful || self.damaged
+    }
+
+    pub fn life(&self) -> u64 {
+        self.life
+    }
+}

@@ -1,0 +1,268 @@
+//! A whole network in one thread: the fixture of every scenario and every seeded run.
+//! A broken promise is a panic that names the time and the machine.
+
+mod clients;
+mod faults;
+mod jobs;
+mod lifecycle;
+mod machine;
+mod wires;
+
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use clients::{Answer, Read};
+pub use faults::Backup;
+use machine::{Job, Process};
+pub use machine::{Machine, MachineId};
+use switchyard_engine::{EngineStatus, Input, Phase};
+use switchyard_protocol::Protocol;
+use switchyard_types::*;
+
+use crate::agenda::Agenda;
+use crate::liars::Overheard;
+use crate::*;
+
+pub const ACCOUNTS: u32 = 12;
+const OPENING_BALANCE: u64 = 1_000;
+const GENESIS_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub validators: usize,
+    pub protocol: &'static str,
+    /// The longest one-way delay between two machines.
+    pub delay_max: Duration,
+    /// The longest that a sync, an execution or a signature check takes.
+    pub job_max: Duration,
+    pub segment_bytes: u32,
+    pub snapshot_every_transfers: u64,
+    /// How long history is kept, if not for ever.
+    pub retain: Option<Duration>,
+}
+
+impl Setup {
+    pub fn new(protocol: &'static str, validators: usize) -> Self {
+        Self {
+            seed: 0,
+            validators,
+            protocol,
+            delay_max: Duration::from_millis(20),
+            job_max: Duration::from_millis(4),
+            segment_bytes: 32 << 10,
+            snapshot_every_transfers: 25,
+            retain: None,
+        }
+    }
+}
+
+enum Event {
+    Frame { from: ValidatorId, to: MachineId, frame: Bytes },
+    Job { machine: MachineId, life: u64, job: Job },
+    Clients,
+}
+
+pub struct Cluster {
+    pub setup: Setup,
+    pub genesis: Genesis,
+    pub machines: Vec<Machine>,
+    pub witness: Witness,
+    pub overheard: Overheard,
+    pub dice: Dice,
+    network: Network,
+    network_id: NetworkId,
+    clients: clients::Clients,
+    agenda: Agenda<Event>,
+    trace: Option<Trace>,
+}
+
+pub fn protocol(name: &str) -> Protocol {
+    switchyard_modules::all().into_iter().find(|protocol| protocol.name == name).expect("a known protocol")
+}
+
+impl Cluster {
+    /// Sets up the validators' disks and starts them all.
+    pub fn start(setup: Setup, trace: Option<Trace>) -> Self {
+        let (committee, model) = (Committee::new(setup.validators), protocol(setup.protocol).model);
+        let keys = TestNetwork { seed: 0, accounts: ACCOUNTS, opening_balance: OPENING_BALANCE };
+        let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);
+        let accounts: Vec<_> =
+            (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();
+        let machine =
+            |validator| Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts, model);
+        let mut dice = Dice::new(setup.seed);
+        let mut cluster = Self {
+            machines: committee.validators().map(machine).collect(),
+            witness: Witness::new(&genesis, &accounts),
+            overheard: Overheard::default(),
+            network: Network::new(dice.fork(), setup.validators + committee.liars_max(), setup.delay_max),
+            network_id: genesis.id(),
+            clients: clients::Clients::new(keys),
+            agenda: Agenda::new(),
+            setup,
+            genesis,
+            dice,
+            trace,
+        };
+        for machine in cluster.everyone() {
+            cluster.set_up(machine);
+            cluster.restart(machine);
+        }
+        cluster.agenda.at(Time(0), Event::Clients);
+        cluster
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub fn true_wall_clock(&self) -> Timestamp {
+        Timestamp(GENESIS_TIME.0 + self.now().0)
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    /// Runs until `done`, which is asked after every event, or for `limit`. Says whether it is done.
+    pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now() + limit;
+        while !done(self) {
+            match self.agenda.advance(end) {
+                Some(Event::Frame { from, to, frame }) => self.deliver(from, to, frame),
+                Some(Event::Job { machine, life, job }) if self.is_alive(machine, life) => {
+                    self.run_job(machine, job)
+                }
+                Some(Event::Job { .. }) => {}
+                Some(Event::Clients) => self.run_clients(),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Panics with every validator's state unless `done` comes true within `limit`.
+    #[track_caller]
+    pub fn expect(&mut self, what: &str, limit: Duration, mut done: impl FnMut(&Self) -> bool) {
+        let end = self.now() + limit;
+        while !done(self) {
+            assert!(self.now() < end, "stalled: expected that {what} within {limit:?}\n{self}");
+            self.run_for(Duration::from_millis(10));
+        }
+    }
+
+    /// Expects the machines to be voting, and to have the newest block of now.
+    #[track_caller]
+    pub fn expect_voting(&mut self, machines: &[MachineId], limit: Duration) {
+        let newest = Some(self.newest().height);
+        let votes = |cluster: &Self, machine| cluster.height(machine) >= newest && cluster.is_voting(machine);
+        let all_vote = |cluster: &Self| machines.iter().all(|&machine| votes(cluster, machine));
+        self.expect(&format!("{machines:?} catch up and vote"), limit, all_vote);
+    }
+
+    /// The machines of all validators, without twins.
+    pub fn everyone(&self) -> Vec<MachineId> {
+        (0..self.setup.validators).collect()
+    }
+
+    /// All machines but these, twins included.
+    pub fn others(&self, these: &[MachineId]) -> Vec<MachineId> {
+        (0..self.machines.len()).filter(|machine| !these.contains(machine)).collect()
+    }
+
+    pub fn is_honest(&self, machine: MachineId) -> bool {
+        !self.witness.faulty.contains(self.machines[machine].validator)
+    }
+
+    pub fn honest(&self) -> Vec<MachineId> {
+        self.everyone().into_iter().filter(|&machine| self.is_honest(machine)).collect()
+    }
+
+    pub fn status(&self, machine: MachineId) -> Option<EngineStatus> {
+        let process = self.machines[machine].process.as_ref()?;
+        Some(process.engine.status(process.clock(self.now())))
+    }
+
+    pub fn is_voting(&self, machine: MachineId) -> bool {
+        self.status(machine).is_some_and(|status| status.phase == Phase::Voting)
+    }
+
+    pub fn takes_submissions(&self, machine: MachineId) -> bool {
+        self.machines[machine].process.as_ref().is_some_and(|process| process.engine.intake().is_ok())
+    }
+
+    /// How far the machine's running process has committed.
+    pub fn height(&self, machine: MachineId) -> Option<Height> {
+        self.machines[machine].process.as_ref().map(|process| process.height)
+    }
+
+    /// The newest block that any validator has committed.
+    pub fn newest(&self) -> &Header {
+        self.witness.chain.newest()
+    }
+
+    /// The newest epoch that any validator has entered.
+    pub fn epoch(&self) -> &Epoch {
+        self.witness.chain.epochs().current()
+    }
+
+    /// The leader in the eyes of the validator that is furthest on.
+    pub fn leader(&self) -> Option<MachineId> {
+        let statuses = self.everyone().into_iter().filter_map(|machine| self.status(machine));
+        let leaders = statuses.filter_map(|status| Some((status.epoch, status.round, status.leader?)));
+        leaders.max().map(|(_, _, leader)| leader.index())
+    }
+
+    pub fn log(&mut self, detail: Detail, event: fmt::Arguments) {
+        if let Some(trace) = &mut self.trace {
+            trace.add(detail, self.agenda.now(), event);
+        }
+    }
+
+    fn is_alive(&self, machine: MachineId, life: u64) -> bool {
+        self.machines[machine].life == life && self.machines[machine].is_running()
+    }
+
+    fn process(&mut self, machine: MachineId) -> &mut Process {
+        self.machines[machine].process.as_mut().expect("the process is running")
+    }
+
+    fn schedule(&mut self, machine: MachineId, time: Time, job: Job) {
+        self.agenda.at(time, Event::Job { machine, life: self.machines[machine].life, job });
+    }
+
+    /// Queues an input for the machine's engine, if it is running.
+    fn give(&mut self, machine: MachineId, input: Input) {
+        if let Some(process) = &mut self.machines[machine].process {
+            process.inbox.push(input);
+            let soon = self.now() + self.dice.tail(self.setup.job_max / 4);
+            self.wake_by(machine, soon);
+        }
+    }
+
+    fn enforce(&self, machine: MachineId, verdict: Result<(), Violation>) {
+        if let Err(violation) = verdict {
+            panic!("machine {machine} at {:?}: {violation}", self.now() - Time(0));
+        }
+    }
+}
+
+impl fmt::Display for Cluster {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "at {:?} the newest block is {}", self.now() - Time(0), self.newest().height)?;
+        for (id, machine) in self.machines.iter().enumerate() {
+            write!(f, "  machine {id}{}: ", if self.is_honest(id) { "" } else { " (faulty)" })?;
+            let Some(status) = self.status(id) else {
+                writeln!(f, "down {}", machine.failure.as_deref().unwrap_or_default())?;
+                continue;
+            };
+            let EngineStatus { phase, height, epoch, protocol, round, leader, voters, .. } = status;
+            let leader = leader.map_or("none".into(), |leader| leader.to_string());
+            write!(f, "{phase:?}, height {height}, epoch {epoch} ({protocol}), ")?;
+            writeln!(f, "round {round}, leader {leader}, {voters} voters")?;
+        }
+        Ok(())
+    }
+}

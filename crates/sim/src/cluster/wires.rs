@@ -1,0 +1,154 @@
+//! From one engine's output to another's input.
+
+use bytes::Bytes;
+use switchyard_engine::wire::{Lane, Message};
+use switchyard_engine::{Input, Recipient};
+use switchyard_types::*;
+
+use super::{Cluster, Event, Job, MachineId};
+use crate::liars::Pen;
+use crate::trace::Brief;
+use crate::{Detail, Topic, Violation};
+
+impl Cluster {
+    pub(super) fn send(&mut self, machine: MachineId, to: Recipient, lane: Lane, frame: Bytes) {
+        let message = Message::decode(&frame).expect("the engine's own frames decode");
+        let sender = &self.machines[machine];
+        let (validator, lies) = (sender.validator, sender.liar.is_some() && self.may_lie(&message));
+        let verdict = self.witness.saw_sent(validator, &sender.saved, &message);
+        if !lies {
+            self.log_sent(machine, to, &message);
+        }
+        self.enforce(machine, verdict);
+        if frame.len() > lane.frame_bytes_max() {
+            self.enforce(machine, Err(Violation::OversizeFrame { bytes: frame.len() }));
+        }
+        self.overheard.saw_sent(validator, &message);
+        for peer in self.genesis.committee().validators() {
+            let addressed = to == Recipient::One(peer) || to == Recipient::Others && peer != validator;
+            if !addressed || self.process(machine).links[peer.index()] == 0 {
+                continue;
+            }
+            if lies {
+                self.lie(machine, peer, message.clone());
+            } else {
+                self.transmit(machine, peer, (lane, Topic::of(&message)), &frame);
+            }
+        }
+    }
+
+    /// Sends what the machine's engine never would. Its validator counts as faulty from now on.
+    pub fn inject(&mut self, machine: MachineId, to: ValidatorId, message: &Message) {
+        self.witness.faulty.insert(self.machines[machine].validator);
+        self.log_sent(machine, Recipient::One(to), message);
+        let (lane, frame) = (message.lane(), message.encode());
+        if frame.len() <= lane.frame_bytes_max() {
+            self.transmit(machine, to, (lane, Topic::of(message)), &frame);
+        }
+    }
+
+    /// As [`Self::inject`], for bytes that need not decode.
+    pub fn inject_bytes(&mut self, machine: MachineId, to: ValidatorId, frame: Bytes) {
+        self.witness.faulty.insert(self.machines[machine].validator);
+        self.transmit(machine, to, (Lane::Bulk, Topic::Other), &frame);
+    }
+
+    /// Signs with the machine's key.
+    pub fn pen(&mut self, machine: MachineId) -> Pen<'_> {
+        let machine = &self.machines[machine];
+        let (epochs, overheard) = (self.witness.chain.epochs(), &self.overheard);
+        Pen { me: machine.validator, key: &machine.key, epochs, overheard, dice: &mut self.dice }
+    }
+
+    /// Whether every validator has left every crash epoch, which trusts them all.
+    pub fn tolerates_lies(&self) -> bool {
+        let byzantine = |model| model == FaultModel::Byzantine;
+        byzantine(self.epoch().config.model) && self.machines.iter().all(|machine| byzantine(machine.model))
+    }
+
+    fn may_lie(&self, message: &Message) -> bool {
+        match message {
+            Message::Vote { epoch, .. } | Message::Note { epoch, .. } => self
+                .witness
+                .chain
+                .epochs()
+                .get(*epoch)
+                .is_ok_and(|epoch| epoch.config.model == FaultModel::Byzantine),
+            _ => self.tolerates_lies(),
+        }
+    }
+
+    fn lie(&mut self, machine: MachineId, to: ValidatorId, truth: Message) {
+        let mut liar = self.machines[machine].liar.take().expect("only a liar lies");
+        for message in liar(&mut self.pen(machine), to, truth) {
+            self.inject(machine, to, &message);
+        }
+        self.machines[machine].liar = Some(liar);
+    }
+
+    fn transmit(&mut self, machine: MachineId, to: ValidatorId, (lane, topic): (Lane, Topic), frame: &Bytes) {
+        let from = self.machines[machine].validator;
+        for to in self.machines_of(to) {
+            for arrival in
+                self.network.arrivals(self.agenda.now(), (machine, to), lane, topic).into_iter().flatten()
+            {
+                self.agenda.at(arrival, Event::Frame { from, to, frame: frame.clone() });
+            }
+        }
+    }
+
+    pub(super) fn deliver(&mut self, from: ValidatorId, to: MachineId, mut frame: Bytes) {
+        if self.trace.is_some()
+            && let Ok(message) = Message::decode(&frame)
+        {
+            self.log(Detail::Everything, format_args!("{to} gets from {from}: {}", Brief(&message)));
+        }
+        // A liar takes no notice of proof that its disk is old, or a twin would never vote.
+        if !self.is_honest(to)
+            && let Ok(Message::Report(mut report)) = Message::decode(&frame)
+        {
+            report.your_mark = None;
+            frame = Message::Report(report).encode();
+        }
+        self.give(to, Input::Frame { from, frame });
+    }
+
+    /// Every transport soon finds out what has changed.
+    pub(super) fn links_changed(&mut self) {
+        for machine in 0..self.machines.len() {
+            let noticed = self.now() + self.dice.tail(self.setup.delay_max * 8);
+            self.schedule(machine, noticed, Job::Links);
+        }
+    }
+
+    pub(super) fn update_links(&mut self, machine: MachineId) {
+        let me = self.machines[machine].validator;
+        for peer in self.genesis.committee().validators().filter(|&peer| peer != me) {
+            let reachable =
+                |&end: &MachineId| self.machines[end].is_running() && self.network.connects(machine, end);
+            let link = self.machines_of(peer).filter(reachable).map(|end| self.machines[end].life).sum();
+            let before = std::mem::replace(&mut self.process(machine).links[peer.index()], link);
+            if link != before && before != 0 {
+                self.give(machine, Input::Link { peer, up: false });
+            }
+            if link != before && link != 0 {
+                self.give(machine, Input::Link { peer, up: true });
+            }
+        }
+    }
+
+    fn machines_of(&self, validator: ValidatorId) -> impl Iterator<Item = MachineId> + use<> {
+        let twin = (self.setup.validators..self.machines.len())
+            .find(|&twin| self.machines[twin].validator == validator);
+        std::iter::once(validator.index()).chain(twin)
+    }
+
+    fn log_sent(&mut self, machine: MachineId, to: Recipient, message: &Message) {
+        let detail =
+            if Topic::of(message) == Topic::Heartbeat { Detail::Everything } else { Detail::Messages };
+        match to {
+            Recipient::One(to) => self.log(detail, format_args!("{machine} > {to}: {}", Brief(message))),
+            Recipient::Others => self.log(detail, format_args!("{machine} > all: {}", Brief(message))),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Small changes to real messages, after ByzzFuzz. They pass the first checks, so they reach the deep ones.
+
+use switchyard_engine::wire::{Message, Position, Request, WireNote};
+use switchyard_types::*;
+
+use super::{Liar, Pen};
+use crate::Dice;
+
+/// Changes this share of its messages, differently for each recipient, and sometimes sends both versions.
+pub fn mutator(percent: u32) -> Liar {
+    Box::new(move |pen, _, truth| {
+        if !pen.dice.percent(percent) {
+            return vec![truth];
+        }
+        let lie = mutate(pen, truth.clone());
+        match pen.dice.below(4) {
+            0 => vec![lie, truth],
+            1 => vec![truth, lie],
+            _ => vec![lie],
+        }
+    })
+}
+
+pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
+    match &mut message {
+        _ if pen.dice.percent(5) => return pen.overheard.any_message(pen.dice).unwrap_or(message),
+        Message::Vote { epoch, .. } | Message::Note { epoch, .. } if pen.dice.percent(5) => {
+            nudge(pen.dice, &mut epoch.0)
+        }
+        Message::Note { note, .. } if !note.proposals.is_empty() && pen.dice.percent(60) => {
+            let before = note.proposals[0].id();
+            mutate_proposal(pen, &mut note.proposals[0]);
+            let after = note.proposals[0].clone();
+            pen.restate(&mut message, |_, statement| follow(statement, before, &after));
+        }
+        Message::Note { note, .. } if note.votes.is_empty() || pen.dice.percent(50) => mutate_note(pen, note),
+        Message::Vote { .. } | Message::Note { .. } => pen.restate(&mut message, mutate_statement),
+        Message::Batch(batch) => {
+            let mut bytes = batch.bytes().to_vec();
+            mutate_bytes(pen.dice, &mut bytes);
+            *batch = Batch::new(bytes.into()).unwrap_or(batch.clone());
+        }
+        Message::Heartbeat(heartbeat) => match pen.dice.below(5) {
+            0 => heartbeat.voting ^= true,
+            1 => nudge(pen.dice, &mut heartbeat.wall_clock.0),
+            2 => heartbeat.echo = Some(Time(pen.dice.pick(&[0, u64::MAX]))),
+            3 => heartbeat.reach_us = pen.dice.pick(&[0, u32::MAX]),
+            _ => mutate_position(pen.dice, &mut heartbeat.position),
+        },
+        Message::Report(report) => mutate_position(pen.dice, &mut report.position),
+        Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
+        Message::FetchProposal { after, .. } | Message::Request(Request::Stretch { after, .. }) => {
+            nudge(pen.dice, &mut after.0);
+        }
+        Message::Request(Request::Batches { sequence, .. }) => nudge(pen.dice, &mut sequence.0),
+        Message::Proposals { certificate: Some(quorum), .. } if pen.dice.percent(50) => {
+            mutate_quorum(pen, quorum)
+        }
+        Message::Proposals { proposals, .. } if !proposals.is_empty() => {
+            let place = pen.dice.below(proposals.len());
+            mutate_proposal(pen, &mut proposals[place]);
+        }
+        _ => return Message::Pruned,
+    }
+    message
+}
+
+/// Mostly off by one, and now and then at an extreme.
+fn nudge(dice: &mut Dice, number: &mut u64) {
+    *number = match dice.below(10) {
+        0..4 => number.wrapping_add(1),
+        4..7 => number.wrapping_sub(1),
+        7 => 0,
+        8 => number.wrapping_add(1_000_000),
+        _ => u64::MAX,
+    };
+}
+
+fn follow(statement: &mut Statement, before: ProposalId, after: &Proposal) {
+    if statement.subject == before {
+        statement.subject = after.id();
+        statement.slot.sequence = after.sequence;
+    }
+}
+
+fn mutate_statement(pen: &mut Pen, statement: &mut Statement) {
+    match (pen.dice.below(6), &mut statement.claim) {
+        (0, _) => nudge(pen.dice, &mut statement.slot.round.0),
+        (1, _) => nudge(pen.dice, &mut statement.slot.sequence.0),
+        (2, _) => statement.slot.kind = pen.dice.below(KINDS_MAX as usize + 1) as u8,
+        (3, Claim::Lock { round, .. }) => nudge(pen.dice, &mut round.0),
+        (4, Claim::Lock { sequence, .. }) => nudge(pen.dice, &mut sequence.0),
+        (3, Claim::Block { hash, .. }) => *hash = Digest(pen.dice.bytes()),
+        (4, Claim::Block { needs, .. }) => *needs = FaultModel::Crash,
+        _ => {
+            if let Some(earlier) = pen.overheard.any_proposal(pen.dice) {
+                follow(statement, statement.subject, &earlier);
+            }
+        }
+    }
+}
+
+fn mutate_proposal(pen: &mut Pen, proposal: &mut Proposal) {
+    let mut content = (**proposal).clone();
+    let earlier = pen.overheard.any_proposal(pen.dice).unwrap_or(proposal.clone());
+    match pen.dice.below(10) {
+        0 => nudge(pen.dice, &mut content.round.0),
+        1 => nudge(pen.dice, &mut content.sequence.0),
+        2 => nudge(pen.dice, &mut content.time.0),
+        3 => content.proposer = ValidatorId(pen.dice.pick(&[0, 1, 255, u16::MAX])),
+        4 => mutate_bytes(pen.dice, &mut content.memo),
+        5 => content.batches.clear(),
+        6 => content.batches.extend(&earlier.batches),
+        7 => {
+            let id = BatchId { digest: Digest(pen.dice.bytes()), bytes: pen.dice.pick(&[0, 200]) };
+            content.batches.push(BatchRef { id, source: ValidatorId(pen.dice.pick(&[0, 1, u16::MAX])) });
+        }
+        8 => (content.parent, content.sequence) = (earlier.id(), earlier.sequence.next()),
+        _ => content = (*earlier).clone(),
+    }
+    *proposal = Proposal::new(content);
+}
+
+fn mutate_note(pen: &mut Pen, note: &mut WireNote) {
+    match pen.dice.below(7) {
+        0 => drop(note.votes.pop()),
+        1 => drop(note.quorums.pop()),
+        2 => note.votes.iter_mut().rev().take(1).for_each(|vote| vote.signer = pen.me),
+        3 if note.votes.len() > 1 => note.votes[1] = note.votes[0],
+        4 if !note.quorums.is_empty() => mutate_quorum(pen, &mut note.quorums[0]),
+        5 => note.quorums = pen.overheard.any_quorum(pen.dice).into_iter().collect(),
+        _ => mutate_bytes(pen.dice, &mut note.body),
+    }
+}
+
+fn mutate_quorum(pen: &mut Pen, quorum: &mut Quorum) {
+    match (pen.dice.below(4), quorum.signatures.first().copied()) {
+        (0, _) => drop(quorum.signatures.pop()),
+        (1, Some(first)) => quorum.signatures.fill(first),
+        (2, Some((_, signature))) => quorum.signatures.push((ValidatorId(u16::MAX), signature)),
+        _ => mutate_statement(pen, &mut quorum.statement),
+    }
+}
+
+fn mutate_position(dice: &mut Dice, position: &mut Position) {
+    let number = match dice.below(3) {
+        0 => &mut position.epoch.0,
+        1 => &mut position.sequence.0,
+        _ => &mut position.height.0,
+    };
+    nudge(dice, number);
+}
+
+fn mutate_bytes(dice: &mut Dice, bytes: &mut Vec<u8>) {
+    if bytes.is_empty() || dice.percent(10) {
+        return bytes.push(dice.number() as u8);
+    }
+    let place = dice.below(bytes.len());
+    bytes[place] = bytes[place].wrapping_add(dice.pick(&[1, 128, 255]));
+}

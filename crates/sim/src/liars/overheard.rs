@@ -1,0 +1,70 @@
+//! Recent real messages, from which lies are made and by which faults are timed.
+
+use std::collections::VecDeque;
+
+use switchyard_engine::wire::Message;
+use switchyard_types::*;
+
+use crate::{Dice, Topic};
+
+const KEPT_OF_EACH_TOPIC: usize = 24;
+
+#[derive(Default)]
+pub struct Overheard {
+    /// By topic, oldest first, with no repeats.
+    messages: [VecDeque<Message>; Topic::Other as usize + 1],
+    /// The highest epoch and round in which a proposal has been sent, and who sent the first.
+    pub leader: (EpochNumber, Round, ValidatorId),
+    /// The highest last block of an epoch that any validator has saved, final or not.
+    pub closing: Height,
+}
+
+impl Overheard {
+    pub(crate) fn saw_sent(&mut self, sender: ValidatorId, message: &Message) {
+        if let Message::Note { epoch, note, .. } = message
+            && let Some(proposal) = note.proposals.first().filter(|proposal| proposal.proposer == sender)
+            && (*epoch, proposal.round) > (self.leader.0, self.leader.1)
+        {
+            self.leader = (*epoch, proposal.round, sender);
+        }
+        let kept = &mut self.messages[Topic::of(message) as usize];
+        if kept.back() != Some(message) {
+            if kept.len() == KEPT_OF_EACH_TOPIC {
+                kept.pop_front();
+            }
+            kept.push_back(message.clone());
+        }
+    }
+
+    pub(crate) fn saw_durable(&mut self, record: &Record) {
+        if let Record::Execution(execution) = record
+            && let Some(last) = execution.headers.last().filter(|last| last.next_epoch.is_some())
+        {
+            self.closing = self.closing.max(last.height);
+        }
+    }
+
+    /// Oldest first.
+    pub fn about(&self, topic: Topic) -> impl DoubleEndedIterator<Item = &Message> {
+        self.messages[topic as usize].iter()
+    }
+
+    pub fn any_message(&self, dice: &mut Dice) -> Option<Message> {
+        dice.pick_any(&self.messages.iter().flatten().collect::<Vec<_>>()).cloned()
+    }
+
+    pub fn any_proposal(&self, dice: &mut Dice) -> Option<Proposal> {
+        dice.pick_any(&self.notes().flat_map(|note| &note.proposals).collect::<Vec<_>>()).cloned()
+    }
+
+    pub fn any_quorum(&self, dice: &mut Dice) -> Option<Quorum> {
+        dice.pick_any(&self.notes().flat_map(|note| &note.quorums).collect::<Vec<_>>()).cloned()
+    }
+
+    fn notes(&self) -> impl Iterator<Item = &switchyard_engine::wire::WireNote> {
+        self.about(Topic::Proposal).chain(self.about(Topic::Note)).filter_map(|message| match message {
+            Message::Note { note, .. } => Some(note),
+            _ => None,
+        })
+    }
+}

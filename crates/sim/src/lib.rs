@@ -1,0 +1,18 @@
+//! Whole networks of production engines, modules, ledgers and stores on a virtual clock, network and disk.
+//! One seed gives one run.
+
+mod agenda;
+mod check;
+mod cluster;
+mod dice;
+pub mod liars;
+mod network;
+pub mod suite;
+mod trace;
+
+pub use check::{Books, Chain, Violation, Witness};
+pub use cluster::*;
+pub use dice::Dice;
+use network::Network;
+pub use network::{Effect, Rule, RuleId, Topic, Weather};
+pub use trace::{Detail, Trace};

@@ -1,0 +1,176 @@
+//! The wires between machines. They are worse than TCP: any frame may be lost, repeated or overtaken.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_engine::wire::{Lane, Message};
+use switchyard_types::{SEAL, Time};
+
+use crate::{Dice, MachineId};
+
+/// A duplicate or a straggler arrives up to this much later than it should.
+const STRAGGLE_MAX: Duration = Duration::from_secs(2);
+
+/// What a frame is about, so that a rule can pick on one step of a protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    Seal,
+    Vote,
+    /// A note that carries a proposal.
+    Proposal,
+    Note,
+    Batch,
+    Heartbeat,
+    /// Fetches, catch-up, recovery and reads.
+    Other,
+}
+
+impl Topic {
+    pub fn of(message: &Message) -> Self {
+        match message {
+            Message::Vote { statement, .. } if statement.slot.kind == SEAL => Self::Seal,
+            Message::Vote { .. } => Self::Vote,
+            Message::Note { note, .. } if !note.proposals.is_empty() => Self::Proposal,
+            Message::Note { .. } => Self::Note,
+            Message::Batch(_) => Self::Batch,
+            Message::Heartbeat(_) => Self::Heartbeat,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// What befalls every frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss_percent: u32,
+    pub duplicate_percent: u32,
+    /// Frames held back while later ones pass.
+    pub straggler_percent: u32,
+    pub jitter: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Frames are lost, and both ends see the link go down.
+    Disconnect,
+    /// Frames are lost, and neither end is told.
+    Lose,
+    Delay(Duration),
+}
+
+/// What befalls frames from some machines to others.
+#[derive(Clone, Debug)]
+pub struct Rule {
+    pub from: Vec<MachineId>,
+    pub to: Vec<MachineId>,
+    pub effect: Effect,
+    pub both_ways: bool,
+    /// With none, it applies to every frame.
+    pub topics: Option<&'static [Topic]>,
+}
+
+impl Rule {
+    pub fn one_way(from: &[MachineId], to: &[MachineId], effect: Effect) -> Self {
+        Self { from: from.to_vec(), to: to.to_vec(), effect, both_ways: false, topics: None }
+    }
+
+    pub fn between(one: &[MachineId], other: &[MachineId], effect: Effect) -> Self {
+        Self { both_ways: true, ..Self::one_way(one, other, effect) }
+    }
+
+    pub fn only(self, topics: &'static [Topic]) -> Self {
+        Self { topics: Some(topics), ..self }
+    }
+
+    fn covers(&self, from: MachineId, to: MachineId) -> bool {
+        let runs = |from, to| self.from.contains(&from) && self.to.contains(&to);
+        runs(from, to) || self.both_ways && runs(to, from)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RuleId(u64);
+
+pub struct Network {
+    pub weather: Weather,
+    dice: Dice,
+    /// From each machine to the middle of the network.
+    distances: Vec<Duration>,
+    rules: BTreeMap<RuleId, Rule>,
+    rules_added: u64,
+    /// By sender, receiver and lane: when the newest frame that keeps its turn arrives.
+    last_arrivals: Vec<Time>,
+}
+
+impl Network {
+    pub fn new(mut dice: Dice, machines: usize, delay_max: Duration) -> Self {
+        let distance = |_| Duration::from_micros(25) + dice.up_to(delay_max / 2);
+        Self {
+            weather: Weather::default(),
+            distances: (0..machines).map(distance).collect(),
+            dice,
+            rules: BTreeMap::new(),
+            rules_added: 0,
+            last_arrivals: vec![Time(0); machines * machines * 2],
+        }
+    }
+
+    pub fn add(&mut self, rule: Rule) -> RuleId {
+        self.rules_added += 1;
+        self.rules.insert(RuleId(self.rules_added), rule);
+        RuleId(self.rules_added)
+    }
+
+    pub fn remove(&mut self, rule: RuleId) -> Option<Rule> {
+        self.rules.remove(&rule)
+    }
+
+    pub fn heal(&mut self) {
+        self.rules.clear();
+        self.weather = Weather::default();
+    }
+
+    pub fn connects(&self, one: MachineId, other: MachineId) -> bool {
+        let cuts = |rule: &Rule| rule.covers(one, other) || rule.covers(other, one);
+        !self.rules.values().any(|rule| rule.effect == Effect::Disconnect && cuts(rule))
+    }
+
+    pub fn delay(&self, from: MachineId, to: MachineId) -> Duration {
+        self.distances[from] + self.distances[to]
+    }
+
+    /// When a frame sent now arrives: never, once or twice.
+    pub fn arrivals(
+        &mut self,
+        now: Time,
+        (from, to): (MachineId, MachineId),
+        lane: Lane,
+        topic: Topic,
+    ) -> [Option<Time>; 2] {
+        let Some(added) = self.added_delay(from, to, topic) else { return [None; 2] };
+        if self.dice.percent(self.weather.loss_percent) {
+            return [None; 2];
+        }
+        let mut arrival = now + self.delay(from, to) + added + self.dice.up_to(self.weather.jitter);
+        if self.dice.percent(self.weather.straggler_percent) {
+            arrival = arrival + self.dice.tail(STRAGGLE_MAX);
+        } else if added.is_zero() {
+            let last = &mut self.last_arrivals[(from * self.distances.len() + to) * 2 + lane as usize];
+            arrival = arrival.max(*last);
+            *last = arrival;
+        }
+        let repeated = self.dice.percent(self.weather.duplicate_percent);
+        [Some(arrival), repeated.then(|| arrival + self.dice.tail(STRAGGLE_MAX))]
+    }
+
+    /// None if a rule loses the frame.
+    fn added_delay(&self, from: MachineId, to: MachineId, topic: Topic) -> Option<Duration> {
+        let applies =
+            |rule: &&Rule| rule.covers(from, to) && rule.topics.is_none_or(|only| only.contains(&topic));
+        let mut rules = self.rules.values().filter(applies);
+        rules.try_fold(Duration::ZERO, |sum, rule| match rule.effect {
+            Effect::Disconnect | Effect::Lose => None,
+            Effect::Delay(delay) => Some(sum + delay),
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! The conformance suite: for each seed, a spell of faults, then a demand for progress.
+
+mod fault;
+mod operators;
+mod plan;
+mod turmoil;
+
+use std::time::Duration;
+
+pub use fault::Fault;
+use operators::Operators;
+pub use plan::{Lie, Plan};
+use switchyard_types::FaultModel;
+
+use crate::*;
+
+/// How long a healed network has for each thing that is demanded of it.
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(100);
+
+/// Panics if a promise is broken. Returns the network as the run leaves it.
+pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
+    let mut cluster = Cluster::start(plan.setup.clone(), trace);
+    let mut operators = Operators::new(plan);
+    cluster.set_load(Some(plan.load_gap));
+    turmoil::run(&mut cluster, plan, &mut operators);
+    cluster.set_load(None);
+
+    let quorum = heal_quorum(&mut cluster, plan);
+    demand_progress(&mut cluster, &quorum);
+    if !operators.are_done(&cluster) {
+        demand_switch(&mut cluster, &quorum, &mut operators);
+        demand_progress(&mut cluster, &quorum);
+    }
+
+    cluster.heal_network();
+    cluster.everyone().into_iter().for_each(|machine| cluster.revive(machine));
+    let honest = cluster.honest();
+    demand_progress(&mut cluster, &honest);
+    cluster.audit();
+    cluster
+}
+
+/// The other honest validators stay cut off. In half the runs the liars do not.
+fn heal_quorum(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
+    let sound: Vec<_> =
+        cluster.honest().into_iter().filter(|&machine| !cluster.machines[machine].is_harmed()).collect();
+    let quorum = cluster.dice.sample(sound, plan.quorum());
+    let (mut outside, liars_stay) = (cluster.others(&quorum), cluster.dice.percent(50));
+    outside.retain(|&machine| cluster.is_honest(machine) || !liars_stay);
+    cluster.heal_network();
+    let effect = cluster.dice.pick(&[Effect::Lose, Effect::Disconnect]);
+    cluster.impose(Rule::between(&outside, &cluster.others(&[]), effect));
+
+    // In a crash epoch, a bare majority has no answer to spare for a validator that has restarted.
+    let bare = quorum.len() == cluster.genesis.committee().quorum(FaultModel::Crash);
+    let has_crash_epoch = plan.protocols().any(|protocol| protocol.model == FaultModel::Crash);
+    for &machine in &quorum {
+        if bare && has_crash_epoch && !cluster.is_voting(machine) {
+            cluster.kill(machine);
+            cluster.machines[machine].vouched = true;
+        }
+        cluster.revive(machine);
+    }
+    quorum
+}
+
+/// The machines all hold every acknowledged block, commit a new payment, and answer a latest read.
+fn demand_progress(cluster: &mut Cluster, machines: &[MachineId]) {
+    cluster.expect_voting(machines, PATIENCE);
+    let (payer, reader) = (cluster.dice.pick(machines), cluster.dice.pick(machines));
+    cluster.settle(payer, machines, PATIENCE);
+    let end = cluster.now() + PATIENCE;
+    loop {
+        let read = cluster.read(reader);
+        cluster.expect("a read is answered", PATIENCE, |cluster| cluster.answer(read).is_some());
+        if cluster.answer(read) != Some(Answer::Behind) {
+            break;
+        }
+        assert!(cluster.now() < end, "stalled: {reader} is still behind\n{cluster}");
+        cluster.run_for(POLL);
+    }
+}
+
+fn demand_switch(cluster: &mut Cluster, quorum: &[MachineId], operators: &mut Operators) {
+    let end = cluster.now() + PATIENCE;
+    while !operators.are_done(cluster) {
+        assert!(cluster.now() < end, "stalled: expected a switch within {PATIENCE:?}\n{cluster}");
+        operators.act(cluster, Some(quorum[0]));
+        cluster.run_for(POLL);
+    }
+}

@@ -1,0 +1,45 @@
+//! The members' operators, who keep asking for the plan's switch until it has happened.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use super::Plan;
+use crate::*;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Operators {
+    first: &'static str,
+    /// None if the plan has no switch.
+    second: Option<&'static str>,
+    next_request: Time,
+}
+
+impl Operators {
+    pub fn new(plan: &Plan) -> Self {
+        let (second, delay) = plan.switch.unzip();
+        Self { first: plan.setup.protocol, second, next_request: Time(0) + delay.unwrap_or_default() }
+    }
+
+    pub fn are_done(&self, cluster: &Cluster) -> bool {
+        let EpochConfig { number, protocol, .. } = &cluster.epoch().config;
+        self.second.is_none_or(|second| number.0 > 1 && protocol == second)
+    }
+
+    /// Submits to `machine`, or with none, to any. A protocol follows itself by way of a rejoin, since the
+    /// ledger refuses a switch to the one that runs.
+    pub fn act(&mut self, cluster: &mut Cluster, machine: Option<MachineId>) {
+        let waiting = cluster.now() < self.next_request || cluster.newest().wants_successor();
+        let Some(second) = self.second.filter(|_| !waiting && !self.are_done(cluster)) else { return };
+        self.next_request = cluster.now() + ASK_AGAIN_AFTER;
+        let (anyone, blocks) =
+            (cluster.dice.below(cluster.setup.validators), 3 + cluster.dice.below(6) as u64);
+        let order = if second == self.first {
+            cluster.rejoin_order(anyone)
+        } else {
+            cluster.switch_order(second, blocks)
+        };
+        cluster.submit(machine.unwrap_or(anyone), &order);
+    }
+}

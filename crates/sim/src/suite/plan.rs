@@ -1,0 +1,120 @@
+//! What a seed stands for. Each run draws only some kinds of fault, so that no kind drowns out another.
+
+use std::fmt;
+use std::time::Duration;
+
+use switchyard_protocol::Protocol;
+use switchyard_types::{Committee, FaultModel};
+
+use super::fault::Fault;
+use crate::*;
+
+/// One seed in this many runs a network of the full size. It is prime, so those seeds cover every pair.
+const FULL_SIZE_EVERY: u64 = 499;
+const FULL_SIZE: usize = 49;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    Twin,
+    Equivocate,
+    Mutate { percent: u32 },
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub setup: Setup,
+    /// The protocol of the next epoch, and when the operators ask for it.
+    pub switch: Option<(&'static str, Duration)>,
+    pub liars: Vec<(MachineId, Lie)>,
+    pub faults: Vec<Fault>,
+    /// How long faults go on.
+    pub turmoil: Duration,
+    /// The longest wait for the next fault.
+    pub fault_gap: Duration,
+    /// The longest that one fault lasts.
+    pub fault_span: Duration,
+    pub load_gap: Duration,
+}
+
+impl Plan {
+    /// Consecutive seeds go through each protocol alone, then each ordered pair.
+    pub fn new(seed: u64, validators: Option<usize>) -> Self {
+        let mut dice = Dice::new(!seed);
+        let names: Vec<_> = switchyard_modules::all().iter().map(|protocol| protocol.name).collect();
+        let case = (seed % (names.len() * (names.len() + 1)) as u64) as usize;
+        let (first, second) =
+            (names[case % names.len()], (case / names.len()).checked_sub(1).map(|i| names[i]));
+        let usual = dice.pick(&[4, 4, 4, 5, 5, 6, 7]);
+        let validators = validators.unwrap_or(if seed % FULL_SIZE_EVERY == FULL_SIZE_EVERY - 1 {
+            FULL_SIZE
+        } else {
+            usual
+        });
+        let mut millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+        let turmoil = millis(&[2_000, 4_000, 8_000]);
+        let setup = Setup {
+            seed,
+            delay_max: millis(&[2, 20, 20, 100]),
+            job_max: millis(&[1, 4, 40]),
+            ..Setup::new(first, validators)
+        };
+        let kinds = Fault::ALL.len();
+        let mut plan = Self {
+            setup,
+            turmoil,
+            fault_gap: millis(&[200, 600, 2_000]),
+            fault_span: millis(&[500, 2_000, 5_000]),
+            load_gap: turmoil / dice.pick(&[5, 20, 50]),
+            switch: second.map(|second| (second, dice.up_to(turmoil / 2))),
+            liars: Vec::new(),
+            faults: {
+                let count = dice.pick(&[1, 2, 3, 5, kinds]);
+                dice.sample(Fault::ALL, count)
+            },
+        };
+        if plan.model() == FaultModel::Byzantine && dice.percent(60) {
+            plan.liars = liars(&mut dice, Committee::new(validators));
+        }
+        plan
+    }
+
+    pub fn protocols(&self) -> impl Iterator<Item = Protocol> {
+        std::iter::once(self.setup.protocol).chain(self.switch.map(|(second, _)| second)).map(protocol)
+    }
+
+    /// The stricter of the run's fault models.
+    pub fn model(&self) -> FaultModel {
+        self.protocols().map(|protocol| protocol.model).fold(FaultModel::Crash, FaultModel::max)
+    }
+
+    pub fn quorum(&self) -> usize {
+        Committee::new(self.setup.validators).quorum(self.model())
+    }
+
+    pub fn replay_command(&self) -> String {
+        let Setup { seed, validators, .. } = self.setup;
+        format!("scripts/simulate.sh --seed {seed} --validators {validators} --trace messages")
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let names: Vec<_> = self.protocols().map(|protocol| protocol.name).collect();
+        write!(
+            f,
+            "{} on {} validators, {} lying",
+            names.join(" then "),
+            self.setup.validators,
+            self.liars.len()
+        )
+    }
+}
+
+/// As many as the network tolerates. In half the runs they are the first to lead.
+fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
+    let among = dice.pick(&[committee.liars_max(), committee.size()]);
+    let lies =
+        [Lie::Twin, Lie::Twin, Lie::Equivocate, Lie::Mutate { percent: 10 }, Lie::Mutate { percent: 50 }];
+    let machines = dice.sample(0..among, committee.liars_max());
+    machines.into_iter().map(|machine| (machine, dice.pick(&lies))).collect()
+}

@@ -1,0 +1,77 @@
+//! Validators that are behind.
+
+use switchyard_engine::wire::{Message, Position};
+
+use crate::fixture::*;
+
+#[test]
+fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
+    on_byzantine_protocols(7, |cluster| {
+        cluster.kill(6);
+        all_settle(cluster, &[0, 1, 2, 3, 4, 5]);
+        let boast = Position {
+            epoch: EpochNumber(1),
+            sequence: Sequence(1_000_000_000),
+            height: Height(1_000_000_000),
+        };
+        for liar in [4, 5] {
+            lie_with(cluster, liar, move |pen, mut message| {
+                match &mut message {
+                    Message::Heartbeat(heartbeat) => heartbeat.position = boast,
+                    Message::Report(report) => report.position = boast,
+                    Message::Sealed { height, .. } => *height = boast.height,
+                    Message::Proposals { .. } | Message::Batch(_) => message = liars::mutate(pen, message),
+                    _ => return None,
+                }
+                Some(vec![message])
+            });
+        }
+        cluster.impose(
+            Rule::one_way(&[5], &[6], Effect::Delay(millis(900))).only(&[Topic::Other, Topic::Batch]),
+        );
+        cluster.restart(6);
+        cluster.expect_voting(&[6], SOON);
+        cluster.settle(6, &cluster.honest(), SOON);
+        let read = cluster.read(0);
+        cluster.expect("the read is answered", SOON, |cluster| cluster.answer(read).is_some());
+        assert_eq!(cluster.answer(read), Some(Answer::At(cluster.newest().height)));
+    });
+}
+
+#[test]
+fn a_validator_that_wakes_up_behind_gives_the_new_value_or_none() {
+    for paused in [true, false] {
+        on_every_protocol(4, |cluster| {
+            let sleeper = cluster.leader().unwrap();
+            let rest = cluster.others(&[sleeper]);
+            if paused {
+                cluster.pause(sleeper)
+            } else {
+                _ = cluster.isolate(&[sleeper])
+            }
+            cluster.settle(rest[0], &rest, SOON);
+            let (read, newest) = (cluster.read(sleeper), cluster.newest().height);
+            cluster.resume(sleeper);
+            cluster.expect("the read is answered", SOON, |cluster| cluster.answer(read).is_some());
+            let answer = cluster.answer(read).unwrap();
+            assert!(answer == Answer::Behind || paused && answer == Answer::At(newest), "{answer:?}");
+        });
+    }
+}
+
+/// A block's hash covers its state root, and the cluster compares every validator's hash at every height.
+#[test]
+fn validators_with_different_restarts_and_snapshots_compute_the_same_state() {
+    on_every_protocol(4, |cluster| {
+        cluster.set_load(Some(millis(10)));
+        for machine in [0, 1, 2, 0, 3, 1] {
+            cluster.kill(machine);
+            cluster.run_for(millis(400));
+            cluster.setup.snapshot_every_transfers = [1, 40, 1_000_000, 7][machine];
+            cluster.restart(machine);
+            cluster.expect_voting(&[machine], SOON);
+        }
+        cluster.set_load(None);
+        all_settle(cluster, &[0, 1, 2, 3]);
+    });
+}

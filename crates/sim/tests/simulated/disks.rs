@@ -1,0 +1,138 @@
+//! Disks that lose power, fill up, rot, or come back from the past.
+
+use switchyard_engine::Phase;
+
+use crate::fixture::*;
+
+fn is_following(cluster: &Cluster, machine: MachineId) -> bool {
+    matches!(cluster.status(machine).unwrap().phase, Phase::Following { reason } if !reason.is_empty())
+}
+
+fn expect_readmitted(cluster: &mut Cluster, machine: MachineId) {
+    let epoch = cluster.epoch().config.number;
+    cluster.expect_voting(&[machine], seconds(15));
+    assert!(
+        cluster.status(machine).unwrap().epoch > epoch,
+        "it votes in the epoch that it may have forgotten"
+    );
+    cluster.settle(machine, &cluster.honest(), SOON);
+}
+
+#[test]
+fn nothing_is_lost_when_power_fails_everywhere_under_load() {
+    on_every_protocol(4, |cluster| {
+        cluster.set_load(Some(millis(10)));
+        for _ in 0..5 {
+            cluster.run_for(millis(230));
+            (0..4).for_each(|machine| cluster.cut_power(machine));
+            (0..4).for_each(|machine| cluster.restart(machine));
+            cluster.expect_voting(&[0, 1, 2, 3], SOON);
+        }
+        all_settle(cluster, &[0, 1, 2, 3]);
+    });
+}
+
+#[test]
+fn a_full_disk_stops_only_its_own_validator() {
+    on_every_protocol(4, |cluster| {
+        cluster.fill_disk(0);
+        cluster.set_load(Some(millis(10)));
+        cluster.expect("it stops and says why", seconds(20), |cluster| cluster.machines[0].failure.is_some());
+        all_settle(cluster, &[1, 2, 3]);
+        cluster.revive(0);
+        cluster.expect_voting(&[0], SOON);
+    });
+}
+
+#[test]
+fn a_validator_with_a_flipped_byte_says_why_it_follows_and_recovers_from_its_peers() {
+    on_every_protocol(4, |cluster| {
+        all_settle(cluster, &[0, 1, 2, 3]);
+        cluster.run_for(seconds(1));
+        cluster.isolate(&[2]);
+        // Most bytes of a young log are not in use yet.
+        let mut flips = 0..1_000;
+        while !is_following(cluster, 2) {
+            flips.next().expect("some flip is noticed");
+            cluster.flip_byte(2);
+            cluster.restart(2);
+        }
+        cluster.heal_network();
+        expect_readmitted(cluster, 2);
+    });
+}
+
+/// Commits on a bare quorum, of which machine 1 then forgets. Those that it can reach never saw the block.
+fn forgets_a_commit(forget: fn(&mut Cluster, &Backup)) {
+    on_every_protocol(7, |cluster| {
+        let everyone = cluster.everyone();
+        let (quorum, rest) = everyone.split_at(cluster.epoch().quorum());
+        let backup = cluster.back_up(1);
+        cluster.isolate(rest);
+        cluster.settle(0, quorum, SOON);
+        cluster.run_for(seconds(1));
+        let newest = cluster.newest().height;
+
+        forget(cluster, &backup);
+        cluster.heal_network();
+        cluster.isolate(&[rest, &[1]].concat());
+        cluster.restart(1);
+        let rival = cluster.pay(6);
+        cluster.run_for(seconds(10));
+        assert!(!cluster.is_voting(1) && !cluster.is_final(&rival));
+        assert_eq!(cluster.newest().height, newest);
+
+        cluster.heal_network();
+        expect_readmitted(cluster, 1);
+    });
+}
+
+#[test]
+fn a_wiped_validator_helps_no_rival_block() {
+    forgets_a_commit(|cluster, _| cluster.wipe_data(1));
+    forgets_a_commit(|cluster, _| {
+        cluster.wipe_data(1);
+        cluster.wipe_mark(1);
+    });
+}
+
+#[test]
+fn a_restored_validator_helps_no_rival_block() {
+    forgets_a_commit(|cluster, backup| cluster.restore_data(1, backup));
+}
+
+#[test]
+fn peers_expose_a_validator_that_was_rolled_back_with_its_mark() {
+    forgets_a_commit(|cluster, backup| cluster.restore_all(1, backup));
+}
+
+#[test]
+fn a_validator_that_has_forgotten_still_knows_it_after_a_restart() {
+    on_every_protocol(4, |cluster| {
+        cluster.wipe_data(0);
+        cluster.impose(Rule::one_way(&[0], &[1, 2, 3], Effect::Lose).only(&[Topic::Batch]));
+        cluster.restart(0);
+        cluster.settle(1, &[0, 1, 2, 3], SOON);
+        cluster.run_for(seconds(2));
+        cluster.kill(0);
+        cluster.restart(0);
+        cluster.run_for(SOON);
+        assert!(is_following(cluster, 0));
+        cluster.heal_network();
+        expect_readmitted(cluster, 0);
+    });
+}
+
+#[test]
+fn a_validator_with_a_corrupt_state_stops_and_says_where() {
+    on_every_protocol(4, |cluster| {
+        cluster.witness.faulty.insert(id(3));
+        cluster.kill(3);
+        cluster.machines[3].opening_accounts[0].balance += 1;
+        cluster.wipe_data(3);
+        cluster.restart(3);
+        cluster.expect("it stops", SOON, |cluster| !cluster.machines[3].is_running());
+        assert!(cluster.machines[3].failure.as_ref().unwrap().contains("block 1"));
+        all_settle(cluster, &[0, 1, 2]);
+    });
+}

@@ -1,0 +1,145 @@
+//! Leaders that are silent, slow, cut off or unfair.
+
+use switchyard_engine::wire::Message;
+
+use crate::fixture::*;
+
+#[test]
+fn commits_resume_within_seconds_of_ten_minutes_without_a_quorum() {
+    on_every_protocol(4, |cluster| {
+        cluster.isolate(&[0, 1]);
+        let stuck = [cluster.pay(0), cluster.pay(2)];
+        cluster.run_for(seconds(600));
+        assert!(!stuck.iter().any(|payment| cluster.is_final(payment)));
+        cluster.heal_network();
+        cluster.settle(3, &[0, 1, 2, 3], SOON);
+    });
+}
+
+#[test]
+fn commits_go_on_past_a_row_of_silent_leaders_or_every_third() {
+    for silent in [[0, 1, 2, 3], [0, 3, 6, 9]] {
+        on_every_protocol(13, |cluster| {
+            let rest = cluster.others(&silent);
+            cluster.isolate(&silent);
+            for machine in [4, 8, 11] {
+                cluster.settle(machine, &rest, SOON);
+            }
+        });
+    }
+}
+
+#[test]
+fn commits_go_on_past_leaders_that_chat_but_never_propose() {
+    on_every_protocol(7, |cluster| {
+        cluster.impose(Rule::one_way(&[0, 1], &cluster.everyone(), Effect::Lose).only(&[Topic::Proposal]));
+        for machine in 2..7 {
+            cluster.settle(machine, &[2, 3, 4, 5, 6], SOON);
+        }
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_holds_nobody_up() {
+    on_every_protocol(4, |cluster| {
+        let leader = cluster.leader().unwrap();
+        cluster.hang_disk(leader, seconds(600));
+        cluster.set_load(Some(millis(20)));
+        for _ in 0..3 {
+            cluster.run_for(seconds(1));
+            all_settle(cluster, &cluster.others(&[leader]));
+        }
+    });
+}
+
+#[test]
+fn a_stable_leader_emerges_from_a_partial_partition() {
+    let cuts: [fn(MachineId, &[MachineId]) -> Rule; 4] = [
+        |leader, rest| Rule::between(&[leader], &rest[..1], Effect::Lose),
+        |leader, rest| Rule::between(&[leader], &rest[1..], Effect::Lose),
+        |leader, rest| Rule::one_way(&[leader], rest, Effect::Lose),
+        |leader, rest| Rule::one_way(rest, &[leader], Effect::Lose),
+    ];
+    for cut in cuts {
+        on_every_protocol(5, |cluster| {
+            let leader = cluster.leader().unwrap();
+            let rest = cluster.others(&[leader]);
+            cluster.impose(cut(leader, &rest));
+            cluster.set_load(Some(millis(200)));
+            cluster.run_for(SOON);
+            for _ in 0..10 {
+                cluster.settle(rest[1], &rest[1..], seconds(1));
+                cluster.run_for(millis(300));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_member_that_the_leader_leaves_out_is_served_in_bounded_time() {
+    on_byzantine_protocols(4, |cluster| {
+        let everyone = (0..4).map(id).collect();
+        cluster.corrupt(
+            0,
+            liars::equivocator(everyone, |rival| rival.batches.retain(|batch| batch.source != id(2))),
+        );
+        cluster.set_load(Some(millis(50)));
+        (0..3).for_each(|_| drop(cluster.settle(2, &[1, 2, 3], SOON)));
+    });
+}
+
+#[test]
+fn a_leader_that_serves_only_its_own_clients_is_replaced() {
+    on_every_protocol(4, |cluster| {
+        let leader = cluster.leader().unwrap();
+        let rest = cluster.others(&[leader]);
+        cluster.impose(Rule::one_way(&rest, &[leader], Effect::Lose).only(&[Topic::Batch]));
+        cluster.set_load(Some(millis(50)));
+        all_settle(cluster, &rest);
+    });
+}
+
+#[test]
+fn a_leader_that_stays_just_inside_the_timeout_delays_nobody_for_long() {
+    for delay in [100, 200, 400, 800] {
+        on_every_protocol(4, |cluster| {
+            let leader = cluster.leader().unwrap();
+            let rest = cluster.others(&[leader]);
+            cluster.impose(
+                Rule::one_way(&[leader], &rest, Effect::Delay(millis(delay))).only(&[Topic::Proposal]),
+            );
+            cluster.set_load(Some(millis(100)));
+            cluster.run_for(seconds(2));
+            for &machine in &rest {
+                cluster.settle(machine, &rest, seconds(2));
+            }
+        });
+    }
+}
+
+/// The cluster's own books fail the test if a submission is in two blocks.
+#[test]
+fn a_batch_proposed_again_moves_money_once() {
+    on_byzantine_protocols(4, |cluster| {
+        let payment = cluster.settle(1, &[0, 1, 2, 3], SOON);
+        let again = BatchRef { id: batch_of(&payment).id(), source: id(0) };
+        let replay = |cluster: &mut Cluster| {
+            let (leader, height) = (cluster.leader().unwrap(), cluster.newest().height);
+            cluster.submit(leader, &payment);
+            cluster.expect("the batch is ordered again", SOON, |cluster| cluster.newest().height > height);
+        };
+        replay(cluster);
+        (0..4).for_each(|machine| cluster.cut_power(machine));
+        (0..4).for_each(|machine| cluster.restart(machine));
+        all_settle(cluster, &[0, 1, 2, 3]);
+        replay(cluster);
+        let other = if cluster.setup.protocol == "pbft" { "hotstuff" } else { "pbft" };
+        switch(cluster, other, &[0, 1, 2, 3]);
+        replay(cluster);
+
+        let (liar, everyone) = (cluster.leader().unwrap(), (0..4).map(id).collect());
+        cluster.corrupt(liar, liars::equivocator(everyone, move |rival| rival.batches.push(again)));
+        (0..4).for_each(|peer| cluster.inject(liar, id(peer), &Message::Batch(batch_of(&payment))));
+        all_settle(cluster, &cluster.honest());
+    });
+}

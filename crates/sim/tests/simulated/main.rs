@@ -1,0 +1,12 @@
+//! A sample of the conformance suite, and a scenario for each kind of fault that other engines have shipped.
+//! Beside what a scenario asserts, the cluster checks every promise at every step.
+
+mod catch_up;
+mod disks;
+mod fixture;
+mod floods;
+mod forgeries;
+mod fuzz;
+mod leaders;
+mod suite;
+mod switches;
