@@ -1,0 +1,143 @@
+//! The figures that a run reports.
+
+use std::fmt;
+use std::path::Path;
+
+use serde::Serialize;
+use switchyard_client::FileError;
+use switchyard_types::ValidatorId;
+
+use crate::tally::{TIMELINE_STEP, Tally};
+use crate::waits::{ENDLESS_MS, Waits};
+
+/// See [`Tally`] for what is counted.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    pub seed: u64,
+    pub start_unix_ms: u64,
+    pub seconds: f64,
+    pub members: usize,
+    pub receipts_per_s: f64,
+    pub p50_ms: f64,
+    pub p90_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    pub worst_member: Option<ValidatorId>,
+    pub worst_member_p99_ms: f64,
+    pub longest_gap_ms: usize,
+    pub send_delay_p99_ms: f64,
+    pub sent: u64,
+    pub settled: u64,
+    pub declined: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    pub wrong: u64,
+    /// Whether the replay and the comparisons ran to their end.
+    pub checked: bool,
+    pub blocks: u64,
+    pub largest_block: u32,
+    pub validators_compared: usize,
+    pub reads: u64,
+    pub read_p50_ms: Option<f64>,
+    pub read_p99_ms: Option<f64>,
+    pub file_clear_ms: Option<f64>,
+    pub problems: Vec<String>,
+}
+
+impl Summary {
+    pub fn of(tally: &Tally) -> Self {
+        let mut all = Waits::default();
+        tally.waits.values().for_each(|waits| all.merge(waits));
+        let member_p99s = tally.waits.iter().map(|(member, waits)| (*member, waits.quantile_ms(0.99)));
+        let worst = member_p99s.max_by(|a, b| a.1.total_cmp(&b.1));
+        let seconds = (tally.run.window.end - tally.run.window.start).as_secs_f64();
+        let if_any = |waits: &Waits, quantile| (waits.count() > 0).then(|| waits.quantile_ms(quantile));
+        let findings = &tally.findings;
+        Self {
+            seed: tally.run.seed,
+            start_unix_ms: tally.run.start_unix_ms,
+            seconds,
+            members: tally.members.len(),
+            receipts_per_s: (tally.receipts_in_window as f64 / seconds * 10.0).round() / 10.0,
+            p50_ms: all.quantile_ms(0.5),
+            p90_ms: all.quantile_ms(0.9),
+            p99_ms: all.quantile_ms(0.99),
+            p999_ms: all.quantile_ms(0.999),
+            max_ms: all.quantile_ms(1.0),
+            worst_member: worst.map(|worst| worst.0),
+            worst_member_p99_ms: worst.map_or(0.0, |worst| worst.1),
+            longest_gap_ms: tally.longest_gap_ms(),
+            send_delay_p99_ms: tally.send_delays.quantile_ms(0.99),
+            sent: tally.sent,
+            settled: tally.settled,
+            declined: tally.declined,
+            refused: tally.refused,
+            unanswered: tally.unanswered,
+            wrong: findings.wrong,
+            checked: findings.unchecked.is_none(),
+            blocks: findings.blocks,
+            largest_block: findings.largest_block,
+            validators_compared: findings.validators_compared,
+            reads: tally.read_waits.count(),
+            read_p50_ms: if_any(&tally.read_waits, 0.5),
+            read_p99_ms: if_any(&tally.read_waits, 0.99),
+            file_clear_ms: if_any(&tally.file_waits, 1.0),
+            problems: findings
+                .examples
+                .iter()
+                .chain(&findings.unchecked)
+                .chain(&tally.reasons)
+                .cloned()
+                .collect(),
+        }
+    }
+}
+
+/// Shows a wait in milliseconds.
+pub struct Wait(pub f64);
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0 >= ENDLESS_MS { f.write_str("endless") } else { write!(f, "{:.1} ms", self.0) }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, seconds, sent, settled, declined, refused, unanswered, wrong, blocks, .. } = self;
+        writeln!(f, "rate       {:.0} receipts/s over {seconds:.1} s (seed {seed})", self.receipts_per_s)?;
+        let [p50, p99, max] = [self.p50_ms, self.p99_ms, self.max_ms].map(Wait);
+        writeln!(f, "wait       p50 {p50}, p99 {p99}, longest {max}")?;
+        if let Some(member) = self.worst_member {
+            writeln!(
+                f,
+                "           p99 {} for member {member}, the worst served",
+                Wait(self.worst_member_p99_ms)
+            )?;
+        }
+        writeln!(f, "gap        {} ms at most between receipts", self.longest_gap_ms)?;
+        if let Some((p50, p99)) = self.read_p50_ms.zip(self.read_p99_ms) {
+            writeln!(f, "reads      {}: p50 {}, p99 {}", self.reads, Wait(p50), Wait(p99))?;
+        }
+        if let Some(clear) = self.file_clear_ms {
+            writeln!(f, "file       cleared in {}", Wait(clear))?;
+        }
+        write!(f, "transfers  {sent} sent: {settled} settled, {declined} declined by the ledger, ")?;
+        writeln!(f, "{refused} refused, {unanswered} unanswered")?;
+        write!(f, "check      {}{wrong} wrong; ", if self.checked { "" } else { "NOT FINISHED; " })?;
+        write!(f, "{blocks} blocks replayed, the largest of {} transfers; ", self.largest_block)?;
+        writeln!(f, "{} validators compared", self.validators_compared)?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "problem    {problem}"))
+    }
+}
+
+/// A row for each step from the start of the run, the warm-up included.
+pub fn write_timeline(path: &Path, tally: &Tally) -> Result<(), FileError> {
+    let rows = tally.timeline.iter().zip(0..).map(|(moment, step)| {
+        let quantile = |quantile| (moment.waits.count() > 0).then(|| moment.waits.quantile_ms(quantile));
+        let at_ms = (TIMELINE_STEP * step).as_millis();
+        (at_ms, moment.receipts, moment.waits.count(), quantile(0.5), quantile(0.99), quantile(1.0))
+    });
+    crate::trace::write_csv(path, &["at_ms", "receipts", "due", "p50_ms", "p99_ms", "max_ms"], rows)
+}

@@ -1,0 +1,149 @@
+//! Writes a test network's folder. The same [`Spec`] gives the same network on any machine.
+
+use std::fs;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use switchyard_client::{Credentials, FileError, Network, key_file};
+use switchyard_node::{ApiTls, Config, NodeError, TestSettings, Wan};
+use switchyard_types::*;
+
+use crate::ports::Host;
+use crate::tls::{self, KeySource};
+
+pub const OPENING_BALANCE_DEFAULT: u64 = 1_000_000_000;
+const ACCOUNT_KEYS_FILE: &str = "account-keys.bin";
+const API_KEY_FILE: &str = "api.key";
+const WAN_FILE: &str = "wan.toml";
+/// Keeps each peer's share of the cap about what it is by default among 49.
+const BUFFER_MIB_PER_VALIDATOR: u32 = 4;
+
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// One for each validator.
+    pub hosts: Vec<Host>,
+    pub test: TestNetwork,
+    pub protocol: String,
+    pub model: FaultModel,
+    pub time: Timestamp,
+    /// A file that describes a wide-area network to emulate.
+    pub wan: Option<PathBuf>,
+    pub retain_history_mib: Option<NonZeroU64>,
+    /// By default, enough for the number of validators.
+    pub buffer_cap_mib: Option<u32>,
+    /// By default, the node's own default, or fewer where validators share a machine.
+    pub verifiers: Option<NonZeroUsize>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Node(#[from] NodeError),
+}
+
+pub fn validator_folder(net: &Path, validator: ValidatorId) -> PathBuf {
+    net.join(format!("validator-{validator}"))
+}
+
+impl Spec {
+    /// A new network on free loopback ports, with a random seed.
+    pub fn local(validators: usize, accounts: u32, protocol: &str, model: FaultModel) -> Option<Self> {
+        let seed = rand::random::<u32>().into();
+        Some(Self {
+            hosts: Host::free_on_loopback(validators)?,
+            test: TestNetwork { seed, accounts, opening_balance: OPENING_BALANCE_DEFAULT },
+            protocol: protocol.into(),
+            model,
+            time: switchyard_client::now(),
+            wan: None,
+            retain_history_mib: None,
+            buffer_cap_mib: None,
+            verifiers: None,
+        })
+    }
+
+    pub fn genesis(&self) -> Genesis {
+        self.test.genesis(Committee::new(self.hosts.len()), &self.protocol, self.model, self.time)
+    }
+
+    /// The genesis is written last, so a folder that has one is whole.
+    pub fn write(&self, folder: &Path) -> Result<Network, WriteError> {
+        let wan = self.wan.as_deref().map(read_wan).transpose()?;
+        fs::create_dir_all(folder).map_err(|error| FileError::new(folder, error))?;
+        if let Some(text) = wan {
+            fs::write(folder.join(WAN_FILE), text).map_err(|error| FileError::new(folder, error))?;
+        }
+        let mut network = Network::new(self.genesis(), self.hosts.iter().map(Host::addresses).collect());
+        if !self.hosts.iter().all(Host::is_loopback) {
+            network.tls = Some(self.write_credentials(folder)?);
+        }
+        for validator in network.committee().validators() {
+            let (home, config) = (validator_folder(folder, validator), self.config(&network, validator));
+            switchyard_node::set_up(&home, &config, &network.genesis)?;
+            key_file::write(&home.join(&config.key), &self.test.key_seed(TestKey::Validator(validator)))?;
+        }
+        let keys = folder.join(ACCOUNT_KEYS_FILE);
+        fs::write(&keys, account_keys(self.test).as_flattened())
+            .map_err(|error| FileError::new(&keys, error))?;
+        network.save(folder)?;
+        Ok(network)
+    }
+
+    fn config(&self, network: &Network, validator: ValidatorId) -> Config {
+        let shared = |file: &str| Path::new("..").join(file);
+        let host = &self.hosts[validator.index()];
+        let peers = network.validators.iter().map(|addresses| addresses.peer.clone()).collect();
+        let mut config = Config::new(validator, shared(Network::GENESIS_FILE), peers, host.listen());
+        let cap_needed = BUFFER_MIB_PER_VALIDATOR * self.hosts.len() as u32;
+        config.buffer_cap_mib = self.buffer_cap_mib.unwrap_or(config.buffer_cap_mib.max(cap_needed));
+        let sharing = self.hosts.iter().filter(|other| other.name == host.name).count();
+        let spare_cores = NonZeroUsize::new(crate::cores() / sharing).unwrap_or(NonZeroUsize::MIN);
+        let fitting = if sharing > 1 { config.verifiers.min(spare_cores) } else { config.verifiers };
+        config.verifiers = self.verifiers.unwrap_or(fitting);
+        config.retain_history_mib = self.retain_history_mib;
+        let Credentials { ca, certificate, .. } = Credentials::in_folder(&shared(""));
+        let api_tls = ApiTls { certificate: ca, key: shared(API_KEY_FILE), client_authority: certificate };
+        config.api_tls = network.tls.is_some().then_some(api_tls);
+        let wan = self.wan.as_ref().map(|_| shared(WAN_FILE));
+        config.test = Some(TestSettings { account_keys: Some(shared(ACCOUNT_KEYS_FILE)), wan });
+        config
+    }
+
+    /// One identity for all validators and one for all clients, from keys that no member or account uses.
+    fn write_credentials(&self, folder: &Path) -> Result<Credentials, FileError> {
+        let (files, nobody) = (Credentials::in_folder(folder), ValidatorId(u16::MAX));
+        let hosts: Vec<_> = self.hosts.iter().map(Host::bare_name).collect();
+        let source = |key| KeySource::Seed(self.test.key_seed(key));
+        let api_key = folder.join(API_KEY_FILE);
+        tls::write_identity(&files.ca, &api_key, "test api", &hosts, source(TestKey::Validator(nobody)))?;
+        tls::write_identity(
+            &files.certificate,
+            &files.key,
+            "test client",
+            &[],
+            source(TestKey::Operator(nobody)),
+        )?;
+        Ok(files)
+    }
+}
+
+fn read_wan(path: &Path) -> Result<String, FileError> {
+    let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
+    Wan::parse(&text).map_err(|error| FileError::new(path, error))?;
+    Ok(text)
+}
+
+/// Derives every account's public key, on all cores.
+pub fn account_keys(test: TestNetwork) -> Vec<[u8; 32]> {
+    let mut keys = vec![[0; 32]; test.accounts as usize];
+    let share = keys.len().div_ceil(crate::cores()).max(1);
+    std::thread::scope(|scope| {
+        for (first, keys) in (0..).step_by(share).zip(keys.chunks_mut(share)) {
+            let derive = move |account| test.key(TestKey::Account(AccountId(account))).public_key().0;
+            scope.spawn(move || keys.iter_mut().zip(first..).for_each(|(key, id)| *key = derive(id)));
+        }
+    });
+    keys
+}
