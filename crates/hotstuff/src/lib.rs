@@ -29,8 +29,8 @@
 //!
 //! - Votes go to everyone, so a leader cannot hide its predecessor's quorum, and a silent leader costs only
 //!   its own round. With rule 4, one good round is enough to commit.
-//! - A timeout counts for earlier rounds too, and only once the receiver's own lock covers its claim. So no
-//!   proof travels with it unless it has to be repeated.
+//! - A timeout counts for earlier rounds too, and only once the receiver's own lock covers its claim. So a
+//!   validator keeps one timeout for each peer, and only a leader passes a quorum of them on.
 //! - Leaders that miss their round sit out for a while: see `rota.rs`.
 //! - With nothing to order and nothing uncertified, no round runs and no timer is set.
 

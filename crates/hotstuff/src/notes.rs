@@ -14,7 +14,7 @@ pub enum Body {
     Propose,
     /// The sender is waiting for the receiver to propose in `round`. With the sender's lock.
     Nudge { round: Round },
-    /// The sender's timeout and, when repeated, its lock.
+    /// The sender's timeout and its lock.
     Timeout,
 }
 

@@ -61,7 +61,7 @@ impl Replica {
         let is_over = now >= wait.ends_at;
         wait.next_at = if is_over { now + resend_interval(host) } else { wait.ends_at };
         if self.timed_out() >= self.round {
-            self.send_timeout(self.lock.clone(), host);
+            self.send_timeout(host);
         } else if is_over {
             self.time_out(host);
         } else {
@@ -92,11 +92,11 @@ impl Replica {
         let Some(vote) = host.sign(rules::timeout(self.round, lock)) else { return };
         self.timeouts.record(Timeout { round: self.round, claim: lock.round }, vote.clone());
         self.timeout = Some(vote);
-        self.send_timeout(None, host);
+        self.send_timeout(host);
     }
 
-    fn send_timeout(&self, lock: Option<Verified<Quorum>>, host: &mut dyn Host) {
-        let (votes, quorums) = (self.timeout.iter().cloned().collect(), lock.into_iter().collect());
+    fn send_timeout(&self, host: &mut dyn Host) {
+        let (votes, quorums) = (self.timeout.iter().cloned().collect(), self.lock.iter().cloned().collect());
         host.send(Recipient::Others, Note { votes, quorums, ..Note::of(&Body::Timeout) }, Release::Now);
     }
 
