@@ -4,9 +4,11 @@
 #![allow(dead_code)]
 
 mod commands;
+mod connect;
 mod failure;
 mod options;
 mod report;
+mod user;
 
 use std::process::ExitCode;
 

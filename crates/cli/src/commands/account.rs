@@ -1,0 +1,82 @@
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::signing::{self, OperatorOptions};
+use crate::user::values;
+
+/// Open, freeze or re-key an account, as the member that holds it
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    order: Order,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    /// Open an empty account, and print its number
+    Open {
+        /// The key that will sign its payments
+        #[arg(long, value_name = "HEX", value_parser = values::public_key)]
+        public_key: PublicKey,
+        #[command(flatten)]
+        options: OrderOptions,
+    },
+    /// Stop an account from paying and from being paid
+    Freeze(Target),
+    /// Lift a freeze
+    Unfreeze(Target),
+    /// Replace the key that signs an account's payments
+    Rekey {
+        /// The new key
+        #[arg(long, value_name = "HEX", value_parser = values::public_key)]
+        public_key: PublicKey,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+struct Target {
+    #[arg(value_parser = values::account)]
+    account: AccountId,
+    #[command(flatten)]
+    options: OrderOptions,
+}
+
+#[derive(clap::Args)]
+pub struct OrderOptions {
+    /// Your name for this order. For 7 days, giving it again under this name does nothing more
+    #[arg(long, value_parser = values::name)]
+    name: Option<String>,
+    #[command(flatten)]
+    operator: OperatorOptions,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+impl OrderOptions {
+    /// On a test network, the holder of `account` gives the order unless the options say who does.
+    pub async fn give(self, order: MemberOrder, account: Option<AccountId>) -> Result<Report, Failure> {
+        let client = self.net.connect()?;
+        let holder = account.and_then(|account| client.network().member_of(account));
+        let operator = self.operator.operator(&client.network().genesis, holder)?;
+        Ok(signing::order(&client, operator, self.name, order).await?.report())
+    }
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    let frozen = matches!(args.order, Order::Freeze(_));
+    match args.order {
+        Order::Open { public_key, options } => {
+            options.give(MemberOrder::OpenAccount { key: public_key }, None).await
+        }
+        Order::Freeze(Target { account, options }) | Order::Unfreeze(Target { account, options }) => {
+            options.give(MemberOrder::FreezeAccount { account, frozen }, Some(account)).await
+        }
+        Order::Rekey { public_key, target: Target { account, options } } => {
+            options.give(MemberOrder::RekeyAccount { account, key: public_key }, Some(account)).await
+        }
+    }
+}

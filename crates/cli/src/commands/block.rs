@@ -1,0 +1,48 @@
+use serde_json::json;
+use switchyard_client::FinalBlock;
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::values::show_time;
+
+/// Read a block, and check it against its certificate
+#[derive(clap::Args)]
+pub struct Args {
+    height: Height,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    let client = args.net.connect()?;
+    let FinalBlock { block: Block { header, entries }, hash, finality } = client.block(args.height).await?;
+    let EpochConfig { protocol, model, validators, .. } =
+        client.epoch(header.epoch.max(EpochNumber(1))).await?.config;
+    let signatures = finality.iter().flat_map(|finality| &finality.certificate.signatures);
+    let signers: Vec<_> = signatures.map(|(signer, _)| *signer).collect();
+    let transfers: usize = entries.iter().map(|entry| entry.submission.content.transfers().len()).sum();
+    let Header { height, parent, epoch, state_root, .. } = header;
+    let time = show_time(header.time);
+    let mut text = format!(
+        "block {height}, {time}\nhash         {hash}\nparent       {parent}\nstate root   {state_root}\n\
+         epoch        {epoch}, {protocol}\ntransfers    {transfers}, in {} submissions\nsignatures   {} of {}\n",
+        entries.len(),
+        signers.len(),
+        validators.len(),
+    );
+    if let Some(Switch { protocol, height, .. }) = &header.pending_switch {
+        text += &format!("pending      a switch to {protocol} at height {height}\n");
+    }
+    if let Some(next) = &header.next_epoch {
+        text += &format!("next epoch   {}, {}\n", next.number, next.protocol);
+    }
+    let json = json!({
+        "height": height, "hash": hash, "parent": parent, "time": time, "state_root": state_root,
+        "epoch": epoch, "protocol": protocol, "model": model,
+        "transfers": transfers, "submissions": entries.len(), "signatures": signers.len(), "signers": signers,
+        "pending_switch": header.pending_switch, "next_protocol": header.next_epoch.map(|next| next.protocol),
+    });
+    Ok(Report::new(text, json))
+}

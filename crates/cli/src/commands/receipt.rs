@@ -1,0 +1,48 @@
+use std::path::PathBuf;
+
+use clap::ArgGroup;
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::document::Destination;
+use crate::user::receipts::Summary;
+use crate::user::values;
+
+/// Find a submission's receipt, and check it
+#[derive(clap::Args)]
+#[command(group(ArgGroup::new("scope").required(true)), group(ArgGroup::new("lookup").required(true)))]
+pub struct Args {
+    /// The account that paid
+    #[arg(long, value_name = "ACCOUNT", value_parser = values::account, group = "scope")]
+    from: Option<AccountId>,
+    /// For an order, the member that gave it
+    #[arg(long, value_name = "M", group = "scope")]
+    member: Option<ValidatorId>,
+    /// The submission's id
+    #[arg(long, group = "lookup")]
+    id: Option<SubmissionId>,
+    /// The name that it was sent under
+    #[arg(long, value_parser = values::name, group = "lookup")]
+    name: Option<String>,
+    /// For a payment file, which 2,000 of the payer's lines, from 0
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "id")]
+    part: u32,
+    /// Save the receipt, which `verify` checks offline
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    let client = args.net.connect()?;
+    let scope =
+        args.from.map(Scope::Account).or(args.member.map(Scope::Member)).expect("the group is required");
+    let by_name = args.name.map(|label| Lookup::Name { label, part: args.part });
+    let lookup = args.id.map(Lookup::Id).or(by_name).expect("the group is required");
+    let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
+    let confirmation = client.receipt(scope, &lookup).await?;
+    Ok(Summary::of(&confirmation).saved(&client, &confirmation, destination).report())
+}

@@ -1,0 +1,81 @@
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use serde_json::json;
+use switchyard_client::read_genesis;
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::user::document::Document;
+use crate::user::receipts::{ReceiptFile, Summary};
+
+/// Check a receipt offline, and say what it proves
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's genesis.json, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// A file saved by --receipt
+    receipt: PathBuf,
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    let genesis = read_genesis(&args.genesis)?;
+    let file = ReceiptFile::read(&args.receipt)?;
+    let (receipt, epoch) = check(&file, &genesis).map_err(|reason| {
+        let message = format!("the receipt proves nothing on this network: {reason}");
+        Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
+    })?;
+    let Receipt { handoffs, finality, inclusion } = &receipt;
+    let header = finality.header(inclusion.height).expect("the inclusion has been checked");
+    let Summary { text, mut json, .. } =
+        Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
+    let crash_epochs = crash_epochs(&genesis, handoffs, header.epoch);
+    json["valid"] = json!(true);
+    json["protocol"] = json!(epoch.config.protocol);
+    json["model"] = json!(epoch.config.model);
+    json["crash_epochs"] = json!(crash_epochs);
+    json["network"] = json!(genesis.id());
+    Ok(Report::new(format!("valid\n{text}{}", backing(&genesis, &epoch, crash_epochs)), json))
+}
+
+fn check(file: &ReceiptFile, genesis: &Genesis) -> Result<(Receipt, Epoch), Box<dyn std::error::Error>> {
+    let receipt: Receipt = borsh::from_slice(&hex::decode(&file.receipt)?)?;
+    let epoch = receipt.check(genesis)?;
+    Ok((receipt, epoch))
+}
+
+/// How many of the epochs before `epoch` trusted every member.
+fn crash_epochs(genesis: &Genesis, handoffs: &[Handoff], epoch: EpochNumber) -> usize {
+    let later = handoffs.iter().filter_map(|handoff| handoff.header.next_epoch.as_deref());
+    let models = later.filter(|config| config.number < epoch).map(|config| config.model);
+    let first = Some(genesis.model).filter(|_| epoch > EpochNumber(1));
+    first.into_iter().chain(models).filter(|model| *model == FaultModel::Crash).count()
+}
+
+fn backing(genesis: &Genesis, epoch: &Epoch, crash_epochs: usize) -> String {
+    let (EpochConfig { number, protocol, model, .. }, committee) = (&epoch.config, epoch.committee());
+    let (size, liars) = (committee.size(), committee.liars_max());
+    let mut text = match model {
+        FaultModel::Byzantine => format!(
+            "Epoch {number} ran {protocol}, a Byzantine protocol: this holds unless more than {liars} of the \
+             {size} members lie.\n"
+        ),
+        FaultModel::Crash => {
+            format!(
+                "Epoch {number} ran {protocol}, a crash-only protocol: this holds only if no member lies.\n"
+            )
+        }
+    };
+    if crash_epochs > 0 {
+        let _ = writeln!(
+            text,
+            "Its chain passes through {crash_epochs} earlier crash-only epoch(s), which trusted every member."
+        );
+    }
+    if genesis.test.is_some() {
+        text += "This is a test network: anyone can derive its keys.\n";
+    }
+    text
+}

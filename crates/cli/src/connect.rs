@@ -1,0 +1,50 @@
+//! From a command's options to a client, and from the client's errors to exit statuses.
+
+use switchyard_client::{Cause, Client, Error, FileError, Network, Options};
+
+use crate::failure::Failure;
+use crate::options::NetOptions;
+
+impl NetOptions {
+    pub fn connect(&self) -> Result<Client, Failure> {
+        Ok(Client::new(Network::load(&self.net)?, Options { only: self.validator, timeout: self.timeout })?)
+    }
+}
+
+impl From<FileError> for Failure {
+    fn from(error: FileError) -> Self {
+        Self::file(&error.path, error.reason)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match &error {
+            Error::File(file) => file.clone().into(),
+            Error::Invalid(_) => Self::input("invalid", error),
+            Error::NoSuchValidator { .. } | Error::NotTestNetwork => Self::input("usage", error),
+            Error::Address { .. } => Self::input("bad_address", error),
+            Error::Refused { cause, .. } => Self::refused(refusal_code(*cause), error),
+            Error::Rejected { outcome } => Self::refused(outcome.name(), error),
+            Error::Pruned { .. } => Self::refused("pruned", error),
+            Error::Wrong { .. } => Self::refused("wrong", error),
+            Error::Behind { .. } => Self::not_now("behind", error),
+            Error::Unavailable { .. } => Self::not_now("unavailable", error),
+            Error::Unknown { .. } => Self::unknown("unknown", error),
+        }
+    }
+}
+
+pub fn refusal_code(cause: Cause) -> &'static str {
+    match cause {
+        Cause::NotFound => "not_found",
+        Cause::Malformed => "malformed",
+        Cause::TooLarge => "too_large",
+        Cause::BadSignature => "bad_signature",
+        Cause::Conflict => "conflict",
+        Cause::Expired => "expired",
+        Cause::UnknownPayer => "unknown_payer",
+        Cause::Unauthorised => "unauthorised",
+        _ => "refused",
+    }
+}

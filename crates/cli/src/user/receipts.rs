@@ -1,0 +1,135 @@
+//! Receipts as files, and as people and scripts read them.
+
+use std::fmt::Write;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use switchyard_client::{Client, Confirmation};
+use switchyard_types::*;
+
+use crate::failure::Exit;
+use crate::report::Report;
+use crate::user::document::{Destination, Document};
+use crate::user::values::show_time;
+
+/// A summary lists no more transfers than this.
+const LINES_SHOWN_MAX: usize = 20;
+
+/// Holds nothing readable beside the proof, so nothing that could be edited and still pass.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiptFile {
+    /// A [`Receipt`], encoded, in hexadecimal.
+    pub receipt: String,
+}
+
+impl Document for ReceiptFile {
+    const FORMAT: &str = "switchyard receipt";
+    const VERSION: u32 = 1;
+}
+
+/// What a checked receipt says.
+pub struct Summary {
+    pub text: String,
+    pub json: Value,
+    pub success: bool,
+}
+
+impl Summary {
+    pub fn new(entry: &Entry, header: &Header, signatures: usize) -> Self {
+        let content = &entry.submission.content;
+        let refusal = entry.outcomes.iter().find(|outcome| !outcome.is_success());
+        let transfer = |(transfer, outcome): (&Transfer, &Outcome)| {
+            let Transfer { from, to, amount, reference } = transfer;
+            json!({"from": from, "to": to, "amount": amount, "reference": reference, "status": outcome.name()})
+        };
+        let mut json = json!({
+            "id": content.id.to_string(),
+            "name": content.name.as_ref().map(|name| &name.label),
+            "status": refusal.unwrap_or(&Outcome::Settled).name(),
+            "height": header.height,
+            "index": entry.index,
+            "time": show_time(header.time),
+            "epoch": header.epoch,
+            "signatures": signatures,
+            "transfers": content.transfers().iter().zip(&entry.outcomes).map(transfer).collect::<Vec<_>>(),
+        });
+        let mut text = describe(entry);
+        if let [Outcome::Opened(account)] = entry.outcomes[..] {
+            json["account"] = json!(account);
+            let _ = writeln!(text, "account {account}");
+        }
+        let (height, index, time) = (header.height, entry.index, show_time(header.time));
+        let _ = writeln!(text, "id {}", content.id);
+        let _ =
+            writeln!(text, "final in block {height} at index {index}, {time}, under {signatures} signatures");
+        Self { text, json, success: refusal.is_none() }
+    }
+
+    pub fn of(confirmation: &Confirmation) -> Self {
+        Self::new(confirmation.entry(), confirmation.header(), confirmation.signatures())
+    }
+
+    /// Also writes the receipt, if there is a place for it.
+    #[must_use]
+    pub fn saved(mut self, client: &Client, confirmation: &Confirmation, to: Option<Destination>) -> Self {
+        if let Some(destination) = to {
+            let file = ReceiptFile { receipt: hex::encode(encode(&client.export(confirmation))) };
+            self.json["receipt_saved"] = json!(destination.write_or_warn(&file.to_text()));
+        }
+        self
+    }
+
+    pub fn report(self) -> Report {
+        Report::new(self.text, self.json).exit(if self.success { Exit::Done } else { Exit::Refused })
+    }
+}
+
+fn describe(entry: &Entry) -> String {
+    let lines: Vec<String> = match &entry.submission.content.action {
+        Action::Transfers(transfers) => {
+            transfers.iter().take(LINES_SHOWN_MAX).map(describe_transfer).collect()
+        }
+        Action::Member { member, order } => vec![format!("member {member} {}", describe_order(order))],
+        Action::Rejoin(rejoin) => vec![format!("validator {} rejoins", rejoin.validator)],
+    };
+    let mut text = String::new();
+    for (line, outcome) in lines.iter().zip(&entry.outcomes) {
+        let _ = writeln!(text, "{}: {line}", outcome.name());
+    }
+    if entry.outcomes.len() > lines.len() {
+        let _ = writeln!(text, "and {} more, which --json lists", entry.outcomes.len() - lines.len());
+    }
+    text
+}
+
+fn describe_transfer(Transfer { from, to, amount, reference }: &Transfer) -> String {
+    let reference = if reference.is_empty() { String::new() } else { format!(", reference {reference:?}") };
+    format!("{amount} from account {from} to account {to}{reference}")
+}
+
+fn describe_order(order: &MemberOrder) -> String {
+    match order {
+        MemberOrder::OpenAccount { key } => format!("opens an account under the key {key}"),
+        MemberOrder::FreezeAccount { account, frozen: true } => format!("freezes account {account}"),
+        MemberOrder::FreezeAccount { account, frozen: false } => format!("unfreezes account {account}"),
+        MemberOrder::RekeyAccount { account, key } => format!("gives account {account} the key {key}"),
+        MemberOrder::RekeyValidator { key } => format!("gives its validator the key {key}"),
+        MemberOrder::Switch(approved) => {
+            format!("submits the motion to {}", describe_motion(&approved.motion))
+        }
+    }
+}
+
+pub fn describe_motion(motion: &Motion) -> String {
+    let Switch { protocol, model, height } = &motion.switch;
+    let verb = if motion.cancel { "cancel the switch" } else { "switch" };
+    format!("{verb} to {} ({}) at height {height}", protocol.escape_debug(), describe_model(*model))
+}
+
+pub fn describe_model(model: FaultModel) -> &'static str {
+    match model {
+        FaultModel::Crash => "crash faults only",
+        FaultModel::Byzantine => "Byzantine faults",
+    }
+}

@@ -1,0 +1,128 @@
+//! Finding the key for a submission, and seeing one submission through.
+
+use std::path::PathBuf;
+
+use switchyard_client::{Cause, Client, Confirmation, Error, key_file};
+use switchyard_crypto::HashDomain;
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::user::receipts::Summary;
+
+const JOB: HashDomain = HashDomain::new("switchyard 1 job");
+
+/// What a name's `job` holds for `action`, which for a payment file is all its transfers in order.
+pub fn job_digest(action: &Action) -> [u8; 16] {
+    *JOB.hash_value(action).0.first_chunk().expect("a digest has 32 bytes")
+}
+
+/// The test network's keys, or the error for an option that only a test network can do without.
+pub fn test_keys(genesis: &Genesis, option: &str) -> Result<TestNetwork, Failure> {
+    genesis
+        .test
+        .ok_or_else(|| Failure::input("usage", format!("{option} is needed, except on a test network")))
+}
+
+/// Who signs a member's order.
+#[derive(clap::Args)]
+pub struct OperatorOptions {
+    /// The member's operator key
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// On a test network, the member whose key to derive
+    #[arg(long, value_name = "M", conflicts_with = "key")]
+    member: Option<ValidatorId>,
+}
+
+impl OperatorOptions {
+    /// `implied` is the member to act as on a test network if the options name none.
+    pub fn operator(
+        &self,
+        genesis: &Genesis,
+        implied: Option<ValidatorId>,
+    ) -> Result<(ValidatorId, SecretKey), Failure> {
+        let mut members = genesis.committee().validators();
+        if let Some(path) = &self.key {
+            let key = key_file::read(path)?;
+            let member =
+                members.find(|member| genesis.members[member.index()].operator_key == key.public_key());
+            return Ok((member.ok_or_else(|| Failure::file(path, "it is no member's operator key"))?, key));
+        }
+        let test = test_keys(genesis, "--key")?;
+        let member =
+            self.member.or(implied).ok_or_else(|| Failure::input("usage", "give --key or --member"))?;
+        Ok((check_member(genesis, member)?, test.key(TestKey::Operator(member))))
+    }
+}
+
+pub fn check_member(genesis: &Genesis, member: ValidatorId) -> Result<ValidatorId, Failure> {
+    let members = genesis.members.len();
+    let message =
+        || format!("there is no member {member}: they count from 0, and this network has {members}");
+    (member.index() < members).then_some(member).ok_or_else(|| Failure::input("usage", message()))
+}
+
+/// Waits for a validator that is ready, and only then signs, so that the id has its whole life ahead.
+pub async fn send(
+    client: &Client,
+    key: &SecretKey,
+    label: Option<String>,
+    action: Action,
+) -> Result<(Confirmation, Summary), Failure> {
+    let name = label.map(|label| Name { label, part: 0, job: job_digest(&action) });
+    let scope = Content { id: SubmissionId([0; 16]), name: None, action: action.clone() }.scope();
+    let validator = client.ready(client.validator_for(scope)).await?;
+    let submission = client.sign(key, name, action);
+    let content = &submission.content;
+    let confirmation =
+        client.submit(&submission, Some(validator)).await.map_err(|error| explain(error, content))?;
+    let mut summary = Summary::of(&confirmation);
+    let repeat = confirmation.id() != content.id;
+    summary.json["repeat"] = repeat.into();
+    if repeat {
+        summary.text += "This is the receipt of an earlier run under this name. Nothing was done again.\n";
+    }
+    Ok((confirmation, summary))
+}
+
+fn explain(error: Error, content: &Content) -> Failure {
+    let id = content.id;
+    let scope = match content.scope() {
+        Scope::Account(account) => format!("--from {account}"),
+        Scope::Member(member) => format!("--member {member}"),
+    };
+    let failure = match (&error, &content.name) {
+        (Error::Unknown { .. }, Some(_)) => Failure::unknown(
+            "unknown",
+            format!(
+                "{error}. It may have settled. Run the same command again: its name keeps it from settling twice"
+            ),
+        ),
+        (Error::Unknown { .. }, None) => Failure::unknown(
+            "unknown",
+            format!(
+                "{error}. It may have settled, or may until a minute after it was signed. Do not send it anew: \
+                 look for it with `switchyard receipt {scope} --id {id}`"
+            ),
+        ),
+        (Error::Refused { cause: Cause::Conflict, .. }, Some(name)) => Failure::refused(
+            "conflict",
+            format!(
+                "the name {:?} has been used for other contents, so nothing was done: choose a new name",
+                name.label
+            ),
+        ),
+        _ => error.into(),
+    };
+    failure.with("id", id.to_string())
+}
+
+/// Has a member's order carried out.
+pub async fn order(
+    client: &Client,
+    (member, key): (ValidatorId, SecretKey),
+    label: Option<String>,
+    order: MemberOrder,
+) -> Result<Summary, Failure> {
+    Ok(send(client, &key, label, Action::Member { member, order }).await?.1)
+}

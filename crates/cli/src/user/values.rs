@@ -1,0 +1,89 @@
+//! Amounts, names, references and times as people write them.
+
+use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
+use switchyard_types::{AccountId, PublicKey, Timestamp};
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+pub fn amount(text: &str) -> Result<u64, String> {
+    if !is_digits(text) {
+        return Err(format!(
+            "{text:?} is not an amount: amounts are whole minor units in digits only, so 10.50 is written 1050"
+        ));
+    }
+    match text.parse() {
+        Ok(0) => Err("an amount is at least 1".into()),
+        Ok(amount) => Ok(amount),
+        Err(_) => Err(format!("{text} is too large: an amount is at most {}", u64::MAX)),
+    }
+}
+
+pub fn account(text: &str) -> Result<AccountId, String> {
+    let account = text.parse().ok().filter(|_| is_digits(text));
+    account.ok_or_else(|| {
+        format!("{text:?} is not an account number, which is 0 to {} in digits only", u32::MAX)
+    })
+}
+
+pub fn reference(text: &str) -> Result<String, String> {
+    if text.contains(char::is_control) {
+        return Err("a reference cannot hold a line break or another control character".into());
+    }
+    if text.len() > REFERENCE_BYTES_MAX {
+        return Err(format!(
+            "a reference holds up to {REFERENCE_BYTES_MAX} bytes, and this one has {}",
+            text.len()
+        ));
+    }
+    Ok(text.into())
+}
+
+pub fn name(text: &str) -> Result<String, String> {
+    let fits = (1..=NAME_BYTES_MAX).contains(&text.len());
+    fits.then(|| text.into()).ok_or_else(|| format!("a name holds 1 to {NAME_BYTES_MAX} bytes"))
+}
+
+pub fn public_key(text: &str) -> Result<PublicKey, String> {
+    let key: PublicKey = text.parse().map_err(|_| "a public key is 64 hexadecimal digits")?;
+    if key.is_weak() { Err("this is not a usable Ed25519 public key".into()) } else { Ok(key) }
+}
+
+/// `now`, a date (its first moment, UTC), or an RFC 3339 time with its offset.
+pub fn time(text: &str) -> Result<Timestamp, String> {
+    if text == "now" {
+        return Ok(switchyard_client::now());
+    }
+    let time = text.parse().or_else(|_| format!("{text}T00:00:00Z").parse());
+    let time: jiff::Timestamp =
+        time.map_err(|_| "expected `now`, 2027-01-31 or 2027-01-31T17:00:00+01:00")?;
+    Ok(Timestamp(time.as_microsecond().try_into().unwrap_or(0)))
+}
+
+pub fn show_time(time: Timestamp) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|time| jiff::Timestamp::from_microsecond(time).ok());
+    format!("{:.6}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_amount_is_digits_only() {
+        assert_eq!(amount("1050"), Ok(1050));
+        for text in ["10.50", "1,000", "-5", "+5", "1e3", "", "€5"] {
+            assert!(amount(text).unwrap_err().contains("whole minor units"), "{text}");
+        }
+        assert!(amount("0").is_err() && amount("18446744073709551616").is_err());
+    }
+
+    #[test]
+    fn a_time_needs_its_offset_and_a_date_is_utc() {
+        assert_eq!(time("1970-01-02"), Ok(Timestamp(86_400_000_000)));
+        assert_eq!(time("1970-01-01T01:00:01+01:00"), Ok(Timestamp(1_000_000)));
+        assert!(time("2027-01-31T17:00:00").is_err() && time("01/02/2027").is_err());
+        assert_eq!(show_time(Timestamp(1_500_000)), "1970-01-01T00:00:01.500000Z");
+    }
+}
