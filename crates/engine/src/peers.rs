@@ -158,14 +158,30 @@ impl Peers {
         let measured = live().filter(|peer| peer.distance.is_some()).count();
         let enough = measured >= self.committee.quorum(FaultModel::Crash);
         let reach = ranked(live().filter_map(|peer| peer.distance), quorum).filter(|_| enough);
-        let offsets = || self.peers.iter().filter_map(|peer| peer.clock_offset_us);
-        self.clock_offset_us = ranked(offsets(), offsets().count() / 2 + 1).expect("one clock is our own");
+        self.clock_offset_us = self.network_offset_us();
         self.network_height = self.claimed_height(now);
         self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
         let me = &mut self.peers[self.me.index()];
         (me.reach, me.voting) = (reach, voting);
         let fit = self.committee.validators().filter(|&v| self.is_fit(now, v));
         self.best_reach = fit.filter_map(|v| self[v].reach).min();
+    }
+
+    fn clock_offsets_us(&self) -> impl Iterator<Item = i64> {
+        self.peers.iter().filter_map(|peer| peer.clock_offset_us)
+    }
+
+    /// The median, or a slower clock while few are known. Block time never goes back, so a slow estimate
+    /// passes but a fast one is for ever.
+    fn network_offset_us(&self) -> i64 {
+        let known = self.clock_offsets_us().count();
+        let rank = known.div_ceil(2).min(known.saturating_sub(self.committee.liars_max())).max(1);
+        ranked(self.clock_offsets_us(), rank).expect("one clock is our own")
+    }
+
+    /// Whether enough clocks are known to outvote this machine's own.
+    pub fn knows_time(&self) -> bool {
+        self.clock_offsets_us().count() >= self.committee.quorum(FaultModel::Crash)
     }
 
     pub fn round_trip(&self) -> Duration {

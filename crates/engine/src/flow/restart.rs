@@ -161,7 +161,9 @@ impl Core {
     }
 
     pub(super) fn finish_recovery(&mut self) {
-        if self.recovery.is_complete(self.now, self.epochs.current(), self.position()) {
+        if self.recovery.is_complete(self.now, self.epochs.current(), self.position())
+            && self.peers.knows_time()
+        {
             self.start_voting();
         }
     }

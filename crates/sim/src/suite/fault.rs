@@ -117,7 +117,7 @@ impl Fault {
             Self::FullDisk => cluster.fill_disk(victim),
             Self::Wipe if can_spare(cluster, plan, victim) => wipe(cluster, victim),
             Self::Wipe => {}
-            Self::Skew => skew(cluster, victim),
+            Self::Skew => skew(cluster, plan, victim),
         }
         vec![(span, Sequel::Revive(victim))]
     }
@@ -200,15 +200,16 @@ fn wipe(cluster: &mut Cluster, machine: MachineId) {
     }
 }
 
-/// Any clock may be a little off, but those far off and the liars' together stay under a third.
-fn skew(cluster: &mut Cluster, machine: MachineId) {
+/// Any clock may be a little off, but those far off and the liars' together stay under a third of all
+/// and under half of a quorum.
+fn skew(cluster: &mut Cluster, plan: &Plan, machine: MachineId) {
     let is_wrong = |other: MachineId| {
         other == machine
             || !cluster.is_honest(other)
             || cluster.machines[other].skew_us.abs() > SKEW_SMALL_US as i64
     };
     let wrong = cluster.everyone().into_iter().filter(|&other| is_wrong(other)).count();
-    let skew_us = if wrong <= cluster.genesis.committee().liars_max() {
+    let skew_us = if wrong <= cluster.genesis.committee().liars_max() && 2 * wrong < plan.quorum() {
         cluster.dice.pick(&SKEWS_LARGE_US)
     } else {
         cluster.dice.below(2 * SKEW_SMALL_US) as i64 - SKEW_SMALL_US as i64

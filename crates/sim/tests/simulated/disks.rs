@@ -136,3 +136,19 @@ fn a_validator_with_a_corrupt_state_stops_and_says_where() {
         all_settle(cluster, &[0, 1, 2]);
     });
 }
+
+/// Block time never goes back, so one block from the future would expire every later submission.
+#[test]
+fn a_leader_that_restarts_with_its_clock_an_hour_fast_does_not_move_block_time() {
+    on_every_protocol(4, |cluster| {
+        cluster.kill(0);
+        cluster.skew_clock(0, 3_600_000_000);
+        cluster.impose(Rule::one_way(&[2, 3], &[0], Effect::Lose).only(&[Topic::Heartbeat]));
+        cluster.restart(0);
+        cluster.set_load(Some(millis(20)));
+        cluster.run_for(seconds(2));
+        assert!(cluster.newest().time <= cluster.true_wall_clock());
+        cluster.heal_network();
+        all_settle(cluster, &[0, 1, 2, 3]);
+    });
+}
