@@ -7,7 +7,9 @@ mod commands;
 mod connect;
 mod failure;
 mod options;
+mod protocols;
 mod report;
+mod signals;
 mod user;
 
 use std::process::ExitCode;
@@ -15,7 +17,6 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::failure::Failure;
-use crate::report::Report;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,13 +43,8 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
-    match run(cli.command) {
+    match cli.command.run(cli.json) {
         Ok(report) => report.print(cli.json),
         Err(failure) => failure.print(cli.json),
     }
-}
-
-fn run(command: commands::Command) -> Result<Report, Failure> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(|error| Failure::not_now("system", error))?.block_on(command.run())
 }

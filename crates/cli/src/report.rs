@@ -22,6 +22,11 @@ impl Report {
         Self { text: text.into(), json: serde_json::json!(json), exit: Exit::Done }
     }
 
+    /// For a command that has printed its result while it ran.
+    pub fn printed() -> Self {
+        Self::new("", Value::Null)
+    }
+
     /// For a full result that is not a success, such as a receipt for a refused transfer.
     #[must_use]
     pub fn exit(self, exit: Exit) -> Self {
@@ -29,10 +34,10 @@ impl Report {
     }
 
     pub fn print(&self, json: bool) -> ExitCode {
-        if json {
-            print_line(&self.json);
-        } else if !self.text.is_empty() {
-            print_line(self.text.trim_end());
+        match json {
+            true if !self.json.is_null() => print_line(&self.json),
+            false if !self.text.is_empty() => print_line(self.text.trim_end()),
+            _ => {}
         }
         self.exit.into()
     }

@@ -5,6 +5,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use switchyard_client::{Credentials, FileError, Network, key_file};
+use switchyard_engine::budget::CAP_BYTES_DEFAULT;
 use switchyard_node::{ApiTls, Config, NodeError, TestSettings, Wan};
 use switchyard_types::*;
 
@@ -45,6 +46,11 @@ pub enum WriteError {
 
 pub fn validator_folder(net: &Path, validator: ValidatorId) -> PathBuf {
     net.join(format!("validator-{validator}"))
+}
+
+/// The default cap, raised for networks that it would cramp.
+pub fn buffer_cap_mib_for(committee: Committee) -> u32 {
+    (BUFFER_MIB_PER_VALIDATOR * committee.size() as u32).max((CAP_BYTES_DEFAULT >> 20) as u32)
 }
 
 impl Spec {
@@ -96,8 +102,7 @@ impl Spec {
         let host = &self.hosts[validator.index()];
         let peers = network.validators.iter().map(|addresses| addresses.peer.clone()).collect();
         let mut config = Config::new(validator, shared(Network::GENESIS_FILE), peers, host.listen());
-        let cap_needed = BUFFER_MIB_PER_VALIDATOR * self.hosts.len() as u32;
-        config.buffer_cap_mib = self.buffer_cap_mib.unwrap_or(config.buffer_cap_mib.max(cap_needed));
+        config.buffer_cap_mib = self.buffer_cap_mib.unwrap_or(buffer_cap_mib_for(network.committee()));
         let sharing = self.hosts.iter().filter(|other| other.name == host.name).count();
         let spare_cores = NonZeroUsize::new(crate::cores() / sharing).unwrap_or(NonZeroUsize::MIN);
         let fitting = if sharing > 1 { config.verifiers.min(spare_cores) } else { config.verifiers };

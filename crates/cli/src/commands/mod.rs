@@ -1,12 +1,23 @@
-//! One file for each command: its `Args`, whose comment is its help, and `async fn run(Args)`.
+//! One file for each command: its `Args`, whose comment is its help, and `run(Args)`.
 
 mod account;
+mod audit;
 mod balance;
+mod bench;
 mod block;
+mod demo;
+mod genesis;
+mod init;
+mod keygen;
+mod node;
 mod receipt;
+mod status;
+mod testnet;
 mod transfer;
 mod validator;
 mod verify;
+
+use tokio::runtime::Builder;
 
 use crate::failure::Failure;
 use crate::report::Report;
@@ -14,7 +25,12 @@ use crate::report::Report;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // Running a network.
-
+    Demo(demo::Args),
+    Testnet(testnet::Args),
+    Node(node::Args),
+    Status(status::Args),
+    Bench(Box<bench::Args>),
+    Audit(audit::Args),
     // Using a network.
     Transfer(transfer::Args),
     Receipt(receipt::Args),
@@ -24,22 +40,44 @@ pub enum Command {
     Account(account::Args),
     Validator(validator::Args),
     // Founding a network.
+    Keygen(keygen::Args),
+    Genesis(genesis::Args),
+    Init(init::Args),
 }
 
 impl Command {
-    pub async fn run(self) -> Result<Report, Failure> {
+    /// `json` is for the one command that reports before it ends.
+    pub fn run(self, json: bool) -> Result<Report, Failure> {
         match self {
-            // Running a network.
-
-            // Using a network.
-            Self::Transfer(args) => transfer::run(args).await,
-            Self::Receipt(args) => receipt::run(args).await,
-            Self::Verify(args) => verify::run(args).await,
-            Self::Balance(args) => balance::run(args).await,
-            Self::Block(args) => block::run(args).await,
-            Self::Account(args) => account::run(args).await,
-            Self::Validator(args) => validator::run(args).await,
-            // Founding a network.
+            Self::Demo(args) => block_on(demo::run(args)),
+            Self::Testnet(args) => block_on(testnet::run(args, json)),
+            Self::Node(args) => node::run(args),
+            Self::Status(args) => block_on(status::run(args)),
+            Self::Bench(args) => bench::run(*args),
+            Self::Audit(args) => block_on(audit::run(args)),
+            Self::Transfer(args) => block_on(transfer::run(args)),
+            Self::Receipt(args) => block_on(receipt::run(args)),
+            Self::Verify(args) => block_on(verify::run(args)),
+            Self::Balance(args) => block_on(balance::run(args)),
+            Self::Block(args) => block_on(block::run(args)),
+            Self::Account(args) => block_on(account::run(args)),
+            Self::Validator(args) => block_on(validator::run(args)),
+            Self::Keygen(args) => keygen::run(args),
+            Self::Genesis(args) => genesis::run(args),
+            Self::Init(args) => init::run(args),
         }
     }
+}
+
+fn block_on<T>(command: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    block_on_threads(1, command)
+}
+
+fn block_on_threads<T>(
+    threads: usize,
+    command: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let mut builder = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    let runtime = builder.worker_threads(threads).enable_all().build();
+    runtime.map_err(|error| Failure::not_now("system", error))?.block_on(command)
 }

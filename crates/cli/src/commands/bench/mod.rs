@@ -1,0 +1,152 @@
+mod args;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use switchyard_client::{Client, Error, Network, Options, now};
+use switchyard_harness::bench::{Bench, Plan, Progress};
+use switchyard_harness::extras::Extras;
+use switchyard_harness::load::{Answer, Routing};
+use switchyard_harness::summary::{Summary, write_timeline};
+use switchyard_harness::tally::Tally;
+use switchyard_harness::trace::{self, Trace};
+use switchyard_harness::workload::Workload;
+use switchyard_types::*;
+use tokio::time::Instant;
+
+pub use self::args::Args;
+use self::args::{Action, ResultFiles, among, threads_for};
+use crate::failure::{Exit, Failure};
+use crate::report::Report;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Starts a runtime of its own, sized to the load.
+pub fn run(args: Args) -> Result<Report, Failure> {
+    let net = match (&args.action, &args.net) {
+        (Some(Action::Merge { saved, files }), _) => return report(&merge(saved)?, files),
+        (None, net) => net.as_ref().ok_or_else(|| Failure::input("usage", "bench needs --net DIR"))?,
+    };
+    let network = Network::load(&net.net)?;
+    let (plan, trace, threads) = plan(&args, &network)?;
+    // A path that cannot be written must not cost a whole run.
+    let outputs = [&args.files.save, &args.files.timeline, &args.trace.outcomes, &args.trace.balances];
+    for path in outputs.into_iter().flatten() {
+        std::fs::write(path, "").map_err(|error| Failure::file(path, error))?;
+    }
+    let tally = super::block_on_threads(args.threads.map_or(threads, usize::from), async {
+        let client = Client::new(network, Options { only: net.validator, timeout: net.timeout })?;
+        match trace {
+            Some(trace) => replay_trace(&client, plan, trace, &args).await,
+            None => measure(&client, plan, |_| {}).await,
+        }
+    })?;
+    report(&tally, &args.files)
+}
+
+/// Also returns the trace, if there is one, and how many threads the load takes.
+fn plan(args: &Args, network: &Network) -> Result<(Plan, Option<Arc<Trace>>, usize), Failure> {
+    let (test, committee) = (network.genesis.test.ok_or(Error::NotTestNetwork)?, network.committee());
+    let members = among(args.sharing.members, committee, "--members")?;
+    let (mut plan, trace, threads) = if let Some(path) = &args.trace.trace {
+        let trace = Arc::new(Trace::read(path, committee, members)?);
+        (Plan::new(test, committee, trace.clone()), Some(trace.clone()), threads_for(trace.mean_rate(), 1))
+    } else {
+        let shape = args.workload.shape(args.sharing.start_at);
+        let workload = Arc::new(Workload::new(shape.clone(), committee, test.accounts, members));
+        let (reads_per_s, file_lines) = (args.workload.reads, args.workload.file_lines as usize);
+        let threads =
+            threads_for((shape.rate + reads_per_s) * workload.share(), shape.transfers_per_signature);
+        let extras = Some(Extras { workload: workload.clone(), reads_per_s, file_lines });
+        let (warm_up, seed) = (args.workload.warm_up(), shape.seed);
+        (Plan { warm_up, seed, extras, ..Plan::new(test, committee, workload) }, None, threads)
+    };
+    if let Some(listed) = args.spread {
+        plan.routing = Routing::Spread(among(listed, committee, "--spread")?.iter().collect());
+    }
+    plan.start_at = args.sharing.start_at.map(|unix_ms| Timestamp(unix_ms.saturating_mul(1000)));
+    if let Some(start) = plan.start_at.filter(|start| *start < now()) {
+        return Err(Failure::input("usage", format!("--start-at passed {:.1?} ago", now() - start)));
+    }
+    plan.members = members;
+    plan.with_timeline = args.files.timeline.is_some() || args.files.save.is_some();
+    plan.replay_live = args.replay_live;
+    Ok((plan, trace, threads))
+}
+
+async fn measure(
+    client: &Client,
+    plan: Plan,
+    observe: impl Fn(&Answer) + Send + Sync + 'static,
+) -> Result<Tally, Failure> {
+    eprintln!("reading the opening balances and signing ahead");
+    let duration = plan.schedule.duration();
+    let bench = Bench::prepare(client, plan).await?;
+    let progress = tokio::spawn(show_progress(bench.progress.clone(), bench.start, duration));
+    let tally = bench.run(observe).await;
+    progress.abort();
+    Ok(tally)
+}
+
+async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant, duration: Duration) {
+    tokio::time::sleep_until(start).await;
+    eprintln!("sending for {duration:.1?}");
+    for elapsed in (1..).map(|step| PROGRESS_INTERVAL * step).take_while(|elapsed| *elapsed < duration) {
+        tokio::time::sleep_until(start + elapsed).await;
+        let Tally { settled, declined, refused, unanswered, .. } = progress.lock().tally;
+        eprintln!(
+            "{elapsed:>5?}: {} receipts, {refused} refused, {unanswered} unanswered",
+            settled + declined
+        );
+    }
+    tokio::time::sleep_until(start + duration).await;
+    eprintln!("waiting for the last receipts, then checking every answer");
+}
+
+async fn replay_trace(client: &Client, plan: Plan, trace: Arc<Trace>, args: &Args) -> Result<Tally, Failure> {
+    let outcomes = Arc::new(Mutex::new(Vec::new()));
+    let (recorded, rows) = (outcomes.clone(), trace.clone());
+    let tally = measure(client, plan, move |answer| recorded.lock().push(rows.outcome(answer))).await?;
+    if let Some(path) = &args.trace.outcomes {
+        trace::write_outcomes(path, std::mem::take(&mut outcomes.lock()))?;
+    }
+    if let Some(path) = &args.trace.balances {
+        let balances = trace.closing_balances(client, args.sharing.members.is_some()).await;
+        let unread =
+            |error| Failure::unknown("unknown", format!("the balances cannot be read back: {error}"));
+        trace::write_csv(path, &["account", "balance"], balances.map_err(unread)?)?;
+    }
+    Ok(tally)
+}
+
+fn merge(saved: &[PathBuf]) -> Result<Tally, Failure> {
+    let read = |path: &Path| -> Result<Tally, Failure> {
+        let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
+        serde_json::from_slice(&bytes)
+            .map_err(|error| Failure::file(path, format!("not from --save: {error}")))
+    };
+    let mut merged = read(&saved[0])?;
+    for path in &saved[1..] {
+        merged.merge(read(path)?).map_err(|error| Failure::file(path, error))?;
+    }
+    Ok(merged)
+}
+
+fn report(tally: &Tally, files: &ResultFiles) -> Result<Report, Failure> {
+    if let Some(path) = &files.save {
+        let json = serde_json::to_vec(tally).expect("a tally is plain data");
+        std::fs::write(path, json).map_err(|error| Failure::file(path, error))?;
+    }
+    if let Some(path) = &files.timeline {
+        write_timeline(path, tally)?;
+    }
+    let summary = Summary::of(tally);
+    let exit = match summary {
+        Summary { wrong: 1.., .. } | Summary { refused: 1.., .. } => Exit::Refused,
+        Summary { unanswered: 1.., .. } | Summary { checked: false, .. } => Exit::Unknown,
+        _ => Exit::Done,
+    };
+    Ok(Report::new(summary.to_string(), summary).exit(exit))
+}

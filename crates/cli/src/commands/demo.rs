@@ -1,0 +1,224 @@
+use std::io::IsTerminal;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use switchyard_client::{Client, Options};
+use switchyard_harness::bench::{Bench, Plan, Progress};
+use switchyard_harness::processes::Processes;
+use switchyard_harness::summary::{Summary, Wait};
+use switchyard_harness::survey::View;
+use switchyard_harness::testnet::Spec;
+use switchyard_harness::workload::{Shape, Workload};
+use switchyard_types::*;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::audit::{Audit, audit};
+use super::testnet::{READY_PATIENCE, own_processes};
+use crate::failure::{Exit, Failure};
+use crate::protocols;
+use crate::report::Report;
+use crate::signals::StopSignals;
+
+const ACCOUNTS: u32 = 100_000;
+const LOAD_DURATION: Duration = Duration::from_secs(12);
+const KILL_AT: Duration = Duration::from_secs(3);
+const SWITCH_AT: Duration = Duration::from_secs(6);
+const RESTART_AT: Duration = Duration::from_secs(9);
+/// Far enough ahead for the switch to be ordered before its height.
+const SWITCH_BLOCKS_AHEAD: u64 = 200;
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(20);
+
+/// Start a network on this machine, settle transfers, kill its leader and switch its protocol
+#[derive(clap::Args)]
+pub struct Args {}
+
+#[derive(Serialize)]
+struct Outcome {
+    validators: usize,
+    killed: ValidatorId,
+    protocols: [&'static str; 2],
+    switch_height: Height,
+    receipt_signatures: usize,
+    bench: Summary,
+    audit: Audit,
+}
+
+struct Demo {
+    client: Client,
+    test: TestNetwork,
+    processes: Processes,
+    /// Two with the same fault model, so that the switch needs no larger quorum.
+    protocols: [(&'static str, FaultModel); 2],
+}
+
+pub async fn run(_: Args) -> Result<Report, Failure> {
+    let mut signals = StopSignals::catch()?;
+    let folder = tempfile::Builder::new().prefix("switchyard-demo-").tempdir();
+    let folder = folder.map_err(|error| Failure::file(&std::env::temp_dir(), error))?;
+    // The demo is dropped before the folder, and kills its validators then.
+    let outcome = tokio::select! {
+        biased;
+        () = signals.received() => Err(Failure::refused("interrupted", "the demo was stopped, and has cleaned up")),
+        outcome = async { Demo::start(folder.path()).await?.perform().await } => outcome,
+    }?;
+    let flawless = outcome.audit.valid && outcome.bench.checked && outcome.bench.problems.is_empty();
+    Ok(Report::new(outcome.text(), outcome).exit(if flawless { Exit::Done } else { Exit::Refused }))
+}
+
+/// Validators and transfers a second that leave the machine room to spare.
+fn size() -> (usize, f64) {
+    let cores = switchyard_harness::cores();
+    ((cores / 6 * 3 + 1).clamp(4, 16), (cores * 500).clamp(1_000, 10_000) as f64)
+}
+
+fn say(line: impl std::fmt::Display) {
+    let (bold, plain) = if std::io::stderr().is_terminal() { ("\x1b[1m", "\x1b[0m") } else { ("", "") };
+    eprintln!("{bold}{line}{plain}");
+}
+
+impl Demo {
+    async fn start(folder: &Path) -> Result<Self, Failure> {
+        let (all, (validators, _)) = (protocols::all(), size());
+        let second =
+            all[1..].iter().find(|(_, model)| *model == all[0].1).expect("two protocols survive liars");
+        let (protocol, model) = all[0];
+        say(format!(
+            "Starting {validators} validators on {protocol}, each a process, with {ACCOUNTS} accounts."
+        ));
+        let spec = Spec::local(validators, ACCOUNTS, protocol, model)
+            .ok_or_else(|| Failure::not_now("port_busy", "no loopback ports are free"))?;
+        let client = Client::new(spec.write(folder)?, Options { only: None, timeout: PATIENCE })?;
+        let mut processes = own_processes(folder, client.network().committee())?;
+        processes.start_all()?;
+        processes.wait_ready(&client, READY_PATIENCE).await?;
+        Ok(Self { client, test: spec.test, processes, protocols: [all[0], *second] })
+    }
+
+    async fn perform(mut self) -> Result<Outcome, Failure> {
+        let (committee, (_, rate)) = (self.client.network().committee(), size());
+        let shape = Shape::reference(self.test.seed, rate, LOAD_DURATION);
+        let workload = Workload::new(shape, committee, ACCOUNTS, committee.validators().collect());
+        let bench = Bench::prepare(&self.client, Plan::new(self.test, committee, Arc::new(workload))).await?;
+        say(format!("Sending {rate} signed transfers a second, and checking every receipt."));
+        let start = bench.start;
+        tokio::spawn(show_progress(bench.progress.clone(), start));
+        let load = async { Ok(bench.run(|_| {}).await) };
+        let (tally, (killed, switch_height)) = tokio::try_join!(load, self.disturb(start))?;
+        let receipt_signatures = self.check_a_receipt_offline().await?;
+        say("Auditing: executing the whole chain again, and comparing the validators.");
+        Ok(Outcome {
+            validators: committee.size(),
+            killed,
+            protocols: self.protocols.map(|(name, _)| name),
+            switch_height,
+            receipt_signatures,
+            bench: Summary::of(&tally),
+            audit: audit(&self.client, None, PATIENCE).await?,
+        })
+    }
+
+    /// Returns who was killed, and the first height of the second protocol.
+    async fn disturb(&mut self, start: Instant) -> Result<(ValidatorId, Height), Failure> {
+        sleep_until(start + KILL_AT).await;
+        let leader = self.leader_other_than(None).await?;
+        say(format!("Killing the leader, validator {leader}, with SIGKILL."));
+        self.processes.kill(leader);
+        say(format!("Validator {} leads now.", self.leader_other_than(Some(leader)).await?));
+
+        sleep_until(start + SWITCH_AT).await;
+        let (newest, (protocol, model)) = (self.client.latest_header().await?, self.protocols[1]);
+        let switch = Switch {
+            protocol: protocol.into(),
+            model,
+            height: Height(newest.height.0 + SWITCH_BLOCKS_AHEAD),
+        };
+        say(format!("The members approve a switch to {protocol} at height {}.", switch.height));
+        self.client.schedule_switch(switch.clone(), &newest).await?;
+        let Ok(Some(epoch)) = timeout(PATIENCE, self.client.await_switch(&switch)).await.unwrap_or(Ok(None))
+        else {
+            return Err(Failure::refused("stalled", "the switch did not take effect"));
+        };
+        say(format!("The network runs {protocol} from height {}, with no restart.", epoch.first_height));
+
+        sleep_until(start + RESTART_AT).await;
+        say(format!("Restarting validator {leader}."));
+        self.processes.start(leader)?;
+        self.processes.wait_ready(&self.client, PATIENCE).await?;
+        say(format!("Validator {leader} has caught up across the switch, and votes again."));
+        Ok((leader, epoch.first_height))
+    }
+
+    async fn leader_other_than(&self, dead: Option<ValidatorId>) -> Result<ValidatorId, Failure> {
+        let (witness, deadline) = (self.processes.running()[0], Instant::now() + PATIENCE);
+        while Instant::now() < deadline {
+            match View::of(&self.client, witness).await?.engine.leader {
+                Some(leader) if Some(leader) != dead => return Ok(leader),
+                _ => sleep(POLL).await,
+            }
+        }
+        Err(Failure::refused("stalled", "the network found no leader"))
+    }
+
+    /// Returns how many validators signed it.
+    async fn check_a_receipt_offline(&self) -> Result<usize, Failure> {
+        let (from, to) = (AccountId(0), AccountId(1));
+        let payment = Action::Transfers(vec![Transfer { from, to, amount: 100, reference: "demo".into() }]);
+        let submission = self.client.sign(&self.test.key(TestKey::Account(from)), None, payment);
+        let confirmation = self.client.submit(&submission, None).await?;
+        let (receipt, genesis) = (self.client.export(&confirmation), &self.client.network().genesis);
+        let epoch = receipt.check(genesis).map_err(|error| Failure::refused("wrong", error))?;
+        let (signatures, bytes) = (confirmation.signatures(), encode(&receipt).len());
+        say(format!(
+            "A receipt of {bytes} bytes checks offline, from the genesis alone: {} in block {}, sealed by \
+             {signatures} validators under {}.",
+            confirmation.outcomes()[0].name(),
+            confirmation.height(),
+            epoch.config.protocol,
+        ));
+        Ok(signatures)
+    }
+}
+
+async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant) {
+    let mut before = 0;
+    for second in 1..=LOAD_DURATION.as_secs() {
+        sleep_until(start + Duration::from_secs(second)).await;
+        let Progress { tally, cited } = &*progress.lock();
+        // The run takes its results away when the last receipt is in.
+        if let Some(rate) = tally.settled.checked_sub(before) {
+            eprintln!("  {second:>2} s {:>8} settled {rate:>7}/s   height {}", tally.settled, cited.newest());
+            before = tally.settled;
+        }
+    }
+}
+
+impl Outcome {
+    fn text(&self) -> String {
+        let Self { validators, protocols: [first, second], bench, audit, .. } = self;
+        let Summary { sent, settled, wrong, longest_gap_ms, .. } = bench;
+        let [p50, p99, max] = [bench.p50_ms, bench.p99_ms, bench.max_ms].map(Wait);
+        let verdict = if audit.valid { "valid" } else { "NOT VALID" };
+        let mut lines = vec![
+            format!(
+                "\n{validators} validators lost their leader and went from {first} to {second} under load."
+            ),
+            format!("  transfers  {settled} of {sent} settled, {wrong} wrong"),
+            format!("  wait       p50 {p50}, p99 {p99}, longest {max}"),
+            format!("  gap        {longest_gap_ms} ms at most between receipts"),
+            format!(
+                "  audit      {verdict}: {} blocks, on which {} validators agree",
+                audit.height,
+                audit.agreeing.len()
+            ),
+        ];
+        lines.extend(
+            bench.problems.iter().chain(&audit.problems).map(|problem| format!("  problem    {problem}")),
+        );
+        lines.push("For a network of your own: switchyard testnet --dir net".into());
+        lines.join("\n")
+    }
+}

@@ -1,0 +1,118 @@
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use serde_json::json;
+use switchyard_client::Network;
+use switchyard_harness::ports::Host;
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::protocols;
+use crate::report::Report;
+
+/// Add a member and its opening accounts, from their public keys. The first call starts the genesis
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder with the draft
+    #[arg(long, value_name = "DIR")]
+    net: PathBuf,
+    /// The member's name
+    #[arg(long)]
+    name: String,
+    /// The public key that signs the member's votes
+    #[arg(long, value_name = "HEX")]
+    validator_key: PublicKey,
+    /// The public key that signs the member's approvals and orders
+    #[arg(long, value_name = "HEX")]
+    operator_key: PublicKey,
+    /// Where peers reach the validator. Clients use the next port, and HTTP the one after
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Host,
+    /// The member's opening accounts, with the columns key,balance. All money starts here
+    #[arg(long, value_name = "CSV")]
+    accounts: Option<PathBuf>,
+    /// The network's name, which the first call must give
+    #[arg(long, value_name = "NAME")]
+    network_name: Option<String>,
+    /// The network's first protocol [default: pbft]
+    #[arg(long)]
+    protocol: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct OpeningAccount {
+    key: PublicKey,
+    balance: u64,
+}
+
+pub fn run(args: Args) -> Result<Report, Failure> {
+    let mut draft = draft(&args)?;
+    let (genesis, name) = (&mut draft.genesis, &args.name);
+    if let Some(protocol) = &args.protocol {
+        (genesis.protocol, genesis.model) = (protocol.clone(), protocols::model_of(protocol)?);
+    }
+    let taken = |peer: &str| peer.parse().is_ok_and(|earlier: Host| earlier.overlaps(&args.address));
+    if let Some(other) = draft.validators.iter().position(|addresses| taken(&addresses.peer)) {
+        return Err(Failure::input(
+            "usage",
+            format!("a validator takes three ports, and member {other} has one of these"),
+        ));
+    }
+    let (member, first_account) = (ValidatorId(genesis.members.len() as u16), genesis.accounts.len());
+    let accounts = args.accounts.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
+    let opened = |account: &OpeningAccount| Account {
+        member,
+        key: account.key,
+        balance: account.balance,
+        frozen: false,
+    };
+    genesis.accounts.extend(accounts.iter().map(opened));
+    let Args { validator_key, operator_key, .. } = args;
+    genesis.members.push(Member { name: name.clone(), validator_key, operator_key });
+    draft.validators.push(args.address.addresses());
+    protocols::check_genesis(&draft.genesis)?;
+    std::fs::create_dir_all(&args.net).map_err(|error| Failure::file(&args.net, error))?;
+    draft.save(&args.net)?;
+
+    let holding = match accounts.len() {
+        0 => "no accounts".into(),
+        count => format!("accounts {first_account} to {}", first_account + count - 1),
+    };
+    let json = json!({ "member": member, "first_account": first_account, "accounts": accounts.len() });
+    Ok(Report::new(format!("{name} is member {member}, with {holding}"), json))
+}
+
+/// The folder's draft, or a new one without members.
+fn draft(args: &Args) -> Result<Network, Failure> {
+    if args.net.join(Network::GENESIS_FILE).exists() {
+        let mut draft = super::load(&args.net)?;
+        draft.genesis.name = args.network_name.clone().unwrap_or(draft.genesis.name);
+        return Ok(draft);
+    }
+    let name = args.network_name.clone().ok_or_else(|| {
+        Failure::input(
+            "usage",
+            format!("{} holds no genesis: give --network-name to start one", args.net.display()),
+        )
+    })?;
+    let (protocol, model) = protocols::all()[0];
+    let genesis = Genesis {
+        version: GENESIS_VERSION,
+        name,
+        time: switchyard_client::now(),
+        protocol: protocol.into(),
+        model,
+        members: Vec::new(),
+        accounts: Vec::new(),
+        test: None,
+    };
+    Ok(Network::new(genesis, Vec::new()))
+}
+
+fn read_accounts(path: &Path) -> Result<Vec<OpeningAccount>, Failure> {
+    let parse = || -> csv::Result<_> {
+        csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path)?.deserialize().collect()
+    };
+    let hint = "each row needs a public key and a balance in whole minor units";
+    parse().map_err(|error| Failure::file(path, format!("{error}; {hint}")))
+}

@@ -1,0 +1,137 @@
+mod add;
+mod signatures;
+
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use switchyard_client::{Network, key_file};
+use switchyard_types::*;
+
+use crate::failure::{Exit, Failure};
+use crate::protocols;
+use crate::report::Report;
+
+/// Draft, sign and check the genesis of a real network
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    Add(add::Args),
+    /// Sign the finished genesis as a founder
+    Sign {
+        #[command(flatten)]
+        draft: Draft,
+        /// The member's operator key
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+    /// Show the genesis and its fingerprint, and check that every member has signed it
+    Check(Draft),
+}
+
+#[derive(clap::Args)]
+pub struct Draft {
+    /// The folder with the genesis, the addresses and the signatures
+    #[arg(long, value_name = "DIR")]
+    net: PathBuf,
+    /// Refuse a genesis with another fingerprint
+    #[arg(long, value_name = "HEX")]
+    fingerprint: Option<NetworkId>,
+}
+
+pub fn run(args: Args) -> Result<Report, Failure> {
+    match args.step {
+        Step::Add(args) => add::run(args),
+        Step::Sign { draft, key } => sign(&draft, &key),
+        Step::Check(draft) => check(&draft),
+    }
+}
+
+fn load(net: &Path) -> Result<Network, Failure> {
+    let network = Network::load(net)?;
+    if network.genesis.test.is_some() {
+        return Err(Failure::input(
+            "usage",
+            format!("{} holds a test network, which has no founders", net.display()),
+        ));
+    }
+    Ok(network)
+}
+
+impl Draft {
+    fn load(&self) -> Result<Network, Failure> {
+        let network = load(&self.net)?;
+        protocols::check_genesis(&network.genesis)?;
+        let found = network.genesis.id();
+        match self.fingerprint {
+            Some(wanted) if wanted != found => Err(Failure::refused(
+                "wrong_fingerprint",
+                format!("this genesis has the fingerprint {found}"),
+            )),
+            _ => Ok(network),
+        }
+    }
+
+    /// The network, if every member has signed its genesis.
+    pub fn load_signed(&self) -> Result<Network, Failure> {
+        let network = self.load()?;
+        match signatures::unsigned(&self.net, &network.genesis).as_slice() {
+            [] => Ok(network),
+            unsigned => Err(Failure::refused("unsigned", unsigned_line(unsigned)).with("unsigned", unsigned)),
+        }
+    }
+}
+
+fn sign(draft: &Draft, key: &Path) -> Result<Report, Failure> {
+    let (genesis, operator) = (draft.load()?.genesis, key_file::read(key)?);
+    let is_ours = |id: &ValidatorId| genesis.members[id.index()].operator_key == operator.public_key();
+    let member = genesis.committee().validators().find(is_ours);
+    let member =
+        member.ok_or_else(|| Failure::file(key, "it is no member's operator key in this genesis"))?;
+    let path = signatures::write(&draft.net, &genesis, member, &operator)?.display().to_string();
+    let text = format!("{}signed as member {member}: send {path} to the other founders", describe(&genesis));
+    Ok(Report::new(text, json!({ "fingerprint": genesis.id(), "member": member, "signature_file": path })))
+}
+
+fn check(draft: &Draft) -> Result<Report, Failure> {
+    let genesis = draft.load()?.genesis;
+    let unsigned = signatures::unsigned(&draft.net, &genesis);
+    let (verdict, exit) = match unsigned.as_slice() {
+        [] => ("every member has signed it".into(), Exit::Done),
+        unsigned => (unsigned_line(unsigned), Exit::Refused),
+    };
+    let json = json!({
+        "valid": unsigned.is_empty(), "fingerprint": genesis.id(), "name": genesis.name,
+        "protocol": genesis.protocol, "members": genesis.members, "accounts": genesis.accounts.len(),
+        "money": money(genesis.accounts.iter()), "unsigned": unsigned,
+    });
+    Ok(Report::new(describe(&genesis) + &verdict, json).exit(exit))
+}
+
+fn unsigned_line(unsigned: &[ValidatorId]) -> String {
+    let members: Vec<_> = unsigned.iter().map(ValidatorId::to_string).collect();
+    format!("these members have not signed this genesis: {}", members.join(", "))
+}
+
+/// A checked genesis holds no more than fits.
+fn money<'a>(accounts: impl Iterator<Item = &'a Account>) -> u64 {
+    accounts.map(|account| account.balance).sum()
+}
+
+/// All that a founder should read before signing. Names are quoted, since another member wrote them.
+fn describe(genesis: &Genesis) -> String {
+    let Genesis { name, protocol, accounts, .. } = genesis;
+    let mut text = format!("network      {name:?}, starting on {protocol}\n");
+    for (id, Member { name, validator_key, operator_key }) in (0..).map(ValidatorId).zip(&genesis.members) {
+        let held = || accounts.iter().filter(move |account| account.member == id);
+        text +=
+            &format!("member {:<6}{name:?}: {} accounts holding {}\n", id.0, held().count(), money(held()));
+        text += &format!("  validator  {validator_key}\n  operator   {operator_key}\n");
+    }
+    text += &format!("money        {} in {} accounts\n", money(accounts.iter()), accounts.len());
+    text + &format!("fingerprint  {}\n", genesis.id())
+}

@@ -1,0 +1,44 @@
+//! Each founder's signature on the genesis, in a file of its own so that founders can sign at the same time.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use switchyard_crypto::{Context, Purpose};
+use switchyard_types::*;
+
+use crate::failure::Failure;
+
+const FOLDER: &str = "signatures";
+
+fn path(net: &Path, member: ValidatorId) -> PathBuf {
+    net.join(FOLDER).join(format!("member-{member}.sig"))
+}
+
+/// The context holds the network's id, which is all there is to sign.
+fn context(genesis: &Genesis) -> Context {
+    Context::new(Purpose::Genesis, &genesis.id())
+}
+
+pub fn write(
+    net: &Path,
+    genesis: &Genesis,
+    member: ValidatorId,
+    operator: &SecretKey,
+) -> Result<PathBuf, Failure> {
+    let (path, signature) = (path(net, member), operator.sign(&context(genesis), &[]));
+    let written =
+        fs::create_dir_all(net.join(FOLDER)).and_then(|()| fs::write(&path, format!("{signature}\n")));
+    written.map_err(|error| Failure::file(&path, error))?;
+    Ok(path)
+}
+
+/// The members whose signature is missing, or is not on this genesis.
+pub fn unsigned(net: &Path, genesis: &Genesis) -> Vec<ValidatorId> {
+    let context = context(genesis);
+    let has_signed = |member: &ValidatorId| {
+        let signature = fs::read_to_string(path(net, *member)).ok().and_then(|text| text.trim().parse().ok());
+        let operator = genesis.members[member.index()].operator_key;
+        signature.is_some_and(|signature| operator.verifies(&context, &[], &signature))
+    };
+    genesis.committee().validators().filter(|member| !has_signed(member)).collect()
+}

@@ -1,0 +1,152 @@
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use switchyard_client::{Credentials, Network, key_file};
+use switchyard_harness::ports::Host;
+use switchyard_harness::testnet::buffer_cap_mib_for;
+use switchyard_harness::tls::{KeySource, write_identity};
+use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
+use switchyard_types::*;
+
+use super::genesis::Draft;
+use super::keygen::write_client_identity;
+use crate::failure::Failure;
+use crate::report::Report;
+
+/// Within the validator's folder: a `--net` folder for the member's own clients.
+const CLIENT_FOLDER: &str = "client";
+
+/// Set up a member's validator from a genesis that every member has signed
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    draft: Draft,
+    /// The validator's folder
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// The validator's private key, which stays where it is [default: validator.key in --dir]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Replace the lost machine of this member's validator. The new one catches up, and votes only once the
+    /// network has readmitted it
+    #[arg(long, value_name = "MEMBER")]
+    replace: Option<ValidatorId>,
+    /// Where to listen for peers [default: the member's port, on every interface]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_peer: Option<SocketAddr>,
+    /// Where to listen for clients [default: the next port, on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_api: Option<SocketAddr>,
+    /// Where to serve metrics and the status page [default: the port after that, on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen_http: Option<SocketAddr>,
+    /// Admit only authorised clients, over TLS, even if the whole network is on loopback
+    #[arg(long)]
+    tls: bool,
+}
+
+pub fn run(args: Args) -> Result<Report, Failure> {
+    let (network, config_path) = (args.draft.load_signed()?, args.dir.join(CONFIG_FILE));
+    if config_path.exists() {
+        return Err(Failure::file(&config_path, "a validator is set up here already"));
+    }
+    let parse = |peer: &str| peer.parse().map_err(|error| Failure::input("bad_address", error));
+    let hosts: Vec<Host> = network.validators.iter().map(|of| parse(&of.peer)).collect::<Result<_, _>>()?;
+    let member = args.member(&network.genesis)?;
+    let (host, peers) =
+        (&hosts[member.index()], network.validators.iter().map(|of| of.peer.clone()).collect());
+    let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, args.listen(host));
+    config.buffer_cap_mib = buffer_cap_mib_for(network.committee());
+    if let Some(key) = &args.key {
+        config.key = fs::canonicalize(key).map_err(|error| Failure::file(key, error))?;
+    }
+
+    let clients = write_client_folder(&args.dir, &network, &config)?;
+    copy(&clients.join(Network::GENESIS_FILE), &args.dir.join(&config.genesis))?;
+    if args.tls || !config.listen.api.ip().is_loopback() || !hosts.iter().all(Host::is_loopback) {
+        config.api_tls = Some(write_credentials(&args.dir, member, host)?);
+    }
+    if args.replace.is_some() {
+        // A mark and a first record would claim that this validator has never voted.
+        let text = toml::to_string_pretty(&config).map_err(|error| Failure::file(&config_path, error))?;
+        fs::write(&config_path, text).map_err(|error| Failure::file(&config_path, error))?;
+    } else {
+        switchyard_node::set_up(&args.dir, &config, &network.genesis)?;
+    }
+    let (fingerprint, tls) = (network.genesis.id(), config.api_tls.is_some());
+    let (config, net) = (config_path.display().to_string(), clients.display().to_string());
+    let text = format!(
+        "validator {member} is set up for the network {fingerprint}\n\
+         start it with: switchyard node --config {config}\nits clients use: --net {net}"
+    );
+    Ok(Report::new(
+        text,
+        json!({ "validator": member, "fingerprint": fingerprint, "config": config, "net": net, "tls": tls }),
+    ))
+}
+
+impl Args {
+    /// A replacement's key may be a later one than that of the genesis.
+    fn member(&self, genesis: &Genesis) -> Result<ValidatorId, Failure> {
+        let path = self.key.clone().unwrap_or_else(|| self.dir.join("validator.key"));
+        let key = key_file::read(&path)?.public_key();
+        let owner =
+            genesis.committee().validators().find(|id| genesis.members[id.index()].validator_key == key);
+        match (self.replace, owner) {
+            (None, None) => Err(Failure::file(&path, "it is no member's validator key in this genesis")),
+            (Some(member), _) if member.index() >= genesis.members.len() => {
+                Err(Failure::input("usage", format!("there is no member {member}: they count from 0")))
+            }
+            (Some(member), Some(owner)) if member != owner => {
+                Err(Failure::file(&path, format!("it is the key of member {owner}, not of member {member}")))
+            }
+            (Some(member), _) | (None, Some(member)) => Ok(member),
+        }
+    }
+
+    fn listen(&self, host: &Host) -> Listen {
+        let Listen { peer, api, http } = host.listen();
+        let on_loopback = |address: SocketAddr| match address.ip().is_loopback() {
+            true => address,
+            false => (Ipv4Addr::LOCALHOST, address.port()).into(),
+        };
+        Listen {
+            peer: self.listen_peer.unwrap_or(peer),
+            api: self.listen_api.unwrap_or(on_loopback(api)),
+            http: self.listen_http.unwrap_or(on_loopback(http)),
+        }
+    }
+}
+
+fn write_client_folder(home: &Path, network: &Network, config: &Config) -> Result<PathBuf, Failure> {
+    let (folder, mut network) = (home.join(CLIENT_FOLDER), network.clone());
+    if config.listen.api.ip().is_loopback() {
+        network.validators[config.validator.index()].api = config.listen.api.to_string();
+    }
+    fs::create_dir_all(&folder).map_err(|error| Failure::file(&folder, error))?;
+    network.save(&folder)?;
+    Ok(folder)
+}
+
+/// The validator admits the member's first client, which trusts the validator. Others are added by appending
+/// their certificates to the two lists.
+fn write_credentials(home: &Path, member: ValidatorId, host: &Host) -> Result<ApiTls, Failure> {
+    let tls = ApiTls {
+        certificate: "api.pem".into(),
+        key: "api.key".into(),
+        client_authority: "clients.pem".into(),
+    };
+    let (certificate, clients) = (home.join(&tls.certificate), home.join(CLIENT_FOLDER));
+    let (subject, names) =
+        (format!("switchyard validator {member}"), [host.bare_name(), "localhost", "127.0.0.1"]);
+    write_identity(&certificate, &home.join(&tls.key), &subject, &names, KeySource::Random)?;
+    copy(&certificate, &Credentials::in_folder(&clients).ca)?;
+    copy(&write_client_identity(&clients)?, &home.join(&tls.client_authority))?;
+    Ok(tls)
+}
+
+fn copy(from: &Path, to: &Path) -> Result<(), Failure> {
+    fs::copy(from, to).map(drop).map_err(|error| Failure::file(to, error))
+}

@@ -1,0 +1,142 @@
+//! What one validator's view says about the network's progress.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use switchyard_engine::{EngineStatus, Phase};
+use switchyard_types::*;
+
+/// Longer than replacing a leader takes.
+const STALL_MIN: Duration = Duration::from_secs(3);
+/// More than the blocks in flight at any load.
+const LAG_BLOCKS_MIN: u64 = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Idle,
+    Settling,
+    Stalled,
+    /// The viewer is recovering or catching up, and a quorum may well be at work without it.
+    Behind,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Diagnosis {
+    pub state: State,
+    pub explanation: String,
+    /// Those that do not vote, or that the viewer cannot reach.
+    pub missing: Vec<ValidatorId>,
+    /// How many more validators may fail before the network stalls.
+    pub may_fail: usize,
+}
+
+impl Diagnosis {
+    pub fn of(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> Self {
+        let votes = |id| match view.peers.iter().find(|peer| peer.validator == id) {
+            _ if id == viewer => view.phase == Phase::Voting,
+            peer => peer.is_some_and(|peer| peer.live && peer.voting),
+        };
+        let missing = committee.validators().filter(|id| !votes(*id)).collect();
+        let (state, explanation) = explain(viewer, committee, view);
+        Self { state, explanation, missing, may_fail: view.voters.saturating_sub(view.quorum) }
+    }
+}
+
+fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (State, String) {
+    let EngineStatus { voters, quorum, height, network_height, .. } = *view;
+    let waited = Duration::from_micros(view.waiting_us);
+    let short = quorum.saturating_sub(voters);
+    match &view.phase {
+        Phase::Recovering { reports, reports_needed } => {
+            let progress = format!(
+                "validator {viewer} is recovering: it has {reports} of the {reports_needed} peers' reports that it \
+                 needs, and block {height} of {}",
+                network_height.max(height)
+            );
+            (if short > 0 { State::Stalled } else { State::Behind }, progress)
+        }
+        _ if short > 0 => {
+            let size = committee.size();
+            let cause = format!("no quorum: {voters} of {size} validators vote and it takes {quorum}");
+            (State::Stalled, format!("{cause}; it resumes when {short} more can vote"))
+        }
+        _ if network_height.0 >= height.0.saturating_add(LAG_BLOCKS_MIN) => (
+            State::Behind,
+            format!("validator {viewer} is catching up, at block {height} of {network_height}"),
+        ),
+        _ if waited >= STALL_MIN => (
+            State::Stalled,
+            format!("nothing has been certified for {waited:.1?}: {}", cause_of_stall(committee, view)),
+        ),
+        _ if waited.is_zero() => (State::Idle, "a quorum is up, and no transfer is waiting".into()),
+        _ => (State::Settling, "transfers are being ordered and certified".into()),
+    }
+}
+
+/// Why nothing is certified although this epoch has its quorum.
+fn cause_of_stall(committee: Committee, view: &EngineStatus) -> String {
+    let EngineStatus { voters, round, .. } = *view;
+    let quorum_of = |switch: &Switch| committee.quorum(switch.model);
+    match (&view.pending_switch, view.leader) {
+        (Some(switch), _) if voters < quorum_of(switch) => {
+            let (protocol, needed) = (&switch.protocol, quorum_of(switch));
+            format!(
+                "the last block before the switch to {protocol} takes {needed} validators, and {voters} vote"
+            )
+        }
+        (_, None) => format!("no leader is agreed in round {round}; check the links between validators"),
+        (_, Some(leader)) => {
+            format!(
+                "validator {leader} leads round {round}; check the links between validators, and their disks"
+            )
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn diagnose(change: impl FnOnce(&mut EngineStatus)) -> Diagnosis {
+        let mut view = EngineStatus {
+            phase: Phase::Voting,
+            height: Height(9),
+            epoch: EpochNumber(1),
+            protocol: "raft".into(),
+            model: FaultModel::Crash,
+            leader: Some(ValidatorId(0)),
+            round: Round(1),
+            pending_switch: None,
+            motions: 0,
+            quorum: 25,
+            voters: 30,
+            network_height: Height(9),
+            waiting_us: 0,
+            network_time: Timestamp(0),
+            buffered_bytes: Vec::new(),
+            peers: Vec::new(),
+            evidence: Vec::new(),
+            counters: Default::default(),
+        };
+        change(&mut view);
+        Diagnosis::of(ValidatorId(0), Committee::new(49), &view)
+    }
+
+    #[test]
+    fn a_quiet_network_is_idle_only_with_a_quorum() {
+        let idle = diagnose(|_| {});
+        assert_eq!((idle.state, idle.may_fail), (State::Idle, 5));
+        assert_eq!(diagnose(|view| view.voters = 24).state, State::Stalled);
+    }
+
+    #[test]
+    fn a_switch_that_needs_a_larger_quorum_is_named_as_the_cause() {
+        let stalled = diagnose(|view| {
+            view.waiting_us = 10_000_000;
+            let switch = Switch { protocol: "pbft".into(), model: FaultModel::Byzantine, height: Height(11) };
+            view.pending_switch = Some(switch);
+        });
+        assert!(stalled.explanation.contains("switch to pbft takes 33 validators, and 30 vote"));
+    }
+}

@@ -1,0 +1,200 @@
+mod diagnosis;
+mod text;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use switchyard_client::{Client, Error};
+use switchyard_engine::{Counters, PeerStatus, Phase};
+use switchyard_harness::survey::{View, survey};
+use switchyard_types::*;
+
+use self::diagnosis::Diagnosis;
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+
+/// A frozen validator must not hold up the view of the others.
+const SURVEY_PATIENCE_MAX: Duration = Duration::from_secs(2);
+
+/// Show whether the network is idle, settling or stalled, and why
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+/// One validator's view, and how every validator looks.
+#[derive(Serialize)]
+struct Status {
+    network: NetworkId,
+    name: String,
+    test_network: bool,
+    /// Whose view this is.
+    validator: ValidatorId,
+    version: String,
+    #[serde(flatten)]
+    phase: Phase,
+    #[serde(flatten)]
+    diagnosis: Diagnosis,
+    height: Height,
+    network_height: Height,
+    oldest_height: u64,
+    epoch: EpochNumber,
+    protocol: String,
+    model: FaultModel,
+    leader: Option<ValidatorId>,
+    round: Round,
+    pending_switch: Option<Switch>,
+    quorum: usize,
+    voters: usize,
+    buffered_bytes: u64,
+    buffer_cap_bytes: u64,
+    buffers: BTreeMap<String, u64>,
+    counters: Counters,
+    /// From every validator that was asked, and checked here.
+    evidence: Vec<Equivocation>,
+    validators: Vec<Row>,
+}
+
+/// A validator, by its own word if it was asked and answered, and otherwise by that of the viewer.
+#[derive(Serialize)]
+struct Row {
+    validator: ValidatorId,
+    name: String,
+    /// None if it was not asked.
+    answered: Option<bool>,
+    state: &'static str,
+    /// Its recovery's progress, why it only follows, or why it did not answer.
+    detail: Option<String>,
+    height: Option<Height>,
+    version: Option<String>,
+    clock_skew_ms: Option<f64>,
+    round_trip_ms: Option<f64>,
+    offences: u64,
+    buffered_bytes: Option<u64>,
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    let client = args.net.connect()?;
+    let mut answers = BTreeMap::new();
+    if let Some(validator) = args.net.validator {
+        answers.insert(validator, Ok(View::of(&client, validator).await?));
+    } else {
+        let all = survey(&client, args.net.timeout.min(SURVEY_PATIENCE_MAX)).await;
+        answers.extend(client.network().committee().validators().zip(all));
+    }
+    let views: Vec<_> = answers.values().flatten().collect();
+    let Some(viewer) = typical(&views) else {
+        let reason = answers.values().find_map(|answer| answer.as_ref().err()).expect("one was asked");
+        return Err(Failure::not_now("unavailable", format!("no validator answers: {reason}")));
+    };
+    let status = Status::new(&client, viewer, &answers, checked_evidence(&client, &views).await);
+    Ok(Report::new(text::render(&status), status))
+}
+
+/// The median by height among the best connected voters, which a few odd claims cannot move far.
+fn typical<'a>(views: &[&'a View]) -> Option<&'a View> {
+    let standing =
+        |view: &View| (view.engine.phase == Phase::Voting, view.engine.voters >= view.engine.quorum);
+    let best = views.iter().map(|view| standing(view)).max()?;
+    let mut candidates: Vec<_> = views.iter().copied().filter(|view| standing(view) == best).collect();
+    candidates.sort_by_key(|view| (view.engine.height, view.engine.waiting_us));
+    Some(candidates[candidates.len() / 2])
+}
+
+/// One proof for each liar. An accusation that does not check out is dropped.
+async fn checked_evidence(client: &Client, views: &[&View]) -> Vec<Equivocation> {
+    let mut proofs = BTreeMap::new();
+    for view in views {
+        let accuser = client.only(view.validator).with_timeout(SURVEY_PATIENCE_MAX);
+        for evidence in &view.engine.evidence {
+            if proofs.contains_key(&evidence.first.signer) {
+                continue;
+            }
+            match accuser.epoch(evidence.epoch).await {
+                Ok(epoch) if epoch.check_equivocation(evidence).is_ok() => {
+                    proofs.insert(evidence.first.signer, evidence.clone());
+                }
+                _ => break,
+            }
+        }
+    }
+    proofs.into_values().collect()
+}
+
+impl Status {
+    fn new(
+        client: &Client,
+        viewer: &View,
+        answers: &BTreeMap<ValidatorId, Result<View, Error>>,
+        evidence: Vec<Equivocation>,
+    ) -> Self {
+        let (genesis, View { validator, node, engine }) = (&client.network().genesis, viewer.clone());
+        let row = |(id, member): (ValidatorId, &Member)| {
+            let seen = engine.peers.iter().find(|peer| peer.validator == id);
+            Row::new(id, member, answers.get(&id), seen)
+        };
+        Self {
+            network: *client.network_id(),
+            name: genesis.name.clone(),
+            test_network: genesis.test.is_some(),
+            validators: genesis.committee().validators().zip(&genesis.members).map(row).collect(),
+            diagnosis: Diagnosis::of(validator, genesis.committee(), &engine),
+            validator,
+            version: node.version,
+            phase: engine.phase,
+            height: engine.height,
+            network_height: engine.network_height,
+            oldest_height: node.oldest_height,
+            epoch: engine.epoch,
+            protocol: engine.protocol,
+            model: engine.model,
+            leader: engine.leader,
+            round: engine.round,
+            pending_switch: engine.pending_switch,
+            quorum: engine.quorum,
+            voters: engine.voters,
+            buffered_bytes: node.buffered_bytes,
+            buffer_cap_bytes: node.buffer_cap_bytes,
+            buffers: node.buffers.into_iter().collect(),
+            counters: engine.counters,
+            evidence,
+        }
+    }
+}
+
+impl Row {
+    fn new(
+        validator: ValidatorId,
+        member: &Member,
+        answer: Option<&Result<View, Error>>,
+        seen: Option<&PeerStatus>,
+    ) -> Self {
+        let (own, live) = (answer.and_then(|answer| answer.as_ref().ok()), seen.filter(|peer| peer.live));
+        let (state, detail) = match (own.map(|own| &own.engine.phase), live) {
+            (Some(Phase::Recovering { reports, reports_needed }), _) => {
+                ("recovering", Some(format!("{reports} of the {reports_needed} reports that it needs")))
+            }
+            (Some(Phase::Following { reason }), _) => ("following", Some(reason.clone())),
+            (Some(Phase::Voting), None) if seen.is_some() => ("cut_off", None),
+            (Some(Phase::Voting), _) | (None, Some(PeerStatus { voting: true, .. })) => ("voting", None),
+            (None, Some(_)) => ("not_voting", None),
+            (None, None) => ("down", answer.and_then(|answer| answer.as_ref().err()).map(Error::to_string)),
+        };
+        Self {
+            validator,
+            name: member.name.clone(),
+            answered: answer.map(Result::is_ok),
+            state,
+            detail,
+            height: own.map(|own| own.engine.height).or(live.map(|peer| peer.height)),
+            version: own.map(|own| &own.node.version).or(live.map(|peer| &peer.version)).cloned(),
+            clock_skew_ms: live.map(|peer| peer.clock_skew_us as f64 / 1000.0),
+            round_trip_ms: live.and_then(|peer| peer.round_trip_us).map(|micros| micros as f64 / 1000.0),
+            offences: seen.map_or(0, |peer| peer.offences),
+            buffered_bytes: own.map(|own| own.node.buffered_bytes),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The status, for a person.
+
+use switchyard_types::*;
+
+use super::diagnosis::State;
+use super::{Row, Status};
+
+pub fn render(status: &Status) -> String {
+    let Status {
+        name, network, validator, height, epoch, protocol, round, voters, quorum, diagnosis, ..
+    } = status;
+    let state = match diagnosis.state {
+        State::Idle => "idle",
+        State::Settling => "settling",
+        State::Stalled => "STALLED",
+        State::Behind => "behind",
+    };
+    let model = match status.model {
+        FaultModel::Crash => "survives crashes only",
+        FaultModel::Byzantine => "survives liars",
+    };
+    let (leader, may_fail, size) = (or_dash(status.leader), diagnosis.may_fail, status.validators.len());
+    let [buffered, cap] =
+        [status.buffered_bytes, status.buffer_cap_bytes].map(|bytes| bytes as f64 / f64::from(1 << 20));
+    let mut lines = vec![
+        format!("network   {name} ({network:?}), as validator {validator} sees it"),
+        format!("state     {state}: {}", diagnosis.explanation),
+        format!("height    {height}, in epoch {epoch}"),
+        format!("protocol  {protocol} ({model}), round {round}, leader {leader}"),
+        format!("quorum    {voters} of {size} vote and it takes {quorum}; {may_fail} more may fail"),
+        format!("buffers   {buffered:.1} of {cap:.0} MiB"),
+    ];
+    if !diagnosis.missing.is_empty() {
+        let missing: Vec<_> = diagnosis.missing.iter().map(ValidatorId::to_string).collect();
+        lines.push(format!("missing   {}", missing.join(", ")));
+    }
+    lines.extend(
+        status
+            .pending_switch
+            .iter()
+            .map(|to| format!("switch    to {} at height {}", to.protocol, to.height)),
+    );
+    lines.extend(status.evidence.iter().map(|Equivocation { epoch, first, .. }| {
+        let (liar, round) = (first.signer, first.statement.slot.round);
+        format!("LIAR      validator {liar} signed two statements for round {round} of epoch {epoch}; --json has both")
+    }));
+    lines.push(String::new());
+    let heading = ["", "member", "state", "height", "version", "clock ms", "trip ms", "offences", ""];
+    lines.extend(table(
+        std::iter::once(heading.map(String::from)).chain(status.validators.iter().map(cells)).collect(),
+    ));
+    // Names, versions and reasons come from other members.
+    lines.iter().map(|line| line.replace(char::is_control, "?") + "\n").collect()
+}
+
+fn cells(row: &Row) -> [String; 9] {
+    [
+        row.validator.to_string(),
+        row.name.clone(),
+        row.state.replace('_', " "),
+        or_dash(row.height),
+        or_dash(row.version.as_ref()),
+        or_dash(row.clock_skew_ms.map(|skew| format!("{skew:+.1}"))),
+        or_dash(row.round_trip_ms.map(|trip| format!("{trip:.1}"))),
+        row.offences.to_string(),
+        row.detail.clone().unwrap_or_default(),
+    ]
+}
+
+fn table<const COLUMNS: usize>(rows: Vec<[String; COLUMNS]>) -> Vec<String> {
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths: [usize; COLUMNS] = std::array::from_fn(width);
+    let line = |row: &[String; COLUMNS]| {
+        let padded: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        padded.trim_end().to_owned()
+    };
+    rows.iter().map(line).collect()
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}

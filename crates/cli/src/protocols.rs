@@ -1,0 +1,24 @@
+//! The protocols of this build, as a genesis names them.
+
+use switchyard_types::{FaultModel, Genesis};
+
+use crate::failure::Failure;
+
+pub fn all() -> Vec<(&'static str, FaultModel)> {
+    switchyard_modules::all().iter().map(|protocol| (protocol.name, protocol.model)).collect()
+}
+
+pub fn model_of(protocol: &str) -> Result<FaultModel, Failure> {
+    all().into_iter().find_map(|(name, model)| (name == protocol).then_some(model)).ok_or_else(|| {
+        let known = all().iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ");
+        Failure::input(
+            "unknown_protocol",
+            format!("there is no protocol {protocol:?}; choose one of: {known}"),
+        )
+    })
+}
+
+/// Whether a validator of this build would start from `genesis`.
+pub fn check_genesis(genesis: &Genesis) -> Result<(), Failure> {
+    switchyard_ledger::check_genesis(genesis, &all()).map_err(|error| Failure::input("bad_genesis", error))
+}
