@@ -59,9 +59,8 @@ impl Fetcher {
         self.due = Some(self.due.map_or(now + delay, |due| due.min(now + delay)));
     }
 
-    /// Whether the batch answers a request to `from`.
-    pub fn arrived(&mut self, id: BatchId, from: ValidatorId) -> bool {
-        self.batches.get(&id).is_some_and(|asked| asked.peer == from) && self.batches.remove(&id).is_some()
+    pub fn arrived(&mut self, id: BatchId) {
+        self.batches.remove(&id);
     }
 
     pub fn run(&mut self, context: &mut Fetching) {

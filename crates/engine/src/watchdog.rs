@@ -131,6 +131,10 @@ impl Watchdog {
         false
     }
 
+    pub fn is_stray(&self, id: BatchId) -> bool {
+        self.strays.contains_key(&id)
+    }
+
     /// Those who claimed a batch before it arrived.
     pub fn take_stray(&mut self, id: BatchId) -> ValidatorSet {
         let stray = self.strays.remove(&id).inspect(|stray| self.stray_counts[stray.first.index()] -= 1);

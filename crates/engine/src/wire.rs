@@ -46,7 +46,7 @@ pub enum Message {
         note: WireNote,
         mark: Option<SignedMark>,
     },
-    /// The sender's own batch, or one that was asked for.
+    /// The sender's own batch.
     Batch(Batch),
     Heartbeat(Box<Heartbeat>),
     Request(Request),
@@ -79,6 +79,8 @@ pub enum Message {
     },
     /// Answers [`Request::Snapshot`].
     Snapshot(Vec<u8>),
+    /// Answers [`Request::Batches`]. It differs from `Batch` so that a late answer is not taken for new work.
+    Fetched(Batch),
 }
 
 /// A request that may need the disk.
@@ -157,7 +159,9 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Batch(_) | Self::Proposals { .. } | Self::Pruned | Self::Snapshot(_) => Lane::Bulk,
+            Self::Batch(_) | Self::Fetched(_) | Self::Proposals { .. } | Self::Pruned | Self::Snapshot(_) => {
+                Lane::Bulk
+            }
             _ => Lane::Votes,
         }
     }

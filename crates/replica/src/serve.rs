@@ -45,6 +45,6 @@ impl Reader {
             bytes <= FETCH_BYTES_MAX
         };
         let count = asked.iter().take(limits::PROPOSAL_BATCHES_MAX).take_while(fits).count();
-        Ok(self.history.batches(point, &asked[..count])?.into_iter().map(Message::Batch).collect())
+        Ok(self.history.batches(point, &asked[..count])?.into_iter().map(Message::Fetched).collect())
     }
 }

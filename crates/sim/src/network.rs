@@ -32,7 +32,7 @@ impl Topic {
             Message::Vote { .. } => Self::Vote,
             Message::Note { note, .. } if !note.proposals.is_empty() => Self::Proposal,
             Message::Note { .. } => Self::Note,
-            Message::Batch(_) => Self::Batch,
+            Message::Batch(_) | Message::Fetched(_) => Self::Batch,
             Message::Heartbeat(_) => Self::Heartbeat,
             _ => Self::Other,
         }

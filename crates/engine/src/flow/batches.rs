@@ -100,15 +100,23 @@ impl Core {
         }
     }
 
-    pub(super) fn on_batch(&mut self, from: ValidatorId, batch: Batch) {
+    /// A stray that the leader has fetched joins the share of whoever gave it.
+    pub(super) fn on_fetched(&mut self, from: ValidatorId, batch: Batch) {
+        let (id, pinned) = (batch.id(), self.pool.is_pinned(batch.id()));
+        self.fetcher.arrived(id);
+        if self.pool.get(id).is_none() && (pinned || self.watchdog.is_stray(id)) {
+            self.counters.batches_fetched += 1;
+            self.on_batch(from, batch, (!pinned).then_some(from));
+        }
+    }
+
+    pub(super) fn on_batch(&mut self, from: ValidatorId, batch: Batch, source: Option<ValidatorId>) {
         let id = batch.id();
         if self.peers.is_convicted(self.now, from) && !self.pool.is_pinned(id) {
             self.counters.frames_dropped += 1;
             return;
         }
-        let fetched = self.fetcher.arrived(id, from);
-        self.counters.batches_fetched += u64::from(fetched);
-        match self.pool.add(self.now, batch, (!fetched).then_some(from)) {
+        match self.pool.add(self.now, batch, source) {
             Arrival::New => {
                 self.checker.add(id, from);
                 if self.pool.is_pinned(id) {

@@ -49,7 +49,8 @@ impl Core {
             Message::Proposals { proposals, certificate, .. } => {
                 self.on_proposals(from, proposals, certificate)
             }
-            Message::Batch(batch) => self.on_batch(from, batch),
+            Message::Batch(batch) => self.on_batch(from, batch, Some(from)),
+            Message::Fetched(batch) => self.on_fetched(from, batch),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Request(request) => self.on_ask(from, Ask::Request(request)),
             Message::FetchProposal { proposal, after } => {

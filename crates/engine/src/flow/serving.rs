@@ -46,7 +46,7 @@ impl Core {
                     .iter()
                     .filter_map(|&id| self.pool.checked(id))
                     .cloned()
-                    .map(Message::Batch)
+                    .map(Message::Fetched)
                     .collect())
             }
             Ask::Request(Request::Stretch { epoch, after })
