@@ -1,0 +1,52 @@
+//! What the gateway's threads share.
+
+use std::sync::Arc;
+
+use switchyard_api::{Cause, Refusal};
+use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_types::NetworkId;
+use tokio::sync::Semaphore;
+
+use crate::allowance::Allowance;
+use crate::limits::SUBMIT_STREAMS_MAX;
+use crate::read::{Freshness, Turns};
+use crate::submit::{Door, Pending};
+use crate::view::View;
+use crate::{Config, Sources};
+
+pub struct Context {
+    pub config: Config,
+    pub sources: Sources,
+    pub network: NetworkId,
+    pub view: View,
+    /// Covers each submission from its arrival until its answer is sent.
+    pub allowance: Arc<Allowance>,
+    pub submit_streams: Arc<Semaphore>,
+    pub door: Door,
+    pub pending: Pending,
+    pub freshness: Freshness,
+    pub turns: Turns,
+}
+
+impl Context {
+    pub fn new(config: Config, sources: Sources, freshness: Freshness) -> Self {
+        let history = sources.reader.history();
+        Self {
+            network: sources.genesis.id(),
+            view: View::new(history.tip().height, &history.handoffs()),
+            allowance: Allowance::new(CLIENT_BYTES_MAX),
+            submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
+            door: Door::default(),
+            pending: Pending::default(),
+            turns: Turns::new(),
+            config,
+            sources,
+            freshness,
+        }
+    }
+
+    /// A refusal that carries the height that this validator has reached.
+    pub fn refusal(&self, cause: Cause, detail: impl Into<String>) -> Refusal {
+        Refusal::new(cause, self.view.height().0, detail)
+    }
+}

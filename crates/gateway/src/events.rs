@@ -1,0 +1,84 @@
+//! The loop that takes the engine's outputs, in the engine's order.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use switchyard_api::Cause;
+use switchyard_engine::DropReason;
+use switchyard_types::*;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::context::Context;
+use crate::limits::PENDING_TIME_MAX;
+use crate::read::Questions;
+use crate::server::Health;
+use crate::submit::{self, Retries};
+use crate::view::EncodedFinality;
+
+pub enum Event {
+    Committed { commit: Arc<Commit>, at: Instant },
+    Dropped { batch: BatchId, reason: DropReason, sent: bool },
+    ReadSettled { token: u64, height: Option<Height> },
+    Installed { epochs: EpochChain, tip: Height },
+    Serving(bool),
+    Stop,
+}
+
+pub struct Events {
+    context: Arc<Context>,
+    retries: Retries,
+    health: Health,
+}
+
+impl Events {
+    pub fn new(context: Arc<Context>, retries: Retries, health: Health) -> Self {
+        Self { context, retries, health }
+    }
+
+    pub async fn run(self, mut events: UnboundedReceiver<Event>, mut questions: Questions) {
+        let mut sweep = tokio::time::interval(PENDING_TIME_MAX / 10);
+        loop {
+            let event = tokio::select! {
+                event = events.recv() => event.unwrap_or(Event::Stop),
+                input = questions.next() => {
+                    (self.context.sources.engine)(input);
+                    continue;
+                }
+                _ = sweep.tick() => {
+                    self.sweep();
+                    continue;
+                }
+            };
+            match event {
+                Event::Committed { commit, at } => self.committed(&commit, at),
+                Event::Dropped { batch, reason, sent } => self.dropped(batch, reason, sent),
+                Event::ReadSettled { token, height } => questions.settle(token, height),
+                Event::Installed { epochs, tip } => self.context.view.jump(tip, epochs.handoffs()),
+                Event::Serving(serving) => self.health.set(serving).await,
+                Event::Stop => return,
+            }
+        }
+    }
+
+    fn committed(&self, commit: &Commit, at: Instant) {
+        let Some(finality) = EncodedFinality::of(commit) else { return };
+        self.context.view.advance(finality.clone(), commit.handoff());
+        submit::answer(&self.context, &self.retries, commit, &finality, at);
+    }
+
+    fn dropped(&self, batch: BatchId, reason: DropReason, sent: bool) {
+        let (cause, detail) = match reason {
+            _ if sent => (Cause::OutcomeUnknown, "it was sent to other validators, but not seen ordered"),
+            DropReason::Behind => (Cause::Behind, submit::BEHIND),
+            DropReason::Busy | DropReason::TimedOut => (Cause::Busy, submit::BUSY),
+        };
+        let tickets = self.context.pending.take(batch).into_iter().flat_map(|batch| batch.into_tickets());
+        tickets.for_each(|ticket| ticket.refuse(self.context.refusal(cause, detail)));
+    }
+
+    fn sweep(&self) {
+        for batch in self.context.pending.overdue() {
+            self.dropped(batch, DropReason::TimedOut, true);
+        }
+    }
+}

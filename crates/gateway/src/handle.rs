@@ -1,0 +1,150 @@
+//! How a node starts the gateway and feeds it.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use switchyard_engine::{DropReason, EngineStatus, Input};
+use switchyard_replica::Reader;
+use switchyard_types::*;
+use tokio::sync::mpsc;
+
+use crate::context::Context;
+use crate::events::{Event, Events};
+use crate::limits::{DISK_READS_MAX, LEDGER_READS_MAX};
+use crate::submit::{Intake, Retries};
+use crate::{read, server};
+
+pub struct Config {
+    pub me: ValidatorId,
+    /// Required unless the listener is on loopback.
+    pub tls: Option<Tls>,
+    /// See [`crate::batch_interval_default`].
+    pub batch_interval: Duration,
+    pub buffer_cap_bytes: usize,
+}
+
+/// The contents of three PEM files.
+#[derive(Clone)]
+pub struct Tls {
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+    /// The authorities whose clients are admitted.
+    pub client_authority: Vec<u8>,
+}
+
+/// The rest of the validator. No callback may block.
+pub struct Sources {
+    pub genesis: Arc<Genesis>,
+    pub reader: Reader,
+    /// Gives the engine [`Input::Submit`] and [`Input::Read`], in the order of the calls.
+    pub engine: Box<dyn Fn(Input) + Send + Sync>,
+    /// None until the engine has first run.
+    pub status: Box<dyn Fn() -> Option<NodeStatus> + Send + Sync>,
+    /// Told how long each batch spends in each stage.
+    pub observe: Box<dyn Fn(Stage, Duration) + Send + Sync>,
+}
+
+pub struct NodeStatus {
+    pub engine: EngineStatus,
+    /// The terms of the buffer cap that are neither the engine's nor the gateway's.
+    pub buffers: Vec<(String, usize)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Stage {
+    /// From the arrival of a batch's first submission until the engine is given it.
+    Intake,
+    /// From then until its commit.
+    Ordering,
+    /// From then until its answers are ready to send.
+    Answering,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the client API may listen on {address}, which is not loopback, only with TLS: set [api_tls]")]
+    TlsRequired { address: SocketAddr },
+    #[error("the client API's TLS certificate, key or client authority is unusable")]
+    Tls(#[source] tonic::transport::Error),
+    #[error("the client API cannot start: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A running server, which stops when this is dropped. No method blocks.
+pub struct Gateway {
+    context: Arc<Context>,
+    events: mpsc::UnboundedSender<Event>,
+    server: Option<JoinHandle<()>>,
+}
+
+impl Gateway {
+    /// Starts from the tip of `sources.reader`. It answers `behind` until [`Self::set_intake`] says otherwise.
+    pub fn start(listener: TcpListener, config: Config, sources: Sources) -> Result<Self, StartError> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("reads")
+            .max_blocking_threads(DISK_READS_MAX + LEDGER_READS_MAX)
+            .build()?;
+        let (questions, asked) = read::freshness_channel();
+        let context = Arc::new(Context::new(config, sources, questions));
+        let health = server::spawn(&runtime, listener, &context)?;
+        let (events, received) = mpsc::unbounded_channel();
+        let handler = Events::new(context.clone(), Retries::start(&context)?, health);
+        let server = thread::Builder::new().name("gateway".into()).spawn(move || {
+            runtime.block_on(handler.run(received, asked));
+            runtime.shutdown_background();
+        })?;
+        let gateway = Self { context: context.clone(), events, server: Some(server) };
+        thread::Builder::new().name("intake".into()).spawn(move || Intake::new(context).run())?;
+        Ok(gateway)
+    }
+
+    pub fn committed(&self, commit: Arc<Commit>) {
+        self.tell(Event::Committed { commit, at: Instant::now() });
+    }
+
+    pub fn dropped(&self, batch: BatchId, reason: DropReason, sent: bool) {
+        self.tell(Event::Dropped { batch, reason, sent });
+    }
+
+    pub fn read_settled(&self, token: u64, height: Option<Height>) {
+        self.tell(Event::ReadSettled { token, height });
+    }
+
+    /// The chain has jumped to a snapshot.
+    pub fn installed(&self, epochs: EpochChain, tip: Header) {
+        self.tell(Event::Installed { epochs, tip: tip.height });
+    }
+
+    /// Call it with the engine's `intake()` after every flush.
+    pub fn set_intake(&self, intake: Result<usize, DropReason>) {
+        let room = match intake {
+            Ok(bytes) => Some(bytes),
+            Err(DropReason::Busy | DropReason::TimedOut) => Some(0),
+            Err(DropReason::Behind) => None,
+        };
+        if self.context.door.set_room(room).is_some() != room.is_some() {
+            self.tell(Event::Serving(room.is_some()));
+        }
+    }
+
+    /// Clients' submissions, with the room set aside for their answers.
+    pub fn buffered_bytes(&self) -> usize {
+        self.context.allowance.held_bytes()
+    }
+
+    fn tell(&self, event: Event) {
+        assert!(self.events.send(event).is_ok(), "the gateway's thread has died");
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.context.door.close();
+        self.events.send(Event::Stop).ok();
+        self.server.take().map(JoinHandle::join);
+    }
+}

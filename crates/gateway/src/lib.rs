@@ -1,0 +1,25 @@
+//! A validator's gRPC server. It decides nothing: it hands checked batches to the engine, and turns
+//! commits into receipts.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | `gateway` | connections, and answers from commits; it never waits for a disk or for the ledger |
+//! | `intake` | checks signatures and cuts batches |
+//! | `retries`, `searches` | find first receipts on disk |
+//! | `reads` | read the ledger and the history |
+
+mod allowance;
+mod connection;
+mod context;
+mod events;
+mod handle;
+mod limits;
+mod read;
+mod server;
+mod service;
+mod stored;
+mod submit;
+mod view;
+
+pub use handle::{Config, Gateway, NodeStatus, Sources, Stage, StartError, Tls};
+pub use limits::batch_interval_default;

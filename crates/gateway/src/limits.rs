@@ -1,0 +1,68 @@
+//! Every bound on what clients can make a validator hold or do.
+
+use std::time::Duration;
+
+use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_types::Committee;
+
+/// The least time between two batches that are not full. Each batch costs a packet to every peer, so
+/// this keeps a validator's packets a second the same in a network of any size.
+pub fn batch_interval_default(committee: Committee) -> Duration {
+    Duration::from_micros(200) * committee.size() as u32
+}
+
+pub const CONNECTIONS_MAX: usize = 512;
+pub const CONNECTION_CALLS_MAX: u32 = 4096;
+pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
+/// A connection's reads are refused while it has left this much of their replies unread.
+pub const CONNECTION_UNREAD_BYTES_MAX: usize = 4 << 20;
+/// After a failure to accept, such as for want of file descriptors.
+pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// A stream is closed when its client takes no message for this long.
+pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(10);
+
+pub const SUBMIT_STREAMS_MAX: usize = 512;
+/// More than fit in a message, unless they are too short to be submissions.
+pub const MESSAGE_SUBMISSIONS_MAX: usize = 4096;
+/// A message of answers is closed once it passes this.
+pub const ANSWERS_BYTES_TARGET: usize = 64 << 10;
+/// What an answer adds to its submission, with the longest path. Set aside at the door.
+pub const ANSWER_OVERHEAD_BYTES: usize = 384;
+
+/// One stream's submissions that wait for a batch.
+pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
+/// How long a submission waits for room in the engine before it is answered `busy`.
+pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(250);
+pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Streams with a larger backlog leave this much of the engine's room to the others.
+pub const ROOM_RESERVED_BYTES: usize = 32 << 10;
+/// The engine ends every batch sooner, unless a snapshot has skipped its commit.
+pub const PENDING_TIME_MAX: Duration = Duration::from_secs(90);
+
+/// Retries whose block is known, and those for which a whole window must be searched.
+pub const RETRY_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
+pub const SEARCH_BYTES_MAX: usize = CLIENT_BYTES_MAX / 32;
+
+pub const READS_PER_SECOND_MAX: u32 = 20_000;
+pub const STATUS_READS_PER_SECOND_MAX: u32 = 500;
+pub const HANDOFF_READS_PER_SECOND_MAX: u32 = 1_000;
+/// A read that would wait longer than this for its turn is answered `busy`.
+pub const READ_WAIT_MAX: Duration = Duration::from_millis(500);
+pub const READS_OPEN_MAX: usize = 8192;
+pub const DISK_READS_MAX: usize = 2;
+pub const LEDGER_READS_MAX: usize = 1;
+/// Accounts read under one hold of the ledger's lock, for which execution waits.
+pub const ACCOUNTS_PER_LOCK_MAX: usize = 16;
+pub const FOLLOWERS_MAX: usize = 64;
+/// A follower of movements is told of progress at least this often while blocks pass.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The least time between two questions to the engine on how fresh the state is.
+pub const FRESHNESS_INTERVAL: Duration = Duration::from_millis(2);
+pub const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);
+/// The ledger and the log take a commit a moment after the gateway does.
+pub const LAG_WAIT_MAX: Duration = Duration::from_secs(2);
+pub const LAG_POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub const RECENT_FINALITIES_MAX: usize = 256;

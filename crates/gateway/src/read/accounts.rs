@@ -1,0 +1,113 @@
+//! Accounts: from the ledger with proofs while their height is recent, and from disk after that.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_api::*;
+use switchyard_ledger::ReadError;
+use switchyard_types::*;
+
+use super::turns::Source;
+use crate::context::Context;
+use crate::limits::ACCOUNTS_PER_LOCK_MAX;
+use crate::stored::{self, behind};
+use crate::view::EncodedFinality;
+
+/// This many accounts count as one read.
+const ACCOUNTS_PER_TURN: usize = 16;
+
+pub async fn accounts(context: &Arc<Context>, request: AccountsRequest) -> Result<AccountsReply, Refusal> {
+    let (count, proofs) = (request.accounts.len(), !request.without_proofs);
+    let count_max = if proofs { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX };
+    if count > count_max {
+        let detail = format!("this read takes up to {count_max} accounts, not {count}");
+        return Err(context.refusal(Cause::TooLarge, detail));
+    }
+    let _turn = context.turns.reads.turn(context, 1 + count / ACCOUNTS_PER_TURN).await?;
+    let ids: Arc<[_]> = request.accounts.into_iter().map(AccountId).collect();
+    let height = match request.height.map(Height) {
+        Some(height) => context.require(height).map(|()| Wanted::At(height))?,
+        None => Wanted::AtLeast(context.fresh_height().await?),
+    };
+    let wanted = ids.clone();
+    let (height, recent) =
+        context.read(Source::Ledger, move |context| recent(context, &wanted, height, proofs)).await?;
+    context.catch_up(height).await?;
+    let (accounts, finality) = match recent {
+        Some(accounts) if proofs => (accounts, finality(context, height).await?),
+        Some(accounts) => (accounts, Bytes::new()),
+        None => (context.read(Source::Disk, move |context| old(context, &ids, height)).await?, Bytes::new()),
+    };
+    Ok(AccountsReply { height: height.0, accounts, finality })
+}
+
+#[derive(Clone, Copy)]
+enum Wanted {
+    At(Height),
+    AtLeast(Height),
+}
+
+/// The height to read, with the accounts unless the ledger cannot prove that height.
+fn recent(
+    context: &Context,
+    ids: &[AccountId],
+    wanted: Wanted,
+    proofs: bool,
+) -> Result<(Height, Option<Vec<AccountState>>), Refusal> {
+    let ledger = context.sources.reader.ledger();
+    let height = match wanted {
+        Wanted::At(height) => height,
+        Wanted::AtLeast(height) => height.max(ledger.read().certified().height),
+    };
+    if height == Height(0) {
+        let opening = |&id| state(id, context.sources.genesis.account(id), height, Bytes::new());
+        return Ok((height, Some(ids.iter().map(opening).collect::<Result<_, _>>()?)));
+    }
+    let mut accounts = Vec::with_capacity(ids.len());
+    for ids in ids.chunks(ACCOUNTS_PER_LOCK_MAX) {
+        let ledger = ledger.read();
+        for &id in ids {
+            let reading = match proofs {
+                true => ledger.read(id, Some(height)).map(|read| (read.account, encode(&read.proof).into())),
+                false => ledger.account_at(id, height).map(|account| (account, Bytes::new())),
+            };
+            match reading {
+                Ok((account, proof)) => accounts.push(state(id, account, height, proof)?),
+                Err(ReadError::Behind { certified }) => return Err(behind(certified)),
+                Err(ReadError::Forgotten { .. }) => return Ok((height, None)),
+            }
+        }
+    }
+    Ok((height, Some(accounts)))
+}
+
+fn old(context: &Context, ids: &[AccountId], height: Height) -> Result<Vec<AccountState>, Refusal> {
+    let accounts = context.sources.reader.accounts_at(ids, height).map_err(stored::refusal)?;
+    ids.iter().zip(accounts).map(|(&id, account)| state(id, account, height, Bytes::new())).collect()
+}
+
+fn state(
+    id: AccountId,
+    account: Option<Account>,
+    height: Height,
+    proof: Bytes,
+) -> Result<AccountState, Refusal> {
+    let missing =
+        || Refusal::new(Cause::NotFound, height.0, format!("there is no account {id} at height {height}"));
+    let Account { member, key, balance, frozen } = account.ok_or_else(missing)?;
+    Ok(AccountState { member: member.0.into(), key: Bytes::copy_from_slice(&key.0), balance, frozen, proof })
+}
+
+async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {
+    if height == Height(0) {
+        return Ok(Bytes::new());
+    }
+    if let Some(finality) = context.view.recent_finality(height) {
+        return Ok(finality.bytes.clone());
+    }
+    let from_disk = move |context: &Context| {
+        let commit = context.sources.reader.history().commit(height).map_err(stored::refusal)?;
+        Ok(EncodedFinality::of(&commit).expect("the commit holds this height").bytes.clone())
+    };
+    context.read(Source::Disk, from_disk).await
+}

@@ -1,0 +1,68 @@
+//! Blocks, handoffs and heights.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_api::*;
+use switchyard_types::*;
+
+use super::turns::Source;
+use crate::context::Context;
+use crate::stored::{self, StoredBlock, behind};
+
+/// A block counts as this many reads.
+const BLOCK_TURNS: usize = 16;
+
+pub async fn block(context: &Arc<Context>, request: BlockRequest) -> Result<BlockReply, Refusal> {
+    let _turn = context.turns.reads.turn(context, BLOCK_TURNS).await?;
+    let height = Height(request.height);
+    context.require(height)?;
+    let read = move |context: &Context| match height {
+        Height(0) => {
+            let block = Block { header: context.sources.genesis.header(), entries: Vec::new() };
+            Ok(BlockReply { height: 0, block: encode(&block).into(), finality: Bytes::new() })
+        }
+        _ => Ok(block_reply(&StoredBlock::read(context, height)?)),
+    };
+    context.read(Source::Disk, read).await
+}
+
+pub fn block_reply(stored: &StoredBlock) -> BlockReply {
+    let (block, finality) = (encode(&stored.block).into(), stored.finality.bytes.clone());
+    BlockReply { height: stored.height().0, block, finality }
+}
+
+pub async fn handoffs(context: &Context, request: HandoffsRequest) -> Result<HandoffsReply, Refusal> {
+    let _turn = context.turns.handoffs.turn(context, 1).await?;
+    let (handoffs, epoch) = context.view.handoffs(EpochNumber(request.known_epoch), REPLY_HANDOFFS_MAX);
+    Ok(HandoffsReply { handoffs, epoch: epoch.0, height: context.view.height().0 })
+}
+
+/// An answer that a later block could change is given only from a fresh state.
+pub async fn height_at(context: &Arc<Context>, request: HeightAtRequest) -> Result<HeightAtReply, Refusal> {
+    let _turn = context.turns.reads.turn(context, BLOCK_TURNS).await?;
+    let time = Timestamp(request.time_us);
+    let mut reply = context.read(Source::Disk, move |context| last_before(context, time, Height(0))).await?;
+    if !reply.closed {
+        let fresh = context.fresh_height().await?;
+        reply = context.read(Source::Disk, move |context| last_before(context, time, fresh)).await?;
+    }
+    context.catch_up(Height(reply.height)).await?;
+    Ok(reply)
+}
+
+fn last_before(context: &Context, time: Timestamp, needed: Height) -> Result<HeightAtReply, Refusal> {
+    let history = context.sources.reader.history();
+    let tip = history.tip();
+    if tip.height < needed {
+        return Err(behind(tip.height));
+    }
+    if tip.time < time {
+        return Ok(HeightAtReply { height: tip.height.0, closed: false });
+    }
+    if time <= context.sources.genesis.time {
+        return Ok(HeightAtReply { height: 0, closed: true });
+    }
+    let first = history.height_at(time).map_err(stored::refusal)?;
+    Ok(HeightAtReply { height: first.0.saturating_sub(1), closed: true })
+}

@@ -1,0 +1,77 @@
+//! Streams of history. Old and new blocks alike come from disk, so there is no seam between them and a slow
+//! follower holds nothing back.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use switchyard_api::{BlockReply, Cause, CommitReply, Refusal, Span};
+use switchyard_types::*;
+
+use super::chain::block_reply;
+use super::turns::Source;
+use crate::connection::{Outlet, Replies};
+use crate::context::Context;
+use crate::stored::{self, StoredBlock};
+
+pub fn blocks(context: &Arc<Context>, span: Span) -> Result<Replies<BlockReply>, Refusal> {
+    each_block(context, span, |_, stored, _| Ok(Some(block_reply(stored))))
+}
+
+pub fn commits(context: &Arc<Context>, span: Span) -> Result<Replies<CommitReply>, Refusal> {
+    follow(context, span, |context, heights| {
+        // Commits without blocks may lie between the block before and the first one wanted.
+        let (before, mut replies) = (Height(heights.start().0 - 1), Vec::new());
+        for commit in context.sources.reader.history().commits_from(before) {
+            let commit = commit.map_err(stored::refusal)?;
+            let last = commit.headers().next_back().map(|header| header.height);
+            if last != Some(before) {
+                replies.push(CommitReply { commit: encode(&commit).into() });
+            }
+            if let Some(last) = last.filter(|&last| last > before) {
+                return Ok((replies, last));
+            }
+        }
+        Err(stored::behind(before))
+    })
+}
+
+/// Sends what `reply` makes of each block. It is told whether the block ends the span.
+pub fn each_block<T: Send + 'static>(
+    context: &Arc<Context>,
+    span: Span,
+    reply: impl Fn(&Context, &StoredBlock, bool) -> Result<Option<T>, Refusal> + Send + Sync + 'static,
+) -> Result<Replies<T>, Refusal> {
+    follow(context, span, move |context, heights| {
+        let blocks = StoredBlock::read_commit(context, *heights.start())?;
+        let wanted = blocks.iter().filter(|stored| heights.contains(&stored.height()));
+        let replies =
+            wanted.filter_map(|stored| reply(context, stored, stored.height() == *heights.end()).transpose());
+        Ok((replies.collect::<Result<_, _>>()?, blocks[0].finality.last))
+    })
+}
+
+/// `read` is given the heights that remain. It returns replies for the first few, and the last that it covered.
+fn follow<T: Send + 'static>(
+    context: &Arc<Context>,
+    span: Span,
+    read: impl Fn(&Context, RangeInclusive<Height>) -> Result<(Vec<T>, Height), Refusal> + Send + Sync + 'static,
+) -> Result<Replies<T>, Refusal> {
+    let (mut next, until) = (Height(span.from_height.max(1)), Height(span.until_height.unwrap_or(u64::MAX)));
+    if until.next() < next {
+        return Err(context.refusal(Cause::Malformed, "the span ends before it starts"));
+    }
+    let (place, context, read) = (context.follower()?, context.clone(), Arc::new(read));
+    Ok(Outlet::spawn(place, |outlet| async move {
+        while next <= until {
+            context.view.reached(next).await;
+            let read = read.clone();
+            let (replies, last) =
+                context.read(Source::Disk, move |context| read(context, next..=until)).await?;
+            for reply in replies {
+                outlet.send(reply).await?;
+            }
+            next = last.next();
+        }
+        Ok(())
+    }))
+}

@@ -1,0 +1,19 @@
+//! Reads of the certified chain. Each waits for its turn, and none runs on the gateway's own thread if it
+//! could wait for a disk or a lock.
+
+mod accounts;
+mod chain;
+pub mod follow;
+mod freshness;
+mod movements;
+mod receipt;
+mod status;
+mod turns;
+
+pub use accounts::accounts;
+pub use chain::{block, handoffs, height_at};
+pub use freshness::{Freshness, Questions, channel as freshness_channel};
+pub use movements::movements;
+pub use receipt::receipt;
+pub use status::status;
+pub use turns::Turns;

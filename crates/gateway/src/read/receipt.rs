@@ -1,0 +1,97 @@
+//! A receipt by id or name.
+
+use std::sync::Arc;
+
+use switchyard_api::receipt_request as wire;
+use switchyard_api::{Cause, ReceiptReply, ReceiptRequest, Refusal};
+use switchyard_replica::Search;
+use switchyard_types::limits::{ID_LATE_MAX, NAME_LIFETIME};
+use switchyard_types::*;
+
+use super::turns::Source;
+use crate::context::Context;
+use crate::stored::{self, StoredBlock, behind, pruned};
+
+/// A receipt counts as this many reads.
+const RECEIPT_TURNS: usize = 8;
+
+/// Only a fresh state can show that there is none.
+pub async fn receipt(context: &Arc<Context>, request: ReceiptRequest) -> Result<ReceiptReply, Refusal> {
+    let (scope, lookup) = parse(request).map_err(|detail| context.refusal(Cause::Malformed, detail))?;
+    let _turn = context.turns.reads.turn(context, RECEIPT_TURNS).await?;
+    let locate = |needed| {
+        let lookup = lookup.clone();
+        context.read(Source::Disk, move |context| locate(context, scope, &lookup, needed))
+    };
+    let height = match locate(Height(0)).await? {
+        Some(height) => Some(height),
+        None => locate(context.fresh_height().await?).await?,
+    };
+    let height = height.ok_or_else(|| context.refusal(Cause::NotFound, "no block holds it so far"))?;
+    context.catch_up(height).await?;
+    let prove = move |context: &Context| {
+        let stored = StoredBlock::read(context, height)?;
+        let position = stored.find(scope, lookup.clone()).expect("it was found there");
+        Ok(stored.prove(position).receipt(&context.view))
+    };
+    context.read(Source::Disk, prove).await
+}
+
+fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {
+    let scope = match request.scope.ok_or("give an account or a member")? {
+        wire::Scope::Account(account) => Scope::Account(AccountId(account)),
+        wire::Scope::Member(member) => {
+            Scope::Member(ValidatorId(member.try_into().map_err(|_| "there is no such member")?))
+        }
+    };
+    let lookup = match request.lookup.ok_or("give an id or a name")? {
+        wire::Lookup::Id(id) => {
+            Lookup::Id(SubmissionId(id[..].try_into().map_err(|_| "an id has 16 bytes")?))
+        }
+        wire::Lookup::Name(label) => Lookup::Name { label, part: request.part },
+    };
+    Ok((scope, lookup))
+}
+
+/// The block that holds it, in a chain that reaches `needed`. The history is searched only for what the
+/// ledger may have forgotten.
+fn locate(
+    context: &Context,
+    scope: Scope,
+    lookup: &Lookup,
+    needed: Height,
+) -> Result<Option<Height>, Refusal> {
+    let history = context.sources.reader.history();
+    let (found, height, time) = {
+        let ledger = context.sources.reader.ledger().read();
+        (ledger.find(scope, lookup), ledger.certified().height, ledger.certified().time)
+    };
+    if found.is_some() {
+        return Ok(found);
+    }
+    if height < needed {
+        return Err(behind(height));
+    }
+    let remembered_until = match lookup {
+        Lookup::Id(id) => id.time() + ID_LATE_MAX,
+        Lookup::Name { .. } => context.sources.genesis.time + NAME_LIFETIME,
+    };
+    if time < remembered_until {
+        return Ok(None);
+    }
+    let tip = history.tip();
+    if tip.height < needed || tip.time < remembered_until {
+        return Err(behind(tip.height));
+    }
+    let (found, is_whole) = match lookup {
+        Lookup::Id(id) => match history.find(scope, *id).map_err(stored::refusal)? {
+            Search::Found(height) => (Some(height), true),
+            search => (None, matches!(search, Search::Absent)),
+        },
+        Lookup::Name { label, part } => {
+            (history.find_name(scope, label, *part).map_err(stored::refusal)?, false)
+        }
+    };
+    let oldest = history.oldest();
+    if found.is_some() || is_whole || oldest <= Height(1) { Ok(found) } else { Err(pruned(oldest)) }
+}

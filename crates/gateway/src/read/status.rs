@@ -1,0 +1,29 @@
+//! This validator's view of itself.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use switchyard_api::{Cause, Refusal, StatusReply};
+
+use crate::NodeStatus;
+use crate::context::Context;
+
+pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
+    let _turn = context.turns.status.turn(context, 1).await?;
+    let starting = || context.refusal(Cause::Behind, "this validator is starting");
+    let NodeStatus { engine, buffers } = (context.sources.status)().ok_or_else(starting)?;
+    let clients = ("clients".to_owned(), context.allowance.held_bytes());
+    let terms = engine.buffered_bytes.iter().cloned().chain(buffers).chain([clients]);
+    let buffers: HashMap<_, _> = terms.map(|(owner, bytes)| (owner, bytes as u64)).collect();
+    Ok(StatusReply {
+        validator: context.config.me.0.into(),
+        network: Bytes::copy_from_slice(&context.network.0),
+        version: env!("CARGO_PKG_VERSION").into(),
+        height: context.view.height().0,
+        oldest_height: context.sources.reader.history().oldest().0,
+        engine_json: serde_json::to_string(&engine).expect("a status is plain data"),
+        buffered_bytes: buffers.values().sum(),
+        buffer_cap_bytes: context.config.buffer_cap_bytes as u64,
+        buffers,
+    })
+}

@@ -1,0 +1,124 @@
+//! How many reads run, how often and where.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use switchyard_api::{Cause, Refusal};
+use switchyard_types::Height;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::context::Context;
+use crate::limits::*;
+use crate::stored::behind;
+
+/// Calls may come this much ahead of an even pace without waiting.
+const BURST: Duration = Duration::from_millis(50);
+
+pub struct Turns {
+    pub(super) reads: Pace,
+    pub(super) status: Pace,
+    /// Apart from other reads, since receipts wait for them after a switch.
+    pub(super) handoffs: Pace,
+    followers: Arc<Semaphore>,
+    disk: Arc<Semaphore>,
+    ledger: Arc<Semaphore>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Source {
+    Disk,
+    Ledger,
+}
+
+impl Turns {
+    pub fn new() -> Self {
+        Self {
+            reads: Pace::new(READS_PER_SECOND_MAX),
+            status: Pace::new(STATUS_READS_PER_SECOND_MAX),
+            handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
+            followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
+            disk: Arc::new(Semaphore::new(DISK_READS_MAX)),
+            ledger: Arc::new(Semaphore::new(LEDGER_READS_MAX)),
+        }
+    }
+}
+
+/// A limit that delays calls before it refuses them: a client that asks in a loop is slowed, where quick
+/// refusals would only make it ask faster.
+pub struct Pace {
+    interval: Duration,
+    next: Mutex<Instant>,
+    open: Semaphore,
+}
+
+impl Pace {
+    fn new(per_second: u32) -> Self {
+        let interval = Duration::from_secs(1) / per_second;
+        Self { interval, next: Mutex::new(Instant::now()), open: Semaphore::new(READS_OPEN_MAX) }
+    }
+
+    /// Waits for `weight` turns. The read is open until the result is dropped.
+    pub async fn turn(&self, context: &Context, weight: usize) -> Result<SemaphorePermit<'_>, Refusal> {
+        let busy = || context.refusal(Cause::Busy, "too many reads are waiting");
+        let open = self.open.try_acquire_many(weight as u32).map_err(|_| busy())?;
+        let now = Instant::now();
+        let turn = self.book(now, weight as u32).ok_or_else(busy)?;
+        if turn > now + BURST {
+            sleep_until(turn - BURST).await;
+        }
+        Ok(open)
+    }
+
+    fn book(&self, now: Instant, weight: u32) -> Option<Instant> {
+        let mut next = self.next.lock();
+        let turn = Some(now.max(*next)).filter(|&turn| turn <= now + READ_WAIT_MAX)?;
+        *next = turn + self.interval * weight;
+        Some(turn)
+    }
+}
+
+impl Context {
+    pub(super) fn follower(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let place = self.turns.followers.clone().try_acquire_owned();
+        place.map_err(|_| self.refusal(Cause::Busy, "too many clients follow this validator"))
+    }
+
+    /// Refuses a height that the validator has not reached.
+    pub(super) fn require(&self, height: Height) -> Result<(), Refusal> {
+        let newest = self.view.height();
+        if height <= newest { Ok(()) } else { Err(behind(newest)) }
+    }
+
+    /// Waits for a height that the ledger or the log has a moment before the view.
+    pub(super) async fn catch_up(&self, height: Height) -> Result<(), Refusal> {
+        timeout(LAG_WAIT_MAX, self.view.reached(height)).await.map_err(|_| behind(self.view.height()))
+    }
+
+    /// Runs `read` on another thread, and again for a while if its source has not reached the view.
+    pub(super) async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        source: Source,
+        read: impl Fn(&Self) -> Result<T, Refusal> + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
+        let threads = match source {
+            Source::Disk => &self.turns.disk,
+            Source::Ledger => &self.turns.ledger,
+        };
+        let (read, deadline) = (Arc::new(read), Instant::now() + LAG_WAIT_MAX);
+        loop {
+            let thread = threads.clone().acquire_owned().await.expect("it is never closed");
+            let (context, read) = (self.clone(), read.clone());
+            let job = tokio::task::spawn_blocking(move || {
+                let _thread = thread;
+                read(&context)
+            });
+            match job.await.map_err(|_| self.refusal(Cause::Behind, "this validator is stopping"))? {
+                Err(refusal) if refusal.cause() == Cause::Behind && Instant::now() < deadline => {}
+                result => return result,
+            }
+            sleep(LAG_POLL_INTERVAL).await;
+        }
+    }
+}

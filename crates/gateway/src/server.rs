@@ -1,0 +1,82 @@
+//! The listener: TLS, health and reflection around the service.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
+use switchyard_api::{DESCRIPTORS, REQUEST_BYTES_MAX};
+use tokio::runtime::Runtime;
+use tonic::service::Routes;
+use tonic::transport::{Certificate, Identity, Server, ServerTlsConfig};
+use tonic_health::ServingStatus;
+use tonic_health::server::{HealthReporter, health_reporter};
+use tower::ServiceExt;
+
+use crate::context::Context;
+use crate::limits::*;
+use crate::service::Service;
+use crate::{StartError, Tls, connection};
+
+pub struct Health(HealthReporter);
+
+impl Health {
+    pub async fn set(&self, serving: bool) {
+        let status = if serving { ServingStatus::Serving } else { ServingStatus::NotServing };
+        for service in ["", SERVICE_NAME] {
+            self.0.set_service_status(service, status).await;
+        }
+    }
+}
+
+/// It serves once `runtime` runs.
+pub fn spawn(runtime: &Runtime, listener: TcpListener, context: &Arc<Context>) -> Result<Health, StartError> {
+    let server = Server::builder()
+        .max_concurrent_streams(CONNECTION_CALLS_MAX)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
+        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    let address = listener.local_addr()?;
+    let server = match &context.config.tls {
+        Some(tls) => server.tls_config(mutual(tls)).map_err(StartError::Tls)?,
+        None if address.ip().is_loopback() => server,
+        None => return Err(StartError::TlsRequired { address }),
+    };
+    let (reporter, health_service) = health_reporter();
+    let health = Health(reporter);
+    runtime.block_on(health.set(false));
+
+    let routes = routes(context).add_service(health_service).prepare();
+    let service = tower::service_fn(move |request| {
+        connection::meter_reads(request, {
+            let routes = routes.clone();
+            |request| routes.oneshot(request)
+        })
+    });
+    listener.set_nonblocking(true)?;
+    let _inside = runtime.enter();
+    let connections = connection::accept(tokio::net::TcpListener::from_std(listener)?);
+    runtime.spawn(async move {
+        if let Err(error) = server.serve_with_incoming(service, connections).await {
+            tracing::error!(%error, "the client API has stopped");
+        }
+    });
+    Ok(health)
+}
+
+fn mutual(tls: &Tls) -> ServerTlsConfig {
+    ServerTlsConfig::new()
+        .identity(Identity::from_pem(&tls.certificate, &tls.key))
+        .client_ca_root(Certificate::from_pem(&tls.client_authority))
+        .timeout(HANDSHAKE_TIME_MAX)
+}
+
+fn routes(context: &Arc<Context>) -> Routes {
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    Routes::new(ValidatorServer::new(Service(context.clone())).max_decoding_message_size(REQUEST_BYTES_MAX))
+        .add_service(reflection().build_v1().expect("the descriptors are generated"))
+        .add_service(reflection().build_v1alpha().expect("the descriptors are generated"))
+}

@@ -1,0 +1,71 @@
+//! The table from each call to its code.
+
+use std::sync::Arc;
+
+use switchyard_api::validator_server::Validator;
+use switchyard_api::*;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::connection::Replies;
+use crate::context::Context;
+use crate::{read, submit};
+
+pub struct Service(pub Arc<Context>);
+
+type Reply<T> = Result<Response<T>, Status>;
+
+fn reply<T>(result: Result<T, Refusal>) -> Reply<T> {
+    Ok(Response::new(result?))
+}
+
+#[tonic::async_trait]
+impl Validator for Service {
+    type SubmitStreamStream = Replies<Answers>;
+    type FollowBlocksStream = Replies<BlockReply>;
+    type FollowCommitsStream = Replies<CommitReply>;
+    type FollowMovementsStream = Replies<Movements>;
+
+    async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
+        reply(submit::call::one(&self.0, request.into_inner().submission).await)
+    }
+
+    async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
+        reply(submit::call::stream(&self.0, request.into_inner()))
+    }
+
+    async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
+        reply(read::accounts(&self.0, request.into_inner()).await)
+    }
+
+    async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
+        reply(read::block(&self.0, request.into_inner()).await)
+    }
+
+    async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
+        reply(read::receipt(&self.0, request.into_inner()).await)
+    }
+
+    async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
+        reply(read::handoffs(&self.0, request.into_inner()).await)
+    }
+
+    async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
+        reply(read::height_at(&self.0, request.into_inner()).await)
+    }
+
+    async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
+        reply(read::status(&self.0).await)
+    }
+
+    async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
+        reply(read::follow::blocks(&self.0, request.into_inner()))
+    }
+
+    async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
+        reply(read::follow::commits(&self.0, request.into_inner()))
+    }
+
+    async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
+        reply(read::movements(&self.0, request.into_inner()))
+    }
+}

@@ -1,0 +1,118 @@
+//! Answers from a fresh commit. Only this validator's own batches are decoded.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use switchyard_api::{Cause, Refusal};
+use switchyard_types::*;
+
+use super::Retries;
+use super::pending::PendingBatch;
+use super::ticket::{Ticket, conflict};
+use crate::Stage;
+use crate::context::Context;
+use crate::stored::Proof;
+use crate::view::EncodedFinality;
+
+pub fn answer(
+    context: &Context,
+    retries: &Retries,
+    commit: &Commit,
+    finality: &Arc<EncodedFinality>,
+    committed_at: Instant,
+) {
+    for Step { batches, execution, .. } in &commit.steps {
+        let answerer = Answerer { context, retries, execution, finality };
+        for (place, (batch, &start)) in batches.iter().zip(&execution.starts).enumerate() {
+            if place >= execution.batches_used as usize {
+                // The epoch ended within it, and the engine orders it again for the sake of the rest.
+                context.pending.visit(batch.id(), |pending| answerer.answer_batch(batch, start, pending));
+            } else if let Some(mut pending) = context.pending.take(batch.id()) {
+                answerer.answer_batch(batch, start, &mut pending);
+                (context.sources.observe)(Stage::Ordering, committed_at - pending.since);
+                (context.sources.observe)(Stage::Answering, committed_at.elapsed());
+            }
+        }
+    }
+}
+
+struct Answerer<'a> {
+    context: &'a Context,
+    retries: &'a Retries,
+    execution: &'a Execution,
+    finality: &'a Arc<EncodedFinality>,
+}
+
+impl Answerer<'_> {
+    fn answer_batch(&self, batch: &Batch, start: BatchStart, pending: &mut PendingBatch) {
+        let mut cursor = Cursor::new(self.execution, start);
+        let fates = &self.execution.fates[start.fates as usize..];
+        for (place, ((submission, encoding), &fate)) in batch.submissions().zip(fates).enumerate() {
+            let weight = submission.content.weight();
+            let proof = (fate == Fate::Included).then(|| cursor.next(encoding, weight, self.finality));
+            for ticket in pending.copies.iter_mut().filter_map(|slots| slots[place].take()) {
+                match &proof {
+                    Some(proof) => ticket.answer(Ok(proof.clone())),
+                    None => self.answer_excluded(ticket, fate),
+                }
+            }
+        }
+    }
+
+    fn answer_excluded(&self, ticket: Ticket, fate: Fate) {
+        let refusal = |cause, detail| Refusal::new(cause, self.finality.last.0, detail);
+        let refusal = match fate {
+            Fate::Included => unreachable!("an included submission has a proof"),
+            Fate::Duplicate { first } => return self.retries.duplicate(self.context, ticket, first),
+            Fate::Late => return self.retries.late(self.context, ticket, self.finality.last),
+            Fate::Conflict { first } => conflict(first),
+            Fate::Early => {
+                refusal(Cause::Early, "the time in its id is ahead of the network's: check the clock")
+            }
+            Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account that it debits does not exist"),
+            Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
+            Fate::OutOfOrder => refusal(Cause::OutOfOrder, "the part before it is not in a block"),
+            Fate::Full => refusal(Cause::Full, "the table of ids, or the member's quota of names, is full"),
+        };
+        ticket.refuse(refusal);
+    }
+}
+
+/// Walks the included submissions of one execution.
+struct Cursor<'a> {
+    execution: &'a Execution,
+    block: usize,
+    /// Entries and transfers so far, from the start of that block.
+    position: u32,
+    index: u32,
+    outcomes: &'a [Outcome],
+}
+
+impl<'a> Cursor<'a> {
+    fn new(execution: &'a Execution, start: BatchStart) -> Self {
+        let outcomes = &execution.outcomes[start.outcomes as usize..];
+        Self { execution, block: 0, position: start.entries, index: start.outcomes, outcomes }
+    }
+
+    fn next(&mut self, submission: &[u8], weight: usize, finality: &Arc<EncodedFinality>) -> Proof {
+        let Execution { headers, trees, .. } = self.execution;
+        while self.position >= headers[self.block].entries {
+            self.position -= headers[self.block].entries;
+            self.index -= headers[self.block].transfers;
+            self.block += 1;
+        }
+        let (height, path) = (headers[self.block].height, trees[self.block].path(self.position));
+        let outcomes = self.outcomes.split_off(..weight).expect("each transfer has an outcome");
+        // An `Inclusion`, without encoding the submission again.
+        let mut inclusion = Vec::with_capacity(submission.len() + weight + size_of_val(&path[..]) + 32);
+        let write = |bytes: &mut Vec<u8>| {
+            borsh::to_writer(&mut *bytes, &(height, self.position))?;
+            bytes.extend_from_slice(submission);
+            borsh::to_writer(bytes, &(self.index, outcomes, path))
+        };
+        write(&mut inclusion).expect("writing to memory cannot fail");
+        self.position += 1;
+        self.index += weight as u32;
+        Proof { height, inclusion: inclusion.into(), finality: finality.clone() }
+    }
+}

@@ -1,0 +1,150 @@
+//! The two calls that submit.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_api::*;
+use switchyard_types::Height;
+use switchyard_types::limits::BATCH_BYTES_MAX;
+use tokio::sync::mpsc::{self, UnboundedSender};
+use tonic::{Status, Streaming};
+
+use super::door::StreamId;
+use super::ticket::{Reply, Ticket};
+use super::{BEHIND, BUSY};
+use crate::connection::{Outlet, Replies};
+use crate::context::Context;
+use crate::limits::*;
+
+pub async fn one(context: &Context, submission: Bytes) -> Result<ReceiptReply, Refusal> {
+    let (replies, mut received) = mpsc::unbounded_channel();
+    Entrance::new(context, replies).admit(vec![submission]);
+    let stopping = || context.refusal(Cause::OutcomeUnknown, "this validator is stopping");
+    Ok(received.recv().await.ok_or_else(stopping)?.result?.receipt(&context.view))
+}
+
+pub fn stream(context: &Arc<Context>, requests: Streaming<Submissions>) -> Result<Replies<Answers>, Refusal> {
+    let place = context.submit_streams.clone().try_acquire_owned();
+    let place = place.map_err(|_| context.refusal(Cause::Busy, "too many streams are open"))?;
+    Ok(Outlet::spawn(place, |outlet| serve(context.clone(), requests, outlet)))
+}
+
+/// Reads nothing while answers wait to be sent, so a client that does not read cannot add to them.
+async fn serve(
+    context: Arc<Context>,
+    mut requests: Streaming<Submissions>,
+    outlet: Outlet<Answers>,
+) -> Result<(), Status> {
+    let (replies, mut received) = mpsc::unbounded_channel();
+    let mut entrance = Some(Entrance::new(&context, replies));
+    let mut writer = Writer { outlet, carried: VecDeque::new(), message: Answers::default(), bytes: 0 };
+    loop {
+        tokio::select! {
+            biased;
+            reply = received.recv() => {
+                let Some(reply) = reply else { return Ok(()) };
+                writer.write(reply).await?;
+                while let Ok(reply) = received.try_recv() {
+                    writer.write(reply).await?;
+                }
+                writer.flush().await?;
+            }
+            request = requests.message(), if entrance.is_some() => match (request?, &mut entrance) {
+                (Some(request), _) if request.submissions.len() > MESSAGE_SUBMISSIONS_MAX => {
+                    let detail = format!("a message holds up to {MESSAGE_SUBMISSIONS_MAX} submissions");
+                    return Err(context.refusal(Cause::TooLarge, detail).into());
+                }
+                (Some(request), Some(entrance)) => entrance.admit(request.submissions),
+                _ => entrance = None,
+            }
+        }
+    }
+}
+
+/// Numbers one stream's submissions, and refuses those that need no checking to be refused.
+struct Entrance<'a> {
+    context: &'a Context,
+    stream: StreamId,
+    next_number: u64,
+    replies: UnboundedSender<Reply>,
+}
+
+impl<'a> Entrance<'a> {
+    fn new(context: &'a Context, replies: UnboundedSender<Reply>) -> Self {
+        Self { context, stream: context.door.new_stream(), next_number: 0, replies }
+    }
+
+    fn admit(&mut self, submissions: Vec<Bytes>) {
+        let behind = self.context.door.room().is_none();
+        let mut tickets = Vec::with_capacity(submissions.len());
+        for submission in submissions {
+            let number = self.next_number;
+            self.next_number += 1;
+            match self.ticket(number, submission, behind) {
+                Ok(ticket) => tickets.push(ticket),
+                Err(refusal) => drop(self.replies.send(Reply { number, result: Err(refusal), _held: None })),
+            }
+        }
+        for ticket in self.context.door.push(self.stream, tickets) {
+            ticket.refuse(self.context.refusal(Cause::Busy, BUSY));
+        }
+    }
+
+    fn ticket(&self, number: u64, submission: Bytes, behind: bool) -> Result<Ticket, Refusal> {
+        let (context, bytes) = (self.context, submission.len());
+        if bytes > BATCH_BYTES_MAX {
+            let detail = format!("a submission holds up to {BATCH_BYTES_MAX} bytes, not {bytes}");
+            return Err(context.refusal(Cause::TooLarge, detail));
+        }
+        if behind {
+            return Err(context.refusal(Cause::Behind, BEHIND));
+        }
+        let held = context.allowance.take(bytes + ANSWER_OVERHEAD_BYTES);
+        let held = held.ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;
+        Ok(Ticket { number, submission, held, replies: self.replies.clone() })
+    }
+}
+
+/// Packs answers into messages.
+struct Writer {
+    outlet: Outlet<Answers>,
+    /// The last height of each finality that the client still keeps, oldest first.
+    carried: VecDeque<Height>,
+    message: Answers,
+    bytes: usize,
+}
+
+impl Writer {
+    async fn write(&mut self, reply: Reply) -> Result<(), Status> {
+        let result = match reply.result {
+            Ok(proof) => {
+                if !self.carried.iter().rev().any(|&last| last == proof.finality.last) {
+                    // A new finality may push out one that an earlier answer needs.
+                    self.flush().await?;
+                    if self.carried.len() == STREAM_FINALITIES_KEPT {
+                        self.carried.pop_front();
+                    }
+                    self.carried.push_back(proof.finality.last);
+                    self.message.finalities.push(proof.finality.bytes.clone());
+                }
+                self.bytes += proof.inclusion.len();
+                answer::Result::Inclusion(proof.inclusion)
+            }
+            Err(refusal) => {
+                self.bytes += size_of::<Answer>() + refusal.detail.len();
+                answer::Result::Refusal(refusal)
+            }
+        };
+        self.message.answers.push(Answer { number: reply.number, result: Some(result) });
+        if self.bytes >= ANSWERS_BYTES_TARGET { self.flush().await } else { Ok(()) }
+    }
+
+    async fn flush(&mut self) -> Result<(), Status> {
+        if self.message.answers.is_empty() {
+            return Ok(());
+        }
+        self.bytes = 0;
+        self.outlet.send(std::mem::take(&mut self.message)).await
+    }
+}

@@ -1,0 +1,142 @@
+//! Where submissions wait for their batch: a short queue for each stream.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use parking_lot::{Condvar, Mutex};
+use switchyard_types::limits::BATCH_BYTES_MAX;
+
+use super::ticket::Ticket;
+use crate::limits::*;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(u64);
+
+#[derive(Default)]
+pub struct Door {
+    queues: Mutex<Queues>,
+    changed: Condvar,
+    /// The bytes that the engine would take now; none while it is behind.
+    room: Mutex<Option<usize>>,
+    streams: AtomicU64,
+}
+
+#[derive(Default)]
+struct Queues {
+    backlogs: HashMap<StreamId, Backlog>,
+    bytes: usize,
+    closed: bool,
+}
+
+#[derive(Default)]
+struct Backlog {
+    waiting: VecDeque<(Instant, Ticket)>,
+    bytes: usize,
+}
+
+/// At most one batch's worth.
+#[derive(Default)]
+pub struct Cut {
+    /// One run for each stream, in that stream's order.
+    pub runs: Vec<Vec<Ticket>>,
+    pub first_arrival: Option<Instant>,
+    /// Those that have waited too long for room.
+    pub overdue: Vec<Ticket>,
+}
+
+impl Door {
+    pub fn new_stream(&self) -> StreamId {
+        StreamId(self.streams.fetch_add(1, Relaxed))
+    }
+
+    pub fn room(&self) -> Option<usize> {
+        *self.room.lock()
+    }
+
+    /// Returns the room as it was.
+    pub fn set_room(&self, room: Option<usize>) -> Option<usize> {
+        std::mem::replace(&mut self.room.lock(), room)
+    }
+
+    /// Stands in until the engine next says how much room it has.
+    pub fn use_room(&self, bytes: usize) {
+        if let Some(room) = &mut *self.room.lock() {
+            *room = room.saturating_sub(bytes);
+        }
+    }
+
+    pub fn close(&self) {
+        self.queues.lock().closed = true;
+        self.changed.notify_one();
+    }
+
+    /// Returns the tickets unless the stream's backlog has room for them.
+    pub fn push(&self, stream: StreamId, tickets: Vec<Ticket>) -> Vec<Ticket> {
+        let bytes: usize = tickets.iter().map(|ticket| ticket.submission.len()).sum();
+        let mut queues = self.queues.lock();
+        let backlog_bytes = queues.backlogs.get(&stream).map_or(0, |backlog| backlog.bytes);
+        if tickets.is_empty() || backlog_bytes + bytes > BACKLOG_BYTES_MAX {
+            return tickets;
+        }
+        let (was_empty, now) = (queues.backlogs.is_empty(), Instant::now());
+        let backlog = queues.backlogs.entry(stream).or_default();
+        backlog.waiting.extend(tickets.into_iter().map(|ticket| (now, ticket)));
+        backlog.bytes += bytes;
+        queues.bytes += bytes;
+        let wake = was_empty || queues.bytes >= BATCH_BYTES_MAX;
+        drop(queues);
+        if wake {
+            self.changed.notify_one();
+        }
+        Vec::new()
+    }
+
+    /// Waits for a submission, and then until `due` or a full batch. None once the door is closed.
+    pub fn cut(&self, due: Instant) -> Option<Cut> {
+        let mut queues = self.queues.lock();
+        self.changed.wait_while(&mut queues, |queues| !queues.closed && queues.backlogs.is_empty());
+        if Instant::now() < due {
+            let has_space = |queues: &mut Queues| !queues.closed && queues.bytes < BATCH_BYTES_MAX;
+            self.changed.wait_while_until(&mut queues, has_space, due);
+        }
+        (!queues.closed).then(|| queues.cut(self.room().unwrap_or(0), Instant::now()))
+    }
+}
+
+impl Queues {
+    /// The smallest backlogs go first, so that a large file does not delay single transfers.
+    fn cut(&mut self, room: usize, now: Instant) -> Cut {
+        let mut backlogs: Vec<_> = self.backlogs.iter_mut().collect();
+        backlogs.sort_unstable_by_key(|(stream, backlog)| (backlog.bytes, **stream));
+        let (mut cut, mut taken) = (Cut::default(), 0);
+        for (_, backlog) in backlogs {
+            let reserved = if backlog.bytes > ROOM_RESERVED_BYTES { ROOM_RESERVED_BYTES } else { 0 };
+            let bytes_max = room.saturating_sub(reserved).min(BATCH_BYTES_MAX);
+            let mut run = Vec::new();
+            while let Some((arrival, ticket)) = backlog.pop_if(|_, bytes| taken + bytes <= bytes_max) {
+                taken += ticket.submission.len();
+                cut.first_arrival = Some(cut.first_arrival.map_or(arrival, |first| first.min(arrival)));
+                run.push(ticket);
+            }
+            cut.runs.extend(Some(run).filter(|run| !run.is_empty()));
+            while let Some((_, ticket)) = backlog.pop_if(|arrival, _| now > arrival + ROOM_WAIT_MAX) {
+                cut.overdue.push(ticket);
+            }
+        }
+        self.backlogs.retain(|_, backlog| !backlog.waiting.is_empty());
+        self.bytes = self.backlogs.values().map(|backlog| backlog.bytes).sum();
+        cut
+    }
+}
+
+impl Backlog {
+    fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<(Instant, Ticket)> {
+        let first =
+            self.waiting.pop_front_if(|(arrival, ticket)| wanted(*arrival, ticket.submission.len()))?;
+        self.bytes -= first.1.submission.len();
+        Some(first)
+    }
+}

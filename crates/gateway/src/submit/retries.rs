@@ -1,0 +1,134 @@
+//! First receipts for submissions that come again. This work has threads and limits of its own, and
+//! shares nothing with settlement but the disk.
+
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+use std::{io, thread};
+
+use switchyard_api::{Cause, Refusal};
+use switchyard_replica::Search;
+use switchyard_types::*;
+
+use super::ticket::{Ticket, conflict};
+use crate::allowance::{Allowance, Held};
+use crate::context::Context;
+use crate::limits::*;
+use crate::stored::{self, Proof, StoredBlock};
+
+pub struct Retries {
+    duplicates: Queue,
+    searches: Queue,
+}
+
+struct Queue {
+    jobs: mpsc::Sender<Job>,
+    allowance: Arc<Allowance>,
+}
+
+struct Job {
+    ticket: Ticket,
+    /// The history must reach it before the job can be done.
+    height: Height,
+    _held: Held,
+}
+
+type Resolve = fn(&mut Finder, &Content, Height) -> Result<Proof, Refusal>;
+
+impl Retries {
+    pub fn start(context: &Arc<Context>) -> io::Result<Self> {
+        Ok(Self {
+            duplicates: Queue::start(context, "retries", RETRY_BYTES_MAX, Finder::duplicate)?,
+            searches: Queue::start(context, "searches", SEARCH_BYTES_MAX, Finder::late)?,
+        })
+    }
+
+    pub(super) fn duplicate(&self, context: &Context, ticket: Ticket, first: Height) {
+        self.duplicates.push(context, ticket, first);
+    }
+
+    /// The block at `certified` is past the submission's window.
+    pub(super) fn late(&self, context: &Context, ticket: Ticket, certified: Height) {
+        self.searches.push(context, ticket, certified);
+    }
+}
+
+impl Queue {
+    fn start(context: &Arc<Context>, name: &str, bytes_max: usize, resolve: Resolve) -> io::Result<Self> {
+        let (jobs, received) = mpsc::channel();
+        let finder = Finder { context: context.clone(), commit: Vec::new() };
+        thread::Builder::new().name(name.into()).spawn(move || finder.run(received, resolve))?;
+        Ok(Self { jobs, allowance: Allowance::new(bytes_max) })
+    }
+
+    fn push(&self, context: &Context, ticket: Ticket, height: Height) {
+        match self.allowance.take(ticket.submission.len() + ANSWER_OVERHEAD_BYTES) {
+            Some(_held) => {
+                self.jobs.send(Job { ticket, height, _held }).expect("the thread outlives its queue")
+            }
+            None => ticket.refuse(context.refusal(Cause::Busy, "too many retries wait for their receipts")),
+        }
+    }
+}
+
+struct Finder {
+    context: Arc<Context>,
+    /// The blocks last read.
+    commit: Vec<StoredBlock>,
+}
+
+impl Finder {
+    /// Jobs are taken in order of height, so the more that wait, the more of them share each read.
+    fn run(mut self, received: mpsc::Receiver<Job>, resolve: Resolve) {
+        while let Ok(first) = received.recv() {
+            let mut jobs: Vec<_> = [first].into_iter().chain(received.try_iter()).collect();
+            jobs.sort_by_key(|job| job.height);
+            let deadline = Instant::now() + LAG_WAIT_MAX;
+            for Job { ticket, height, _held } in jobs.into_iter().filter(|job| !job.ticket.is_abandoned()) {
+                while self.context.sources.reader.history().tip().height < height && Instant::now() < deadline
+                {
+                    thread::sleep(LAG_POLL_INTERVAL);
+                }
+                let result = resolve(&mut self, &ticket.decode().content, height);
+                ticket.answer(result);
+            }
+            self.commit.clear();
+        }
+    }
+
+    /// The ledger tells a retry from a conflict by a short hash, so the contents are compared again here.
+    fn duplicate(&mut self, content: &Content, first: Height) -> Result<Proof, Refusal> {
+        let stored = self.block(first)?;
+        let mut lookups = [Lookup::Id(content.id)].into_iter().chain(stored::name_of(content));
+        let is_same = |&position: &usize| {
+            let first = &stored.block.entries[position].submission.content;
+            first.name == content.name && first.action == content.action
+        };
+        let position = lookups.find_map(|lookup| stored.find(content.scope(), lookup)).filter(is_same);
+        position.map(|position| stored.prove(position)).ok_or_else(|| conflict(first))
+    }
+
+    fn late(&mut self, content: &Content, certified: Height) -> Result<Proof, Refusal> {
+        let refusal = |cause, detail| Refusal::new(cause, certified.0, detail);
+        match self.context.sources.reader.history().find(content.scope(), content.id) {
+            Ok(Search::Found(first)) => self.duplicate(content, first),
+            Ok(Search::Absent) => {
+                Err(refusal(Cause::Expired, "its window has passed, and no block holds it"))
+            }
+            Ok(Search::Unsure) | Err(_) => Err(refusal(
+                Cause::OutcomeUnknown,
+                "its window has passed, and this validator lacks some of the window's blocks",
+            )),
+        }
+    }
+
+    /// The submission is known to be in this block, so a failure must not read as if it had had no effect.
+    fn block(&mut self, height: Height) -> Result<&StoredBlock, Refusal> {
+        if !self.commit.iter().any(|stored| stored.height() == height) {
+            self.commit = StoredBlock::read_commit(&self.context, height).map_err(|refusal| {
+                let detail = format!("its receipt is in block {height}, but {}", refusal.detail);
+                self.context.refusal(Cause::OutcomeUnknown, detail)
+            })?;
+        }
+        Ok(self.commit.iter().find(|stored| stored.height() == height).expect("it was just read"))
+    }
+}

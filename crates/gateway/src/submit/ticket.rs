@@ -1,0 +1,48 @@
+//! A submission that is owed an answer.
+
+use bytes::Bytes;
+use switchyard_api::{Cause, Refusal};
+use switchyard_types::{Height, Submission};
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::allowance::Held;
+use crate::stored::Proof;
+
+pub struct Ticket {
+    /// Its number on its stream.
+    pub number: u64,
+    pub submission: Bytes,
+    pub held: Held,
+    /// Bounded by `held`.
+    pub replies: UnboundedSender<Reply>,
+}
+
+pub struct Reply {
+    pub number: u64,
+    pub result: Result<Proof, Refusal>,
+    pub _held: Option<Held>,
+}
+
+impl Ticket {
+    pub fn answer(self, result: Result<Proof, Refusal>) {
+        // A client that has gone finds the outcome by sending the submission again.
+        self.replies.send(Reply { number: self.number, result, _held: Some(self.held) }).ok();
+    }
+
+    pub fn refuse(self, refusal: Refusal) {
+        self.answer(Err(refusal));
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.replies.is_closed()
+    }
+
+    /// Panics unless its form has been checked.
+    pub fn decode(&self) -> Submission {
+        Submission::read(&mut &self.submission[..]).expect("its form was checked at intake")
+    }
+}
+
+pub fn conflict(first: Height) -> Refusal {
+    Refusal::new(Cause::Conflict, first.0, format!("block {first} has this id or name with other contents"))
+}

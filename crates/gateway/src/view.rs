@@ -1,0 +1,86 @@
+//! The end of the certified chain, in the form in which clients are sent it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use switchyard_types::*;
+use tokio::sync::watch;
+
+use crate::limits::RECENT_FINALITIES_MAX;
+
+/// The [`Finality`] of all the blocks of one commit, encoded once for every client.
+pub struct EncodedFinality {
+    pub epoch: EpochNumber,
+    pub first: Height,
+    pub last: Height,
+    pub bytes: Bytes,
+}
+
+impl EncodedFinality {
+    /// None if the commit has no block.
+    pub fn of(commit: &Commit) -> Option<Arc<Self>> {
+        let (first, last) = (commit.headers().next()?.height, commit.headers().next_back()?.height);
+        let bytes = encode(&commit.finality(first)?).into();
+        Some(Arc::new(Self { epoch: commit.epoch, first, last, bytes }))
+    }
+}
+
+/// Nothing above its height is sent to a client, so its handoffs cover every proof that is sent.
+pub struct View {
+    height: watch::Sender<Height>,
+    handoffs: Mutex<Vec<Bytes>>,
+    recent: Mutex<VecDeque<Arc<EncodedFinality>>>,
+}
+
+impl View {
+    pub fn new(height: Height, handoffs: &[Handoff]) -> Self {
+        let view =
+            Self { height: watch::Sender::new(height), handoffs: Mutex::default(), recent: Mutex::default() };
+        view.jump(height, handoffs);
+        view
+    }
+
+    pub fn jump(&self, height: Height, handoffs: &[Handoff]) {
+        *self.handoffs.lock() = handoffs.iter().map(|handoff| encode(handoff).into()).collect();
+        self.height.send_replace(height);
+    }
+
+    pub fn advance(&self, finality: Arc<EncodedFinality>, handoff: Option<Handoff>) {
+        self.handoffs.lock().extend(handoff.map(|handoff| encode(&handoff).into()));
+        let mut recent = self.recent.lock();
+        if recent.len() == RECENT_FINALITIES_MAX {
+            recent.pop_front();
+        }
+        self.height.send_replace(finality.last);
+        recent.push_back(finality);
+    }
+
+    pub fn height(&self) -> Height {
+        *self.height.borrow()
+    }
+
+    pub async fn reached(&self, height: Height) {
+        self.height.subscribe().wait_for(|&newest| newest >= height).await.expect("the view is borrowed");
+    }
+
+    pub fn recent_finality(&self, height: Height) -> Option<Arc<EncodedFinality>> {
+        let covers = |finality: &&Arc<EncodedFinality>| (finality.first..=finality.last).contains(&height);
+        self.recent.lock().iter().rfind(covers).cloned()
+    }
+
+    /// Up to `count` handoffs from the one that ends `epoch`, and the current epoch.
+    pub fn handoffs(&self, epoch: EpochNumber, count: usize) -> (Vec<Bytes>, EpochNumber) {
+        let handoffs = self.handoffs.lock();
+        let wanted = handoffs.iter().skip(epoch.0.saturating_sub(1) as usize).take(count);
+        (wanted.cloned().collect(), EpochNumber(handoffs.len() as u64 + 1))
+    }
+
+    /// The encoding of a [`Receipt`], from those of its parts.
+    pub fn receipt(&self, finality: &EncodedFinality, inclusion: &[u8]) -> Bytes {
+        let (handoffs, _) = self.handoffs(EpochNumber(1), finality.epoch.0 as usize - 1);
+        let count = (handoffs.len() as u32).to_le_bytes();
+        [&count[..], &handoffs.concat(), &finality.bytes, inclusion].concat().into()
+    }
+}
