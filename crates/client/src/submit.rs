@@ -74,7 +74,11 @@ impl Client {
                 pipeline = Pipeline::default();
                 self.link(validator).send(part.bytes.clone())
             };
-            let confirmation = self.confirm(part, prefer, send).await?;
+            let confirmation = self.confirm(part, prefer, send).await.map_err(|error| match error {
+                // A copy may have gone ahead.
+                Error::Unavailable { detail } if place > 0 => Error::Unknown { last: None, detail },
+                error => error,
+            })?;
             prefer = Some(confirmation.validator);
             confirmed(confirmation);
         }

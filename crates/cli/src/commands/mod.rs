@@ -5,13 +5,18 @@ mod audit;
 mod balance;
 mod bench;
 mod block;
+mod credits;
 mod demo;
+mod evidence;
 mod genesis;
 mod init;
 mod keygen;
 mod node;
 mod receipt;
+mod statement;
 mod status;
+mod submit;
+mod switch;
 mod testnet;
 mod transfer;
 mod validator;
@@ -39,6 +44,11 @@ pub enum Command {
     Block(block::Args),
     Account(account::Args),
     Validator(validator::Args),
+    Submit(submit::Args),
+    Statement(statement::Args),
+    Credits(credits::Args),
+    Switch(switch::Args),
+    Evidence(evidence::Args),
     // Founding a network.
     Keygen(keygen::Args),
     Genesis(genesis::Args),
@@ -46,7 +56,7 @@ pub enum Command {
 }
 
 impl Command {
-    /// `json` is for the one command that reports before it ends.
+    /// `json` is for the commands that report before they end.
     pub fn run(self, json: bool) -> Result<Report, Failure> {
         match self {
             Self::Demo(args) => block_on(demo::run(args)),
@@ -62,6 +72,11 @@ impl Command {
             Self::Block(args) => block_on(block::run(args)),
             Self::Account(args) => block_on(account::run(args)),
             Self::Validator(args) => block_on(validator::run(args)),
+            Self::Submit(args) => block_on(submit::run(args)),
+            Self::Statement(args) => block_on(statement::run(args)),
+            Self::Credits(args) => block_on(credits::run(args, json)),
+            Self::Switch(args) => block_on(switch::run(args)),
+            Self::Evidence(args) => block_on(evidence::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Genesis(args) => genesis::run(args),
             Self::Init(args) => init::run(args),

@@ -1,6 +1,10 @@
 //! What the commands for a network's users share.
 
 pub mod document;
+pub mod holder;
+pub mod job;
+pub mod motion_file;
+pub mod payment_file;
 pub mod receipts;
 pub mod signing;
 pub mod table;

@@ -1,0 +1,121 @@
+use std::collections::HashMap;
+use std::io::Write;
+
+use serde_json::{Value, json};
+use switchyard_client::{Client, Error, Holder, Movement, Proofs};
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::holder::HolderOptions;
+use crate::user::table::{Table, Untrusted};
+use crate::user::values::show_time;
+
+const COLUMNS: [&str; 8] = ["time", "height", "index", "id", "from", "to", "amount", "reference"];
+
+/// Follow incoming payments from a height, as CSV. Whole blocks are checked, so none can be left out
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    holder: HolderOptions,
+    /// The first block to read. To resume, give the last height printed and skip the indexes that you have
+    #[arg(long, value_name = "H")]
+    from_height: Height,
+    /// Stop after this block. Without it, --json prints one object for each credit, a line each
+    #[arg(long, value_name = "H")]
+    until_height: Option<Height>,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
+    let client = args.net.connect()?;
+    let holder = args.holder.holder(&client.network().genesis)?;
+    let mut payees = Payees { client: &client, holder, members: HashMap::new() };
+    let mut follower = client.follow(args.from_height);
+    let mut gathered = Vec::new();
+    let mut reader_remains = json || print(&Table::new(&COLUMNS).into_text());
+    while reader_remains && args.until_height.is_none_or(|last| follower.next_height() <= last) {
+        let next_height = follower.next_height();
+        let resumable = |error| Failure::from(error).with("next_height", next_height);
+        let Block { header, entries } = follower.next().await.map_err(resumable)?.block;
+        let movements = entries.iter().flat_map(|entry| Movement::all_in(entry, &header));
+        let credits =
+            payees.keep_credits(movements.filter(|movement| movement.outcome.is_success()).collect());
+        let credits = credits.await.map_err(resumable)?;
+        match (json, args.until_height) {
+            (false, _) => reader_remains = print(&as_csv(&credits)),
+            (true, None) => {
+                reader_remains =
+                    print(&credits.iter().map(|credit| format!("{}\n", as_json(credit))).collect::<String>())
+            }
+            (true, Some(_)) => gathered.extend(credits.iter().map(as_json)),
+        }
+    }
+    Ok(Report::new("", json!({"credits": gathered, "next_height": follower.next_height()})))
+}
+
+/// Whether anyone still reads the output.
+fn print(lines: &str) -> bool {
+    std::io::stdout().write_all(lines.as_bytes()).is_ok()
+}
+
+fn as_csv(credits: &[Movement]) -> String {
+    let mut table = Table::headless();
+    for Movement { header, index, id, transfer: Transfer { from, to, amount, reference }, .. } in credits {
+        table.push((
+            show_time(header.time),
+            header.height,
+            index,
+            id.to_string(),
+            from,
+            to,
+            amount,
+            Untrusted(reference),
+        ));
+    }
+    table.into_text()
+}
+
+fn as_json(Movement { header, index, id, transfer, .. }: &Movement) -> Value {
+    json!({
+        "time": show_time(header.time), "height": header.height, "index": index, "id": id.to_string(),
+        "from": transfer.from, "to": transfer.to, "amount": transfer.amount, "reference": transfer.reference,
+    })
+}
+
+struct Payees<'a> {
+    client: &'a Client,
+    holder: Holder,
+    /// Of accounts opened after the genesis. An account never changes its member.
+    members: HashMap<AccountId, ValidatorId>,
+}
+
+impl Payees<'_> {
+    async fn keep_credits<'m>(&mut self, mut settled: Vec<Movement<'m>>) -> Result<Vec<Movement<'m>>, Error> {
+        match self.holder {
+            Holder::Account(account) => settled.retain(|movement| movement.transfer.to == account),
+            Holder::Member(member) => {
+                self.look_up(settled.iter().map(|movement| movement.transfer.to)).await?;
+                settled.retain(|movement| self.member_of(movement.transfer.to) == Some(member));
+            }
+        }
+        Ok(settled)
+    }
+
+    fn member_of(&self, account: AccountId) -> Option<ValidatorId> {
+        self.client.network().member_of(account).or_else(|| self.members.get(&account).copied())
+    }
+
+    async fn look_up(&mut self, accounts: impl Iterator<Item = AccountId>) -> Result<(), Error> {
+        let mut new: Vec<_> = accounts.filter(|account| self.member_of(*account).is_none()).collect();
+        new.sort_unstable();
+        new.dedup();
+        if !new.is_empty() {
+            let states = self.client.accounts(&new, None, Proofs::Checked).await?.accounts;
+            self.members.extend(new.into_iter().zip(states.iter().map(|state| state.member)));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+mod draft;
+mod now;
+mod prospects;
+mod submit;
+
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::report::Report;
+
+/// Change the agreement protocol, by a motion that members approve
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    Propose(draft::ProposeArgs),
+    Approve(draft::ApproveArgs),
+    Show(submit::ShowArgs),
+    Submit(submit::SubmitArgs),
+    Cancel(draft::CancelArgs),
+    Now(now::Args),
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    match args.step {
+        Step::Propose(args) => draft::propose(args).await,
+        Step::Approve(args) => draft::approve(args),
+        Step::Show(args) => submit::show(args).await,
+        Step::Submit(args) => submit::submit(args).await,
+        Step::Cancel(args) => draft::cancel(args).await,
+        Step::Now(args) => now::run(args).await,
+    }
+}
+
+/// Which protocol, and from when.
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("when").required(true)))]
+struct Target {
+    /// The protocol to switch to
+    #[arg(long, value_name = "PROTOCOL", value_parser = protocol)]
+    to: (&'static str, FaultModel),
+    /// The first block under the new protocol
+    #[arg(long, value_name = "H", group = "when")]
+    at_height: Option<Height>,
+    /// The same, counted from the newest block
+    #[arg(long, value_name = "K", group = "when", value_parser = clap::value_parser!(u64).range(1..))]
+    in_blocks: Option<u64>,
+}
+
+impl Target {
+    /// The motion itself takes a block, so the switch is at least two blocks away.
+    fn switch(&self, newest: Height) -> Switch {
+        let counted = self.in_blocks.map(|blocks| Height(newest.0.saturating_add(blocks.max(2))));
+        let height = self.at_height.or(counted).expect("the group is required");
+        Switch { protocol: self.to.0.into(), model: self.to.1, height }
+    }
+}
+
+fn protocol(name: &str) -> Result<(&'static str, FaultModel), String> {
+    let all = switchyard_modules::all();
+    let found =
+        all.iter().find(|protocol| protocol.name == name).map(|protocol| (protocol.name, protocol.model));
+    found.ok_or_else(|| {
+        format!("expected one of {}", all.iter().map(|protocol| protocol.name).collect::<Vec<_>>().join(", "))
+    })
+}
+
+fn approvals_needed(genesis: &Genesis) -> usize {
+    genesis.committee().quorum(FaultModel::Byzantine)
+}

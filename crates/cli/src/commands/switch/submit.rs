@@ -1,0 +1,102 @@
+//! Setting a motion against the running network.
+
+use std::path::PathBuf;
+
+use serde_json::json;
+use switchyard_client::now;
+use switchyard_types::*;
+
+use super::{approvals_needed, prospects};
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::motion_file::MotionFile;
+use crate::user::receipts::describe_motion;
+use crate::user::signing::{self, OperatorOptions};
+use crate::user::values::show_time;
+
+/// List a motion's approvals, who can run its protocol, and when the switch would come
+#[derive(clap::Args)]
+pub struct ShowArgs {
+    /// Copies of one motion, whose approvals are joined
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+/// Have an approved motion ordered, if enough validators are live and can run its protocol
+#[derive(clap::Args)]
+pub struct SubmitArgs {
+    #[command(flatten)]
+    motion: ShowArgs,
+    #[command(flatten)]
+    operator: OperatorOptions,
+}
+
+pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
+    let client = args.net.connect()?;
+    let genesis = &client.network().genesis;
+    let MotionFile { motion, approvals, .. } = MotionFile::load_all(&args.files, genesis)?;
+    let (switch, needed) = (&motion.switch, approvals_needed(genesis));
+    let newest = client.latest_header().await?;
+    let support = client.support(switch, &newest).await?;
+    let (state, comment) =
+        match prospects::obstacle(&motion, &newest, &prospects::running(&client, &newest).await?) {
+            _ if !motion.cancel && newest.pending_switch.as_ref() == Some(switch) => {
+                ("pending", "it has been ordered".into())
+            }
+            Some((outcome, reason)) => (outcome.name(), reason),
+            None if approvals.len() < needed => ("open", "it needs more approvals".into()),
+            None => ("approved", "any member can submit it".into()),
+        };
+    let missing = genesis.committee().validators().filter(|member| !approvals.contains_key(member));
+    let mut text = format!(
+        "motion      {}\nstate       {state}: {comment}\napprovals   {} of the {needed} needed{}\nvalidators  {}\n",
+        describe_motion(&motion),
+        approvals.len(),
+        prospects::listed("missing", missing),
+        prospects::describe_support(&client, switch, &support),
+    );
+    let mut json = json!({
+        "protocol": switch.protocol, "model": switch.model, "height": switch.height, "cancel": motion.cancel,
+        "state": state, "chain_height": newest.height,
+        "approvals": approvals.len(), "approvals_needed": needed, "approved_by": approvals.keys().collect::<Vec<_>>(),
+        "able": support.able.iter().collect::<Vec<_>>(), "able_needed": support.needed,
+    });
+    if ["pending", "open", "approved"].contains(&state) {
+        let wait = prospects::time_to(&client, switch.height, &newest).await;
+        let (time, proviso) = (
+            show_time(now() + wait),
+            if newest.pending_switch.is_some() { "" } else { ", if submitted now" },
+        );
+        text += &format!(
+            "expected    in about {} s, at {time}{proviso}; the chain is at {}\n",
+            wait.as_secs(),
+            newest.height
+        );
+        (json["expected_in_s"], json["expected_at"]) = (json!(wait.as_secs_f64()), json!(time));
+    }
+    Ok(Report::new(text, json))
+}
+
+pub async fn submit(SubmitArgs { motion: args, operator }: SubmitArgs) -> Result<Report, Failure> {
+    let client = args.net.connect()?;
+    let genesis = &client.network().genesis;
+    let file = MotionFile::load_all(&args.files, genesis)?;
+    let operator = operator.operator(genesis, Some(ValidatorId(0)))?;
+    let (approvals, needed) = (file.approvals.len(), approvals_needed(genesis));
+    if approvals < needed {
+        let message = format!("the motion has {approvals} of the {needed} approvals that it needs");
+        return Err(Failure::refused(Outcome::NotApproved.name(), message));
+    }
+    let newest = client.latest_header().await?;
+    prospects::require_open(&client, &file.motion, &newest).await?;
+    if !file.motion.cancel {
+        prospects::require_support(&client, &file.motion.switch, &newest).await?;
+    }
+    let mut summary =
+        signing::order(&client, operator, None, MemberOrder::Switch(Box::new(file.approved()))).await?;
+    summary.json["switch"] = json!(file.motion.switch);
+    Ok(summary.report())
+}
