@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use switchyard_engine::budget::CAP_BYTES_DEFAULT;
-use switchyard_types::ValidatorId;
+use switchyard_types::{Genesis, ValidatorId};
 
 use crate::NodeError;
 
@@ -19,8 +19,8 @@ pub struct Config {
     pub validator: ValidatorId,
     pub genesis: PathBuf,
     pub key: PathBuf,
-    /// How far this validator has signed. It belongs with the key, not with the data.
-    pub mark: PathBuf,
+    /// Holds the file `mark`: how far this validator has signed. It belongs with the key, not with the data.
+    pub mark_folder: PathBuf,
     pub data: PathBuf,
     pub pid: PathBuf,
     /// Every validator's `host:port` in the order of the genesis, this one's included.
@@ -30,10 +30,14 @@ pub struct Config {
     /// Threads that check clients' signatures in peers' batches.
     #[serde(default = "verifiers_default")]
     pub verifiers: NonZeroUsize,
-    /// Prunes history beyond this size. Without it, history is kept whole.
-    pub retain_history_mib: Option<NonZeroU64>,
+    /// The least time between two batches that are not full. The default grows with the network.
+    pub batch_interval_us: Option<u32>,
+    /// Without it, history is kept whole.
+    pub prune_after_seconds: Option<NonZeroU64>,
+    #[serde(default)]
+    pub log_level: LogLevel,
     pub listen: Listen,
-    /// Required unless the API listens on loopback or this is a test network.
+    /// Required unless the API listens on loopback.
     pub api_tls: Option<ApiTls>,
     pub test: Option<TestSettings>,
 }
@@ -44,6 +48,15 @@ pub struct Listen {
     pub peer: SocketAddr,
     pub api: SocketAddr,
     pub http: SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    Warn,
+    #[default]
+    Info,
+    Debug,
 }
 
 /// PEM files.
@@ -81,13 +94,15 @@ impl Config {
             validator,
             genesis,
             key: "validator.key".into(),
-            mark: "mark".into(),
+            mark_folder: ".".into(),
             data: "data".into(),
             pid: "pid".into(),
             peers,
             buffer_cap_mib: buffer_cap_mib_default(),
             verifiers: verifiers_default(),
-            retain_history_mib: None,
+            batch_interval_us: None,
+            prune_after_seconds: None,
+            log_level: LogLevel::default(),
             listen,
             api_tls: None,
             test: None,
@@ -105,8 +120,24 @@ impl Config {
         (self.buffer_cap_mib as usize) << 20
     }
 
+    pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {
+        let members = genesis.members.len();
+        if self.validator.index() >= members {
+            return Err(NodeError::UnknownValidator { validator: self.validator, members });
+        }
+        if self.peers.len() != members {
+            return Err(NodeError::PeerCount { addresses: self.peers.len(), members });
+        }
+        let has_port =
+            |address: &str| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if let Some(address) = self.peers.iter().find(|address| !has_port(address)) {
+            return Err(NodeError::PeerAddress { address: address.clone() });
+        }
+        if self.test.is_some() && genesis.test.is_none() { Err(NodeError::NotTestNetwork) } else { Ok(()) }
+    }
+
     pub(crate) fn within(mut self, folder: &Path) -> Self {
-        let own = [&mut self.genesis, &mut self.key, &mut self.mark, &mut self.data, &mut self.pid];
+        let own = [&mut self.genesis, &mut self.key, &mut self.mark_folder, &mut self.data, &mut self.pid];
         let tls = self.api_tls.iter_mut();
         let tls = tls.flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]);
         let test = self.test.iter_mut().flat_map(|test| test.account_keys.iter_mut().chain(&mut test.wan));

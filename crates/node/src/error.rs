@@ -1,7 +1,14 @@
 //! Why a validator did not start, or stopped.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+
+use switchyard_engine::Halt;
+use switchyard_engine::budget::CapTooSmall;
+use switchyard_gateway::StartError;
+use switchyard_replica::{ReplicaError, StoreError};
+use switchyard_types::ValidatorId;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -9,12 +16,39 @@ pub enum NodeError {
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("{} is not a valid {kind}: {reason}", path.display())]
     Content { kind: &'static str, path: PathBuf, reason: String },
+    #[error(transparent)]
+    NetworkFile(#[from] switchyard_client::FileError),
+    #[error("`validator` is {validator}, but the genesis has {members} members, counted from 0")]
+    UnknownValidator { validator: ValidatorId, members: usize },
+    #[error("`peers` lists {addresses} addresses, but the genesis has {members} members")]
+    PeerCount { addresses: usize, members: usize },
+    #[error("`peers` lists {address:?}, which is not host:port")]
+    PeerAddress { address: String },
+    #[error("the [test] settings are for test networks, and this genesis is not one")]
+    NotTestNetwork,
+    #[error("{0}: set `buffer_cap_mib` to at least {mib}", mib = .0.needed_bytes.div_ceil(1 << 20))]
+    Cap(#[from] CapTooSmall),
+    #[error("another validator process is using {}: stop it first", path.display())]
+    InUse { path: PathBuf },
+    #[error("cannot listen on {address}, which is `listen.{setting}`: {cause}")]
+    Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Gateway(#[from] StartError),
+    #[error("the validator's storage failed: {0}")]
+    Storage(#[from] ReplicaError),
+    #[error("the validator halted: {0}")]
+    Halted(#[from] Halt),
+    #[error("the system refused a thread, a socket or a timer: {0}")]
+    System(#[from] io::Error),
 }
 
 impl NodeError {
     /// Whether the operator's input is at fault, rather than the machine or the network.
     pub fn is_bad_input(&self) -> bool {
-        matches!(self, Self::File { .. } | Self::Content { .. })
+        !matches!(
+            self,
+            Self::InUse { .. } | Self::Listen { .. } | Self::Storage(_) | Self::Halted(_) | Self::System(_)
+        )
     }
 
     pub(crate) fn file(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
@@ -23,5 +57,11 @@ impl NodeError {
 
     pub(crate) fn content<E: ToString>(kind: &'static str, path: &Path) -> impl FnOnce(E) -> Self {
         move |error| Self::Content { kind, path: path.into(), reason: error.to_string() }
+    }
+}
+
+impl From<StoreError> for NodeError {
+    fn from(error: StoreError) -> Self {
+        Self::Storage(error.into())
     }
 }

@@ -1,20 +1,103 @@
 //! A validator's folder: its first set-up, and the files that it reads at each start.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::path::Path;
+use std::fs::{self, File, TryLockError};
+use std::io::{BufReader, Read, Write};
+use std::path::{Path, PathBuf};
 
-use switchyard_types::Genesis;
+use switchyard_gateway::Tls;
+use switchyard_replica::Disks;
+use switchyard_transport::Wan;
+use switchyard_types::*;
 
-use crate::{CONFIG_FILE, Config, NodeError};
+use crate::{ApiTls, CONFIG_FILE, Config, NodeError};
 
 /// Writes `config.toml`, the mark and the data of a validator that has never signed. The key file and the
 /// genesis file are the caller's to write.
-pub fn set_up(folder: &Path, config: &Config, _genesis: &Genesis) -> Result<(), NodeError> {
+pub fn set_up(folder: &Path, config: &Config, genesis: &Genesis) -> Result<(), NodeError> {
     fs::create_dir_all(folder).map_err(NodeError::file("create the validator's folder", folder))?;
     let path = folder.join(CONFIG_FILE);
     let text = toml::to_string_pretty(config).map_err(NodeError::content("configuration", &path))?;
     File::create_new(&path)
         .and_then(|mut file| file.write_all(text.as_bytes()))
-        .map_err(NodeError::file("write the configuration", &path))
+        .map_err(NodeError::file("write the configuration", &path))?;
+    let Config { data, mark_folder, .. } = config.clone().within(folder);
+    Ok(switchyard_replica::set_up(&Disks::real(&data, &mark_folder)?, genesis)?)
+}
+
+/// This process's sole use of a key and a data folder. The locks end with the process, however it ends.
+pub(crate) struct Tenancy {
+    pub disks: Disks,
+    pid_file: PathBuf,
+    _key_lock: File,
+}
+
+impl Tenancy {
+    pub fn claim(config: &Config) -> Result<Self, NodeError> {
+        let _key_lock = lock(&config.key)?;
+        let disks = Disks::real(&config.data, &config.mark_folder)?;
+        fs::write(&config.pid, format!("{}\n", std::process::id()))
+            .map_err(NodeError::file("write the pid file", &config.pid))?;
+        Ok(Self { disks, pid_file: config.pid.clone(), _key_lock })
+    }
+}
+
+impl Drop for Tenancy {
+    fn drop(&mut self) {
+        fs::remove_file(&self.pid_file).ok();
+    }
+}
+
+fn lock(path: &Path) -> Result<File, NodeError> {
+    let file = File::open(path).map_err(NodeError::file("take a lock", path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(NodeError::InUse { path: path.into() }),
+        Err(TryLockError::Error(cause)) => Err(NodeError::file("take a lock", path)(cause)),
+    }
+}
+
+pub(crate) fn read_wan(path: &Path) -> Result<Wan, NodeError> {
+    let text = fs::read_to_string(path).map_err(NodeError::file("read the wide-area network", path))?;
+    Wan::parse(&text).map_err(NodeError::content("wide-area network", path))
+}
+
+pub(crate) fn read_tls(files: &ApiTls) -> Result<Tls, NodeError> {
+    let read = |action, path: &Path| fs::read(path).map_err(NodeError::file(action, path));
+    Ok(Tls {
+        certificate: read("read the API's certificate", &files.certificate)?,
+        key: read("read the API's key", &files.key)?,
+        client_authority: read("read the API's client authority", &files.client_authority)?,
+    })
+}
+
+/// The accounts of the genesis, in order.
+pub(crate) fn opening_accounts<'a>(
+    genesis: &'a Genesis,
+    key_file: Option<&'a Path>,
+) -> Result<Box<dyn Iterator<Item = Account> + 'a>, NodeError> {
+    let Some((test, path)) = genesis.test.zip(key_file) else {
+        return Ok(Box::new((0..).map_while(|account| genesis.account(AccountId(account)))));
+    };
+    let open = || File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
+    let (bytes, file) = open().map_err(NodeError::file("read the accounts' keys", path))?;
+    if bytes != u64::from(test.accounts) * size_of::<PublicKey>() as u64 {
+        let reason = format!("{bytes} bytes are not {} keys", test.accounts);
+        return Err(NodeError::content("file of accounts' keys", path)(reason));
+    }
+    let mut file = BufReader::new(file);
+    Ok(Box::new((0..test.accounts).map(move |account| {
+        let mut key = PublicKey([0; 32]);
+        file.read_exact(&mut key.0).expect("the file's length was checked");
+        test.account(genesis.committee(), AccountId(account), key)
+    })))
+}
+
+/// Two conflicting certificates prove that too many validators lied, so they outlive the process.
+pub(crate) fn keep_fork(config: &Config, epoch: EpochNumber, certificates: &[Certificate; 2]) {
+    let path = config.mark_folder.join(format!("fork-in-epoch-{epoch}"));
+    let write = |mut file: File| file.write_all(&encode(certificates)).and_then(|()| file.sync_all());
+    match File::create(&path).and_then(write) {
+        Ok(()) => tracing::error!(path = %path.display(), "kept both certificates as evidence"),
+        Err(error) => tracing::error!(%error, ?certificates, "cannot keep the certificates as evidence"),
+    }
 }

@@ -1,16 +1,31 @@
-//! One validator as a process: its configuration, threads, metrics and HTTP pages.
+//! One validator as a process. It makes no decisions: it carries the engine's outputs to the threads that
+//! do the work, and their results back.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | `consensus` | the engine, and the links to the peers |
+//! | `connector` | dials, accepts and authenticates peers |
+//! | `verifier` | checks the signatures in peers' batches |
+//! | `executor` | runs the ledger |
+//! | `log` | appends and syncs |
+//! | `chores` | the mark, snapshots and pruning |
+//! | `history` | answers peers from disk |
+//! | `monitor` | HTTP and signals |
+//!
+//! The gateway has its own.
 
 mod config;
+mod consensus;
 mod error;
 mod folder;
+mod mailbox;
+mod monitor;
+mod start;
+mod workers;
 
 pub use config::*;
 pub use error::NodeError;
 pub use folder::set_up;
+pub use monitor::allocations::Counting;
+pub use start::run;
 pub use switchyard_transport::{Wan, WanError};
-
-/// Runs a validator until SIGTERM, SIGINT or a failure. `vouched` is the operator's word that the disk is
-/// current. It starts its own threads and runtime, so call it outside any other runtime.
-pub fn run(config_path: &std::path::Path, _vouched: bool) -> Result<(), NodeError> {
-    Config::load(config_path).map(drop)
-}

@@ -1,0 +1,164 @@
+//! What operators can see of a running validator. Nothing here can hold up the consensus thread for longer
+//! than a pointer swap.
+
+pub mod allocations;
+mod health;
+mod http;
+mod metrics;
+mod recorder;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use serde::Serialize;
+use switchyard_engine::EngineStatus;
+use switchyard_gateway::NodeStatus;
+use switchyard_types::*;
+use tracing::Level;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+
+use self::allocations::Allocations;
+pub use self::http::serve;
+pub use self::recorder::Recorder;
+use crate::{Config, LogLevel};
+
+/// Beyond this, lines are dropped rather than make a thread wait for a slow disk.
+const LOG_LINES_MAX: usize = 4_096;
+
+type Label = [(&'static str, &'static str); 1];
+
+/// Where a transfer's time goes. `docs/monitoring.md` says where each starts and ends.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    Intake,
+    Proposal,
+    Certificate,
+    Ordering,
+    Receipt,
+    Check,
+    Execute,
+    Fsync,
+}
+
+impl Stage {
+    const NAMES: [&str; 8] =
+        ["intake", "proposal", "certificate", "ordering", "receipt", "check", "execute", "fsync"];
+}
+
+impl From<switchyard_gateway::Stage> for Stage {
+    fn from(stage: switchyard_gateway::Stage) -> Self {
+        match stage {
+            switchyard_gateway::Stage::Intake => Self::Intake,
+            switchyard_gateway::Stage::Ordering => Self::Ordering,
+            switchyard_gateway::Stage::Answering => Self::Receipt,
+        }
+    }
+}
+
+/// The consensus thread's view at one moment.
+pub struct Snapshot {
+    taken: Instant,
+    engine: EngineStatus,
+    totals: Totals,
+    links: switchyard_transport::Counters,
+    /// Why dialling failed, for each peer.
+    link_failures: Vec<Option<String>>,
+    transport_bytes: [(&'static str, usize); 3],
+    client_bytes: usize,
+    log_backlog_bytes: usize,
+}
+
+/// Since this process started.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    blocks: u64,
+    transfers: u64,
+    longest_turn: Duration,
+}
+
+/// One second, for the status page.
+#[derive(Clone, Copy, Serialize)]
+struct Sample {
+    time: Timestamp,
+    transfers_per_s: f64,
+    /// From an own batch's submission to its commit.
+    p50_ms: Option<f64>,
+    p99_ms: Option<f64>,
+}
+
+impl Snapshot {
+    pub fn node_status(&self) -> NodeStatus {
+        let buffers = self.transport_bytes.map(|(owner, bytes)| (owner.to_owned(), bytes)).into();
+        NodeStatus { engine: self.engine.clone(), buffers }
+    }
+
+    /// Every term of the buffer cap.
+    fn buffers(&self) -> impl Iterator<Item = (&str, usize)> {
+        let engine = self.engine.buffered_bytes.iter().map(|(owner, bytes)| (owner.as_str(), *bytes));
+        engine.chain(self.transport_bytes).chain([("clients", self.client_bytes)])
+    }
+}
+
+pub struct Monitor {
+    me: ValidatorId,
+    genesis: Arc<Genesis>,
+    network: NetworkId,
+    buffer_cap_bytes: usize,
+    stages: Family<Label, Histogram>,
+    turns: Histogram,
+    allocations: Family<Label, Counter>,
+    snapshot: Mutex<Option<Arc<Snapshot>>>,
+    samples: Mutex<VecDeque<Sample>>,
+}
+
+impl Monitor {
+    pub fn new(config: &Config, genesis: &Arc<Genesis>) -> Self {
+        // Four buckets to a doubling, from 0.1 ms to 6.5 s, so that a quantile is good to a tenth.
+        let fine = || Histogram::new(exponential_buckets(1e-4, 2f64.powf(0.25), 65));
+        Self {
+            me: config.validator,
+            genesis: genesis.clone(),
+            network: genesis.id(),
+            buffer_cap_bytes: config.buffer_cap_bytes(),
+            stages: Family::new_with_constructor(fine),
+            turns: Histogram::new(exponential_buckets(1e-5, 2.0, 18)),
+            allocations: Family::default(),
+            snapshot: Mutex::default(),
+            samples: Mutex::default(),
+        }
+    }
+
+    pub fn observe(&self, stage: Stage, time: Duration) {
+        self.stages.get_or_create(&[("stage", Stage::NAMES[stage as usize])]).observe(time.as_secs_f64());
+    }
+
+    /// Counts those of the calling thread.
+    pub fn allocations(&self, thread: &'static str) -> Allocations {
+        Allocations::new(self.allocations.get_or_create_owned(&[("thread", thread)]))
+    }
+
+    /// None until the engine has first run.
+    pub fn snapshot(&self) -> Option<Arc<Snapshot>> {
+        self.snapshot.lock().clone()
+    }
+}
+
+/// One JSON object a line, on standard error. Dropping the guard writes the last lines.
+pub fn start_logging(level: LogLevel) -> WorkerGuard {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_MAX).thread_name("logger");
+    let (writer, guard) = queue.finish(std::io::stderr());
+    let level = match level {
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+    };
+    let subscriber = tracing_subscriber::fmt().json().flatten_event(true).with_max_level(level);
+    // A program that embeds the validator may have set its own.
+    subscriber.with_writer(writer).try_init().ok();
+    guard
+}

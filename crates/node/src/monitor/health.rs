@@ -1,0 +1,54 @@
+//! Whether a validator is alive, and whether clients should use it.
+
+use std::time::Duration;
+
+use switchyard_engine::Phase;
+
+use super::Snapshot;
+
+/// The consensus thread publishes a snapshot ten times a second.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+const WAITING_MAX: Duration = Duration::from_secs(5);
+/// A busy network is always a few blocks ahead of some of its validators.
+const LAG_BLOCKS_MAX: u64 = 200;
+
+/// Why the process should be restarted, if it should.
+pub fn fault(snapshot: Option<&Snapshot>) -> Option<String> {
+    let silence = snapshot?.taken.elapsed();
+    (silence > SILENCE_MAX).then(|| format!("the consensus thread has not run for {} s", silence.as_secs()))
+}
+
+/// Empty when the validator is ready.
+pub fn reasons(snapshot: Option<&Snapshot>) -> Vec<String> {
+    let Some(Snapshot { engine, .. }) = snapshot else { return vec!["starting: reading its disk".into()] };
+    let mut reasons = Vec::from_iter(fault(snapshot));
+    match &engine.phase {
+        Phase::Recovering { reports, reports_needed } if reports < reports_needed => {
+            reasons.push(format!(
+                "recovering: {reports} of the {reports_needed} peers that it needs have reported"
+            ));
+        }
+        Phase::Recovering { .. } => {
+            reasons.push("recovering: fetching the blocks that its peers hold".into())
+        }
+        Phase::Following { reason } => reasons.push(format!("following until it is readmitted: {reason}")),
+        Phase::Voting => {}
+    }
+    if engine.voters < engine.quorum {
+        reasons.push(format!(
+            "no quorum: in touch with {} voters of the {} needed",
+            engine.voters, engine.quorum
+        ));
+    }
+    if engine.network_height.0.saturating_sub(engine.height.0) > LAG_BLOCKS_MAX {
+        reasons.push(format!(
+            "behind: at height {}, and the network at {}",
+            engine.height, engine.network_height
+        ));
+    }
+    let waiting = Duration::from_micros(engine.waiting_us);
+    if waiting > WAITING_MAX {
+        reasons.push(format!("stalled: work has waited {} s with nothing certified", waiting.as_secs()));
+    }
+    reasons
+}

@@ -1,0 +1,133 @@
+//! The read-only HTTP server. Its thread also waits for the signals that stop the validator.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use super::{Monitor, health, metrics};
+use crate::mailbox::Mailbox;
+
+const CONNECTIONS_MAX: usize = 64;
+/// Each connection carries one request.
+const CONNECTION_TIME_MAX: Duration = Duration::from_secs(5);
+const REQUEST_BYTES_MAX: usize = 16 << 10;
+/// Bounds the processor time that a storm of requests can take.
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(4);
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Response = hyper::Response<Full<Bytes>>;
+
+/// Serves until the returned value is dropped.
+pub fn serve(
+    listener: std::net::TcpListener,
+    monitor: Arc<Monitor>,
+    mailbox: Mailbox,
+) -> io::Result<impl Sized> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let context = runtime.enter();
+    listener.set_nonblocking(true)?;
+    runtime.spawn(accept_all(TcpListener::from_std(listener)?, monitor));
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signal, mailbox) = (signal(kind)?, mailbox.clone());
+        runtime.spawn(async move {
+            signal.recv().await;
+            mailbox.stop(Ok(()));
+        });
+    }
+    drop(context);
+    let (running, stopped) = oneshot::channel::<()>();
+    std::thread::Builder::new().name("monitor".into()).spawn(move || runtime.block_on(stopped).ok())?;
+    Ok(running)
+}
+
+async fn accept_all(listener: TcpListener, monitor: Arc<Monitor>) {
+    let mut connections = JoinSet::new();
+    loop {
+        if connections.len() == CONNECTIONS_MAX {
+            connections.join_next().await;
+        }
+        match listener.accept().await {
+            Ok((socket, _)) => drop(connections.spawn(converse(socket, monitor.clone()))),
+            Err(error) => tracing::debug!(%error, "cannot accept an HTTP connection"),
+        }
+        tokio::time::sleep(ACCEPT_INTERVAL).await;
+    }
+}
+
+async fn converse(socket: TcpStream, monitor: Arc<Monitor>) {
+    let service = service_fn(|request| std::future::ready(Ok::<_, Infallible>(answer(&monitor, &request))));
+    let mut server = http1::Builder::new();
+    server.keep_alive(false).half_close(true).max_buf_size(REQUEST_BYTES_MAX);
+    tokio::time::timeout(CONNECTION_TIME_MAX, server.serve_connection(TokioIo::new(socket), service))
+        .await
+        .ok();
+}
+
+fn answer<B>(monitor: &Monitor, request: &Request<B>) -> Response {
+    if !matches!(*request.method(), Method::GET | Method::HEAD) {
+        return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "these pages are read-only\n");
+    }
+    match request.uri().path() {
+        "/" => respond(StatusCode::OK, "text/html; charset=utf-8", include_str!("page/index.html")),
+        "/page.css" => respond(StatusCode::OK, "text/css", include_str!("page/page.css")),
+        "/page.js" => respond(StatusCode::OK, "text/javascript; charset=utf-8", include_str!("page/page.js")),
+        "/status.json" => respond(StatusCode::OK, "application/json", status(monitor)),
+        "/metrics" => respond(StatusCode::OK, OPEN_METRICS, metrics::render(monitor)),
+        "/livez" => verdict("alive\n", Vec::from_iter(health::fault(monitor.snapshot().as_deref()))),
+        "/readyz" => verdict("ready\n", health::reasons(monitor.snapshot().as_deref())),
+        _ => respond(StatusCode::NOT_FOUND, TEXT, "not found: try /, /metrics, /livez or /readyz\n"),
+    }
+}
+
+fn verdict(good: &'static str, reasons: Vec<String>) -> Response {
+    if reasons.is_empty() {
+        respond(StatusCode::OK, TEXT, good)
+    } else {
+        respond(StatusCode::SERVICE_UNAVAILABLE, TEXT, reasons.join("\n") + "\n")
+    }
+}
+
+fn status(monitor: &Monitor) -> String {
+    let (snapshot, samples) = (monitor.snapshot(), monitor.samples.lock().clone());
+    let snapshot = snapshot.as_deref();
+    let status = json!({
+        "validator": monitor.me,
+        "network": { "name": monitor.genesis.name, "id": monitor.network },
+        "members": Vec::from_iter(monitor.genesis.members.iter().map(|member| &member.name)),
+        "version": env!("CARGO_PKG_VERSION"),
+        "reasons": health::reasons(snapshot),
+        "engine": snapshot.map(|snapshot| &snapshot.engine),
+        "link_failures": snapshot.map(|snapshot| &snapshot.link_failures),
+        "buffers": snapshot.map(|snapshot| Vec::from_iter(snapshot.buffers())),
+        "buffer_cap_bytes": monitor.buffer_cap_bytes,
+        "samples": samples,
+    });
+    status.to_string()
+}
+
+fn respond(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    hyper::Response::builder()
+        .status(status)
+        .header(CONTENT_TYPE, content_type)
+        .header(CACHE_CONTROL, "no-store")
+        .header(X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .header(CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'")
+        .body(Full::new(body.into()))
+        .expect("the headers are constants")
+}

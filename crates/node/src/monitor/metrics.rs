@@ -1,0 +1,152 @@
+//! `/metrics`, built afresh for each request from the newest snapshot.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
+use switchyard_engine::{EngineStatus, PeerStatus, Phase};
+
+use super::{Monitor, Snapshot, health};
+
+pub fn render(monitor: &Monitor) -> String {
+    let mut registry = Registry::default();
+    process(&mut registry);
+    let mut page = Page(registry.sub_registry_with_prefix("switchyard"));
+    let snapshot = monitor.snapshot();
+    page.gauge(
+        "ready",
+        "1 when /readyz answers 200",
+        u8::from(health::reasons(snapshot.as_deref()).is_empty()),
+    );
+    page.gauge("buffer_cap_bytes", "The cap on buffered messages", monitor.buffer_cap_bytes as f64);
+    page.0.register("stage_seconds", "Time in each stage of a transfer's path", monitor.stages.clone());
+    page.0.register("consensus_turn_seconds", "Time from waking to sleeping", monitor.turns.clone());
+    page.0.register("allocations", "Heap allocations by thread", monitor.allocations.clone());
+    if let Some(snapshot) = &snapshot {
+        let labels = [
+            ("validator", monitor.me.to_string()),
+            ("network", monitor.network.to_string()),
+            ("version", env!("CARGO_PKG_VERSION").into()),
+            ("protocol", snapshot.engine.protocol.clone()),
+        ];
+        page.0.register("validator", "Who this is, and what it runs", Info::new(labels));
+        page.chain(&snapshot.engine);
+        page.peers(&snapshot.engine.peers);
+        page.work(snapshot);
+        page.links(snapshot);
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to memory cannot fail");
+    text
+}
+
+fn process(registry: &mut Registry) {
+    let processor = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    registry.register("process_cpu_seconds", "Processor time", ConstCounter::new(processor.as_secs_f64()));
+    if let Some(bytes) = resident_bytes() {
+        Page(registry).gauge("process_resident_memory_bytes", "Resident memory", bytes as f64);
+    }
+}
+
+fn resident_bytes() -> Option<usize> {
+    let pages: usize = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size())
+}
+
+struct Page<'a>(&'a mut Registry);
+
+impl Page<'_> {
+    fn chain(&mut self, engine: &EngineStatus) {
+        let switch_height = engine.pending_switch.as_ref().map_or(0, |switch| switch.height.0);
+        self.gauge("height", "The newest certified block", engine.height.0 as f64);
+        self.gauge("network_height", "The height that enough peers claim", engine.network_height.0 as f64);
+        self.gauge("epoch", "The current epoch", engine.epoch.0 as f64);
+        self.gauge("round", "The protocol's view, term or round", engine.round.0 as f64);
+        self.gauge("leader", "The leader, or -1", engine.leader.map_or(-1, |leader| i32::from(leader.0)));
+        self.gauge("pending_switch_height", "Where a switch takes effect, or 0", switch_height as f64);
+        self.gauge("voting", "1 while this validator votes", u8::from(engine.phase == Phase::Voting));
+        self.gauge("voters", "Live voting validators", engine.voters as f64);
+        self.gauge("quorum", "Voters that a certificate needs", engine.quorum as f64);
+        self.gauge(
+            "waiting_seconds",
+            "How long work has waited for a certificate",
+            engine.waiting_us as f64 / 1e6,
+        );
+        self.gauge("equivocations", "Proofs held of conflicting votes", engine.evidence.len() as f64);
+        self.counter("leader_changes", "Changes of leader", engine.counters.leader_changes);
+        self.counter("proposals", "Proposals that this validator made", engine.counters.proposals_made);
+        self.counter("batches_fetched", "Batches that had to be asked for", engine.counters.batches_fetched);
+        self.counter("frames_refused", "Frames past their sender's share", engine.counters.frames_dropped);
+    }
+
+    fn peers(&mut self, peers: &[PeerStatus]) {
+        let mut family = |name, help, value: fn(&PeerStatus) -> Option<f64>| {
+            let values = peers.iter().filter_map(|peer| Some((peer.validator.to_string(), value(peer)?)));
+            self.gauges(name, help, "peer", values);
+        };
+        family("peer_live", "1 if connected and heard from lately", |peer| Some(u8::from(peer.live).into()));
+        family("peer_round_trip_seconds", "The round trip", |peer| Some(peer.round_trip_us? as f64 / 1e6));
+        family("peer_clock_skew_seconds", "Its clock less the network's", |peer| {
+            Some(peer.clock_skew_us as f64 / 1e6)
+        });
+        family("peer_offences", "Its messages that broke a rule", |peer| Some(peer.offences as f64));
+    }
+
+    fn work(&mut self, snapshot: &Snapshot) {
+        let Snapshot { totals, log_backlog_bytes, .. } = *snapshot;
+        let owners = snapshot.buffers().map(|(owner, bytes)| (owner.to_owned(), bytes as f64));
+        let buffered_bytes: usize = snapshot.buffers().map(|(_, bytes)| bytes).sum();
+        self.gauges("buffer_bytes", "Buffered messages by owner", "owner", owners);
+        self.gauge("buffered_bytes", "All buffered messages", buffered_bytes as f64);
+        self.gauge("log_backlog_bytes", "Records that wait for the disk", log_backlog_bytes as f64);
+        self.gauge(
+            "consensus_pause_max_seconds",
+            "The longest turn so far",
+            totals.longest_turn.as_secs_f64(),
+        );
+        self.counter("blocks", "Blocks committed", totals.blocks);
+        self.counter("transfers", "Transfers committed, settled or refused", totals.transfers);
+    }
+
+    fn links(&mut self, snapshot: &Snapshot) {
+        let links = snapshot.links;
+        self.counter("frames_received", "Frames from peers", links.frames_received);
+        self.counter("frames_sent", "Frames queued for peers", links.frames_sent);
+        self.counter("frames_unsent", "Frames past their receiver's share", links.frames_dropped);
+        self.counter("received_bytes", "Bytes from peers", links.bytes_received);
+        self.counter("sent_bytes", "Bytes queued for peers", links.bytes_sent);
+        self.counter(
+            "turns_throttled",
+            "Turns of peers past their share of the processor",
+            links.turns_throttled,
+        );
+        self.counter("links_lost", "Links that went down", links.links_lost);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {
+        self.0.register(name, help, ConstGauge::new(value.into()));
+    }
+
+    fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl Iterator<Item = (String, f64)>,
+    ) {
+        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        for (key, value) in values {
+            family.get_or_create(&[(label, key)]).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+}

@@ -1,0 +1,142 @@
+//! The consensus thread's side of the monitor: it follows own batches, and publishes snapshots.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use switchyard_engine::EngineStatus;
+use switchyard_transport::Transport;
+use switchyard_types::*;
+
+use super::allocations::Allocations;
+use super::{Monitor, Sample, Snapshot, Stage, Totals};
+use crate::consensus::wall_clock;
+
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const SAMPLES_MAX: usize = 600;
+/// The engine gives up on a batch sooner.
+const FOLLOWED_MAX: Duration = Duration::from_secs(90);
+
+struct Journey {
+    submitted: Instant,
+    proposed: Option<Instant>,
+}
+
+pub struct Recorder {
+    monitor: Arc<Monitor>,
+    allocations: Allocations,
+    own_batches: HashMap<BatchId, Journey>,
+    totals: Totals,
+    next_snapshot: Instant,
+    /// When the last sample was taken, and the total of transfers then.
+    sampled: (Instant, u64),
+    waits: Vec<Duration>,
+}
+
+impl Recorder {
+    pub fn new(monitor: Arc<Monitor>) -> Self {
+        let now = Instant::now();
+        Self {
+            allocations: monitor.allocations("consensus"),
+            monitor,
+            own_batches: HashMap::new(),
+            totals: Totals::default(),
+            next_snapshot: now,
+            sampled: (now, 0),
+            waits: Vec::new(),
+        }
+    }
+
+    /// When to call [`Self::publish`].
+    pub fn deadline(&self) -> Instant {
+        self.next_snapshot
+    }
+
+    pub fn turned(&mut self, busy: Duration) {
+        self.monitor.turns.observe(busy.as_secs_f64());
+        self.totals.longest_turn = self.totals.longest_turn.max(busy);
+    }
+
+    pub fn submitted(&mut self, batch: BatchId) {
+        self.own_batches.insert(batch, Journey { submitted: Instant::now(), proposed: None });
+    }
+
+    /// A proposal is logged as soon as this validator holds it with all its batches.
+    pub fn written(&mut self, records: &[Record]) {
+        for record in records {
+            let Record::Proposal { proposal, .. } = record else { continue };
+            for batch in own(self.monitor.me, proposal) {
+                if let Some(journey) = self.own_batches.get_mut(&batch) {
+                    journey.proposed = Some(Instant::now());
+                }
+            }
+        }
+    }
+
+    pub fn committed(&mut self, commit: &Commit) {
+        let now = Instant::now();
+        for header in commit.headers() {
+            self.totals.blocks += 1;
+            self.totals.transfers += u64::from(header.transfers);
+        }
+        for batch in commit.steps.iter().flat_map(|step| own(self.monitor.me, &step.proposal)) {
+            if let Some(Journey { submitted, proposed: Some(proposed) }) = self.own_batches.remove(&batch) {
+                self.monitor.observe(Stage::Proposal, proposed - submitted);
+                self.monitor.observe(Stage::Certificate, now - proposed);
+                self.waits.push(now - submitted);
+            }
+        }
+    }
+
+    pub fn publish(
+        &mut self,
+        now: Instant,
+        engine: EngineStatus,
+        transport: &Transport,
+        client_bytes: usize,
+        log_backlog_bytes: usize,
+    ) {
+        self.next_snapshot = now + SNAPSHOT_INTERVAL;
+        self.allocations.publish();
+        let peers = self.monitor.genesis.committee().validators();
+        let snapshot = Arc::new(Snapshot {
+            taken: now,
+            engine,
+            totals: self.totals,
+            links: transport.counters(),
+            link_failures: peers.map(|peer| transport.connector().failure(peer)).collect(),
+            transport_bytes: transport.buffered_bytes(),
+            client_bytes,
+            log_backlog_bytes,
+        });
+        self.monitor.snapshot.lock().replace(snapshot);
+        if now - self.sampled.0 >= SAMPLE_INTERVAL {
+            self.own_batches.retain(|_, journey| now - journey.submitted < FOLLOWED_MAX);
+            self.sample(now);
+        }
+    }
+
+    fn sample(&mut self, now: Instant) {
+        let (since, transfers) = std::mem::replace(&mut self.sampled, (now, self.totals.transfers));
+        self.waits.sort_unstable();
+        let wait_ms =
+            |percent: usize| Some(self.waits.get(self.waits.len() * percent / 100)?.as_secs_f64() * 1e3);
+        let sample = Sample {
+            time: wall_clock(),
+            transfers_per_s: (self.totals.transfers - transfers) as f64 / (now - since).as_secs_f64(),
+            p50_ms: wait_ms(50),
+            p99_ms: wait_ms(99),
+        };
+        self.waits.clear();
+        let mut samples = self.monitor.samples.lock();
+        if samples.len() == SAMPLES_MAX {
+            samples.pop_front();
+        }
+        samples.push_back(sample);
+    }
+}
+
+fn own(me: ValidatorId, proposal: &Proposal) -> impl Iterator<Item = BatchId> {
+    proposal.batches.iter().filter(move |batch| batch.source == me).map(|batch| batch.id)
+}

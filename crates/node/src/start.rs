@@ -1,0 +1,170 @@
+//! Checks all that the operator supplied, and then puts a validator together.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use switchyard_engine::budget::Budget;
+use switchyard_engine::{Engine, Halt};
+use switchyard_gateway::{Gateway, Sources, Tls, batch_interval_default};
+use switchyard_replica::{Disks, Reader, Replica, Settings};
+use switchyard_transport::{Transport, Wan};
+use switchyard_types::*;
+
+use crate::consensus::{Clock, Consensus, wall_clock};
+use crate::folder::{self, Tenancy};
+use crate::mailbox::Mailbox;
+use crate::monitor::{self, Monitor, Recorder};
+use crate::workers::{Storage, Workers};
+use crate::{Config, NodeError};
+
+/// Runs a validator until SIGTERM, SIGINT or a failure. `vouched` is the operator's word that the disk is
+/// current. It logs to standard error.
+pub fn run(config_path: &Path, vouched: bool) -> Result<(), NodeError> {
+    let validator = Validator::load(Config::load(config_path)?, vouched)?;
+    let tenancy = Tenancy::claim(&validator.config)?;
+    let _log = monitor::start_logging(validator.config.log_level);
+    let result = std::thread::scope(|scope| {
+        let consensus = std::thread::Builder::new().name("consensus".into());
+        let thread = consensus.spawn_scoped(scope, || validator.run(&tenancy.disks))?;
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    });
+    if let Err(NodeError::Halted(Halt::Fork { epoch, certificates })) = &result {
+        folder::keep_fork(&validator.config, *epoch, certificates);
+    }
+    result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!(%error, "stopped"))
+}
+
+struct Validator {
+    config: Config,
+    vouched: bool,
+    genesis: Arc<Genesis>,
+    key_seed: [u8; 32],
+    budget: Budget,
+    wan: Option<Wan>,
+    api_tls: Option<Tls>,
+}
+
+impl Validator {
+    fn load(config: Config, vouched: bool) -> Result<Self, NodeError> {
+        let genesis = switchyard_client::read_genesis(&config.genesis)?;
+        switchyard_ledger::check_genesis(&genesis, &protocols())
+            .map_err(NodeError::content("genesis", &config.genesis))?;
+        config.check(&genesis)?;
+        let wan = config.test.as_ref().and_then(|test| test.wan.as_deref());
+        Ok(Self {
+            vouched,
+            key_seed: switchyard_client::key_file::read_seed(&config.key)?,
+            budget: Budget::new(config.buffer_cap_bytes(), genesis.committee())?,
+            wan: wan.map(folder::read_wan).transpose()?,
+            api_tls: config.api_tls.as_ref().map(folder::read_tls).transpose()?,
+            genesis: Arc::new(genesis),
+            config,
+        })
+    }
+
+    fn run(&self, disks: &Disks) -> Result<(), NodeError> {
+        let Self { config, genesis, .. } = self;
+        let (network, version) = (genesis.id(), env!("CARGO_PKG_VERSION"));
+        tracing::info!(validator = %config.validator, %network, name = genesis.name, version, "starting");
+        allow_many_files();
+        let peer_listener = listen("peer", config.listen.peer)?;
+        let api_listener = listen("api", config.listen.api)?;
+        let (mailbox, monitor) = (Mailbox::default(), Arc::new(Monitor::new(config, genesis)));
+        let _server = monitor::serve(listen("http", config.listen.http)?, monitor.clone(), mailbox.clone())?;
+
+        let Replica { recovered, executor, writer, reader, chores } = self.open_replica(disks)?;
+        let transport = self.start_transport(peer_listener, recovered.epochs.clone())?;
+        mailbox.wake_with(transport.waker());
+        let gateway = self.start_gateway(api_listener, reader.clone(), &mailbox, &monitor)?;
+        let storage = Storage { executor, writer, reader, chores };
+        let workers =
+            Workers::start(network, config.verifiers.get(), storage, mailbox.clone(), monitor.clone())?;
+        let clock = Clock::start();
+        let engine = Engine::new(clock.now(), self.engine_config(), recovered);
+        let recorder = Recorder::new(monitor);
+        let result =
+            Consensus { clock, engine, transport, gateway, workers: &workers, mailbox, recorder }.run();
+        workers.stop();
+        result
+    }
+
+    fn open_replica(&self, disks: &Disks) -> Result<Replica, NodeError> {
+        let Self { config, genesis, .. } = self;
+        let key_file = config.test.as_ref().and_then(|test| test.account_keys.as_deref());
+        let accounts = folder::opening_accounts(genesis, key_file)?;
+        let retain = config.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
+        let settings = Settings { me: config.validator, retain, ..Settings::default() };
+        let replica = switchyard_replica::open(disks, genesis, || accounts, &protocols(), settings)?;
+        let Recovered { epochs, tip, amnesia, .. } = &replica.recovered;
+        let epoch = &epochs.current().config;
+        tracing::info!(height = %tip.header.height, epoch = %epoch.number, amnesia, "opened the disk");
+        let key = SecretKey::from_seed(&self.key_seed).public_key();
+        if epoch.validators[config.validator.index()] != key {
+            tracing::warn!(%key, "this is not the validator's key in the newest epoch on its disk");
+        }
+        Ok(replica)
+    }
+
+    fn start_transport(&self, listener: TcpListener, epochs: EpochChain) -> Result<Transport, NodeError> {
+        let (me, peers) = (self.config.validator, self.config.peers.clone());
+        let options = switchyard_transport::Options { me, key_seed: self.key_seed, epochs, listener, peers };
+        Ok(Transport::start(options, self.budget, self.wan.clone())?)
+    }
+
+    fn start_gateway(
+        &self,
+        listener: TcpListener,
+        reader: Reader,
+        mailbox: &Mailbox,
+        monitor: &Arc<Monitor>,
+    ) -> Result<Gateway, NodeError> {
+        let interval = self.config.batch_interval_us.map(|micros| Duration::from_micros(micros.into()));
+        let config = switchyard_gateway::Config {
+            me: self.config.validator,
+            tls: self.api_tls.clone(),
+            batch_interval: interval.unwrap_or_else(|| batch_interval_default(self.genesis.committee())),
+            buffer_cap_bytes: self.budget.cap_bytes,
+        };
+        let (mailbox, reporter, observer) = (mailbox.clone(), monitor.clone(), monitor.clone());
+        let sources = Sources {
+            genesis: self.genesis.clone(),
+            reader,
+            engine: Box::new(move |input| mailbox.post(input)),
+            status: Box::new(move || reporter.snapshot().map(|snapshot| snapshot.node_status())),
+            observe: Box::new(move |stage, time| observer.observe(stage.into(), time)),
+        };
+        Ok(Gateway::start(listener, config, sources)?)
+    }
+
+    fn engine_config(&self) -> switchyard_engine::Config {
+        switchyard_engine::Config {
+            me: self.config.validator,
+            key: SecretKey::from_seed(&self.key_seed),
+            protocols: switchyard_modules::all(),
+            budget: self.budget,
+            verifiers: self.config.verifiers.get(),
+            nonce: rand::random(),
+            vouched: self.vouched,
+            wall_clock: wall_clock(),
+        }
+    }
+}
+
+fn protocols() -> Vec<(&'static str, FaultModel)> {
+    switchyard_modules::all().iter().map(|protocol| (protocol.name, protocol.model)).collect()
+}
+
+fn listen(setting: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
+    TcpListener::bind(address).map_err(|cause| NodeError::Listen { setting, address, cause })
+}
+
+/// The usual soft limit of 1,024 is less than peers and clients together may need.
+fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,226 @@
+//! The threads that do the engine's slow work.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
+use switchyard_engine::budget::PINNED_BYTES_MAX;
+use switchyard_engine::wire::Request;
+use switchyard_engine::{Input, LedgerJob};
+use switchyard_replica::{Chores, Executor, Reader, Writer};
+use switchyard_types::*;
+
+use crate::NodeError;
+use crate::mailbox::Mailbox;
+use crate::monitor::{Monitor, Stage};
+
+/// With more than this waiting for the disk, the validator takes no more input.
+const LOG_BACKLOG_BYTES_MAX: usize = 2 * PINNED_BYTES_MAX;
+/// What a record is taken to hold beside its batches.
+const RECORD_BYTES: usize = 4 << 10;
+/// A stop waits no longer than this for a hung disk.
+const STOP_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// Work with the time at which it was asked for.
+type Job<T> = (Instant, T);
+
+pub struct Workers {
+    checks: Sender<Job<(u64, Vec<Batch>)>>,
+    ledger: Sender<Job<LedgerJob>>,
+    log: Sender<Job<(Vec<Record>, Option<u64>)>>,
+    history: Sender<(ValidatorId, Request)>,
+    chores: Sender<()>,
+    log_backlog_bytes: Arc<AtomicUsize>,
+    /// Disconnected once every thread has ended.
+    running: Receiver<()>,
+}
+
+/// The parts of the replica, each for a thread of its own.
+pub struct Storage {
+    pub executor: Executor,
+    pub writer: Writer,
+    pub reader: Reader,
+    pub chores: Chores,
+}
+
+#[derive(Clone)]
+struct Worker {
+    mailbox: Mailbox,
+    monitor: Arc<Monitor>,
+    _running: Sender<()>,
+}
+
+impl Workers {
+    pub fn start(
+        network: NetworkId,
+        verifiers: usize,
+        storage: Storage,
+        mailbox: Mailbox,
+        monitor: Arc<Monitor>,
+    ) -> io::Result<Self> {
+        let Storage { executor, writer, reader, chores } = storage;
+        let (_running, running) = unbounded();
+        let worker = Worker { mailbox, monitor, _running };
+        let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
+        let backlog = log_backlog_bytes.clone();
+        Ok(Self {
+            checks: worker
+                .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
+            ledger: worker.spawn("executor", move |worker, jobs| worker.execute(executor, jobs))?,
+            log: worker.spawn("log", move |worker, jobs| worker.write(writer, &backlog, jobs))?,
+            history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
+            chores: worker.spawn("chores", move |worker, stop| worker.do_chores(chores, stop))?,
+            log_backlog_bytes,
+            running,
+        })
+    }
+
+    // A worker that has failed takes no more jobs, and has already asked for the stop.
+
+    pub fn check(&self, job: u64, batches: Vec<Batch>) {
+        self.checks.send((Instant::now(), (job, batches))).ok();
+    }
+
+    pub fn run(&self, job: LedgerJob) {
+        self.ledger.send((Instant::now(), job)).ok();
+    }
+
+    pub fn write(&self, records: Vec<Record>, ticket: Option<u64>) {
+        self.log_backlog_bytes.fetch_add(weigh(&records), Relaxed);
+        self.log.send((Instant::now(), (records, ticket))).ok();
+    }
+
+    pub fn serve(&self, peer: ValidatorId, request: Request) {
+        self.history.send((peer, request)).ok();
+    }
+
+    pub fn log_backlog_bytes(&self) -> usize {
+        self.log_backlog_bytes.load(Relaxed)
+    }
+
+    pub fn is_log_overwhelmed(&self) -> bool {
+        self.log_backlog_bytes() > LOG_BACKLOG_BYTES_MAX
+    }
+
+    /// Lets the threads finish what they were given.
+    pub fn stop(self) {
+        drop((self.checks, self.ledger, self.log, self.history, self.chores));
+        if self.running.recv_timeout(STOP_WAIT_MAX) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!("stopping although the disk has not answered");
+        }
+    }
+}
+
+impl Worker {
+    fn spawn<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Self, Receiver<T>) -> Result<(), NodeError> + Send + 'static,
+    ) -> io::Result<Sender<T>> {
+        let (sender, jobs) = unbounded();
+        self.start_thread(name, move |worker| work(worker, jobs)).map(|()| sender)
+    }
+
+    fn spawn_many<T: Send + 'static>(
+        &self,
+        name: &str,
+        threads: usize,
+        work: impl Fn(&Self, Receiver<T>) -> Result<(), NodeError> + Copy + Send + 'static,
+    ) -> io::Result<Sender<T>> {
+        let (sender, jobs) = unbounded();
+        for jobs in std::iter::repeat_n(jobs, threads) {
+            self.start_thread(name, move |worker| work(worker, jobs))?;
+        }
+        Ok(sender)
+    }
+
+    fn start_thread(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Self) -> Result<(), NodeError> + Send + 'static,
+    ) -> io::Result<()> {
+        let worker = self.clone();
+        let run = move || work(&worker).unwrap_or_else(|error| worker.mailbox.stop(Err(error)));
+        std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
+    }
+
+    fn answer(&self, input: Input, stage: Stage, asked: Instant) {
+        self.mailbox.post(input);
+        self.monitor.observe(stage, asked.elapsed());
+    }
+
+    fn verify(&self, network: &NetworkId, jobs: Receiver<Job<(u64, Vec<Batch>)>>) -> Result<(), NodeError> {
+        let mut allocations = self.monitor.allocations("verifier");
+        for (asked, (job, batches)) in jobs {
+            self.answer(
+                Input::Checked { job, verdicts: Batch::check_all(network, &batches) },
+                Stage::Check,
+                asked,
+            );
+            allocations.publish();
+        }
+        Ok(())
+    }
+
+    fn execute(&self, mut executor: Executor, jobs: Receiver<Job<LedgerJob>>) -> Result<(), NodeError> {
+        let mut allocations = self.monitor.allocations("executor");
+        for (asked, job) in jobs {
+            if let Some(execution) = executor.run(job) {
+                self.answer(Input::Executed(execution), Stage::Execute, asked);
+            }
+            allocations.publish();
+        }
+        Ok(())
+    }
+
+    /// All the writes that wait share one sync.
+    fn write(
+        &self,
+        mut writer: Writer,
+        backlog_bytes: &AtomicUsize,
+        jobs: Receiver<Job<(Vec<Record>, Option<u64>)>>,
+    ) -> Result<(), NodeError> {
+        let mut allocations = self.monitor.allocations("log");
+        for first in &jobs {
+            let (mut bytes, mut first_asked) = (0, None);
+            for (asked, (records, ticket)) in [first].into_iter().chain(jobs.try_iter().take(jobs.len())) {
+                writer.append(&records, ticket)?;
+                bytes += weigh(&records);
+                first_asked = first_asked.or(ticket.map(|_| asked));
+            }
+            if let Some((ticket, asked)) = writer.finish()?.zip(first_asked) {
+                self.answer(Input::Durable { ticket }, Stage::Fsync, asked);
+            }
+            backlog_bytes.fetch_sub(bytes, Relaxed);
+            allocations.publish();
+        }
+        Ok(())
+    }
+
+    fn serve(&self, reader: &Reader, jobs: Receiver<(ValidatorId, Request)>) -> Result<(), NodeError> {
+        for (peer, request) in jobs {
+            self.mailbox.post(Input::Served { peer, frames: reader.serve(&request) });
+        }
+        Ok(())
+    }
+
+    fn do_chores(&self, mut chores: Chores, stop: Receiver<()>) -> Result<(), NodeError> {
+        let start = Instant::now();
+        loop {
+            let next = chores.run(Time(0) + start.elapsed())?;
+            if stop.recv_deadline(start + (next - Time(0))) == Err(RecvTimeoutError::Disconnected) {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn weigh(records: &[Record]) -> usize {
+    let batch_bytes = |record: &Record| match record {
+        Record::Proposal { proposal, .. } => proposal.batch_bytes(),
+        _ => 0,
+    };
+    records.iter().map(|record| RECORD_BYTES + batch_bytes(record)).sum()
+}
