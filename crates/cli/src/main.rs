@@ -19,7 +19,7 @@ use clap::Parser;
 use crate::failure::Failure;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: switchyard_node::Counting<mimalloc::MiMalloc> = switchyard_node::Counting(mimalloc::MiMalloc);
 
 /// A consensus engine for settlement networks, whose protocol can be switched while it runs.
 #[derive(Parser)]

@@ -29,7 +29,7 @@ pub struct Spec {
     pub time: Timestamp,
     /// A file that describes a wide-area network to emulate.
     pub wan: Option<PathBuf>,
-    pub retain_history_mib: Option<NonZeroU64>,
+    pub prune_after_seconds: Option<NonZeroU64>,
     /// By default, enough for the number of validators.
     pub buffer_cap_mib: Option<u32>,
     /// By default, the node's own default, or fewer where validators share a machine.
@@ -64,7 +64,7 @@ impl Spec {
             model,
             time: switchyard_client::now(),
             wan: None,
-            retain_history_mib: None,
+            prune_after_seconds: None,
             buffer_cap_mib: None,
             verifiers: None,
         })
@@ -107,7 +107,7 @@ impl Spec {
         let spare_cores = NonZeroUsize::new(crate::cores() / sharing).unwrap_or(NonZeroUsize::MIN);
         let fitting = if sharing > 1 { config.verifiers.min(spare_cores) } else { config.verifiers };
         config.verifiers = self.verifiers.unwrap_or(fitting);
-        config.retain_history_mib = self.retain_history_mib;
+        config.prune_after_seconds = self.prune_after_seconds;
         let Credentials { ca, certificate, .. } = Credentials::in_folder(&shared(""));
         let api_tls = ApiTls { certificate: ca, key: shared(API_KEY_FILE), client_authority: certificate };
         config.api_tls = network.tls.is_some().then_some(api_tls);

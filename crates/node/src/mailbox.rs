@@ -16,12 +16,15 @@ pub enum Letter {
 
 /// It needs no limit of its own: each input answers a job of the engine's, or has passed the gateway's door.
 #[derive(Clone, Default)]
-pub struct Mailbox(Arc<(Mutex<Vec<Letter>>, OnceLock<Arc<Waker>>)>);
+pub struct Mailbox {
+    letters: Arc<Mutex<Vec<Letter>>>,
+    waker: Arc<OnceLock<Arc<Waker>>>,
+}
 
 impl Mailbox {
     /// Letters may be posted before there is a thread to wake.
     pub fn wake_with(&self, waker: Arc<Waker>) {
-        self.0.1.get_or_init(|| waker).wake().expect("a waker's counter has room");
+        self.waker.get_or_init(|| waker).wake().expect("a waker's counter has room");
     }
 
     pub fn post(&self, input: Input) {
@@ -34,17 +37,16 @@ impl Mailbox {
 
     /// `letters` must be empty. Its memory serves the next ones.
     pub fn collect(&self, letters: &mut Vec<Letter>) {
-        std::mem::swap(&mut *self.0.0.lock(), letters);
+        std::mem::swap(&mut *self.letters.lock(), letters);
     }
 
     fn add(&self, letter: Letter) {
-        let (letters, waker) = &*self.0;
         let first = {
-            let mut letters = letters.lock();
+            let mut letters = self.letters.lock();
             letters.push(letter);
             letters.len() == 1
         };
-        if let Some(waker) = waker.get().filter(|_| first) {
+        if let Some(waker) = self.waker.get().filter(|_| first) {
             waker.wake().expect("a waker's counter has room");
         }
     }

@@ -52,9 +52,9 @@ pub struct Args {
     /// All keys follow from it [default: random, or 0 with --hosts]
     #[arg(long)]
     seed: Option<u64>,
-    /// Have each validator prune its history beyond this size [default: keep it whole]
-    #[arg(long, value_name = "MIB")]
-    retain_history_mib: Option<NonZeroU64>,
+    /// Have each validator prune history older than this [default: keep it whole]
+    #[arg(long, value_name = "SECONDS")]
+    prune_after_seconds: Option<NonZeroU64>,
     /// Each validator's cap on buffered messages [default: 256, or 4 for each validator if that is more]
     #[arg(long, value_name = "MIB")]
     buffer_cap_mib: Option<u32>,
@@ -139,7 +139,7 @@ impl Args {
             model: protocols::model_of(&self.protocol)?,
             time,
             wan: self.wan.clone(),
-            retain_history_mib: self.retain_history_mib,
+            prune_after_seconds: self.prune_after_seconds,
             buffer_cap_mib: self.buffer_cap_mib,
             verifiers: self.verifiers,
         };
