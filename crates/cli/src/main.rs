@@ -19,7 +19,8 @@ use clap::Parser;
 use crate::failure::Failure;
 
 #[global_allocator]
-static ALLOCATOR: switchyard_node::Counting<mimalloc::MiMalloc> = switchyard_node::Counting(mimalloc::MiMalloc);
+static ALLOCATOR: switchyard_node::Counting<mimalloc::MiMalloc> =
+    switchyard_node::Counting(mimalloc::MiMalloc);
 
 /// A consensus engine for settlement networks, whose protocol can be switched while it runs.
 #[derive(Parser)]
