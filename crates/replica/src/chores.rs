@@ -1,24 +1,30 @@
 //! Background work, in steps short enough that none holds up the mark.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use switchyard_store::{StoreError, Upkeep};
+use switchyard_store::{History, StoreError, Upkeep};
 use switchyard_types::Time;
+
+use crate::Settings;
+use crate::download::{Download, DownloadInput, Outbox};
+use crate::snapshot::{Catalog, Taker};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// How far the mark file may lag behind the log.
 const MARK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Chores {
-    upkeep: Upkeep,
-    mark_due: Time,
+    pub(crate) settings: Settings,
+    pub(crate) history: History,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) upkeep: Upkeep,
+    pub(crate) taker: Taker,
+    pub(crate) download: Download,
+    pub(crate) mark_due: Time,
 }
 
 impl Chores {
-    pub(crate) fn new(upkeep: Upkeep) -> Self {
-        Self { upkeep, mark_due: Time(0) }
-    }
-
     /// Returns when to run again.
     pub fn run(&mut self, now: Time) -> Result<Time, StoreError> {
         if now >= self.mark_due {
@@ -26,6 +32,34 @@ impl Chores {
             self.upkeep.raise_mark()?;
         }
         self.upkeep.prepare_segment()?;
+        if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history)? {
+            tracing::debug!(height = %snapshot.height, "wrote a snapshot");
+            if let Some(base) = self.catalog.add(snapshot, &self.settings)? {
+                self.upkeep.prune(base)?;
+            }
+        }
+        self.download.step(now)?;
         Ok(now + STEP_INTERVAL)
+    }
+
+    /// Inputs may be dropped when too many wait.
+    pub fn download(&mut self, now: Time, input: DownloadInput) -> Result<(), StoreError> {
+        self.download.take(now, input)
+    }
+
+    /// What to send after [`Self::run`] or [`Self::download`].
+    pub fn take_frames(&mut self) -> Outbox {
+        std::mem::take(&mut self.download.outbox)
+    }
+
+    /// A peer's snapshot is on disk. The driver must stop the engine and every part of this replica, open a
+    /// new replica on the same disks, and build a new engine.
+    pub fn must_reopen(&self) -> bool {
+        self.download.is_installed()
+    }
+
+    /// The pieces of a download that wait to be checked.
+    pub fn buffered_bytes(&self) -> usize {
+        self.download.buffered_bytes()
     }
 }

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use switchyard_engine::LedgerJob;
 use switchyard_ledger::Ledger;
+use switchyard_store::Point;
 use switchyard_types::*;
 
 use crate::ReplicaError;
+use crate::snapshot::Schedule;
 
 pub struct Executor {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
+    pub(crate) schedule: Schedule,
 }
 
 impl Executor {
@@ -20,20 +23,28 @@ impl Executor {
             LedgerJob::Execute { proposal, batches } => {
                 return Some(Arc::new(self.ledger.write().execute(&proposal, &batches)));
             }
-            LedgerJob::Commit(commit) => self.ledger.write().commit(&commit),
+            LedgerJob::Commit(commit) => {
+                self.ledger.write().commit(&commit);
+                if self.schedule.count(&commit) {
+                    self.schedule.take(&commit, &self.ledger);
+                }
+            }
         }
         None
     }
 
-    /// Executes a stored commit again, which must give the same blocks.
-    pub(crate) fn replay(&mut self, commit: &Commit) -> Result<(), ReplicaError> {
+    /// Executes a stored commit again, which must give the same blocks. A peer's snapshot at `start` may have
+    /// fallen within it.
+    pub(crate) fn replay(&mut self, mut commit: Commit, start: Point) -> Result<(), ReplicaError> {
+        commit.steps.retain(|step| Point { epoch: commit.epoch, sequence: step.proposal.sequence } > start);
         let mut ledger = self.ledger.write();
         for Step { proposal, batches, execution } in &commit.steps {
             if ledger.execute(proposal, batches).headers != execution.headers {
                 return Err(ReplicaError::Diverged { after: ledger.certified().height });
             }
         }
-        ledger.commit(commit);
+        ledger.commit(&commit);
+        self.schedule.count(&commit);
         Ok(())
     }
 }

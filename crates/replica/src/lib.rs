@@ -4,14 +4,19 @@
 //! when it runs. An error from any of them must stop the validator.
 
 mod chores;
+mod download;
 mod executor;
 mod open;
+mod origin;
+mod past;
 mod reader;
 mod serve;
 mod settings;
+mod snapshot;
 mod writer;
 
 pub use chores::Chores;
+pub use download::DownloadInput;
 pub use executor::Executor;
 pub use open::{Replica, ReplicaError, open};
 pub use reader::Reader;

@@ -1,12 +1,15 @@
-//! A start: the ledger is rebuilt from the genesis and the log.
+//! A start: the ledger is rebuilt from a snapshot or the genesis, and the log.
 
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use switchyard_ledger::Ledger;
-use switchyard_store::{Base, Disks, Point, ReadError, Scan, Store, StoreError};
+use switchyard_store::{Disks, ReadError, Store, StoreError};
 use switchyard_types::*;
 
+use crate::download::Download;
+use crate::origin::{Origin, Origins};
+use crate::snapshot::{Catalog, Listed, Schedule, SnapshotFile};
 use crate::{Chores, Executor, Reader, Settings, Writer};
 
 pub struct Replica {
@@ -35,14 +38,44 @@ pub fn open<Accounts: Iterator<Item = Account>>(
     protocols: &[(&str, FaultModel)],
     settings: Settings,
 ) -> Result<Replica, ReplicaError> {
-    let base = Base::genesis(genesis);
-    let point = Point::of(&base.tip);
-    let Store { recovered, log, history, upkeep } = Scan::new(disks, base)?.open(settings.segment_bytes)?;
-    let ledger = Arc::new(RwLock::new(Ledger::new(genesis, accounts(), protocols)));
-    let mut executor = Executor { ledger: ledger.clone() };
-    for commit in history.commits_after(point) {
-        executor.replay(&commit?)?;
+    let origins = Origins { disks, genesis, network: genesis.id(), protocols };
+    let mut listed = origins.list()?;
+    let Origin { scan, snapshot } = origins.choose(&listed)?;
+    let Store { recovered, log, history, upkeep } = scan.open(settings.segment_bytes)?;
+    let (start, handoffs, ledger) = match snapshot {
+        Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
+        None => (Listed::genesis(genesis), Vec::new(), Ledger::new(genesis, accounts(), protocols)),
+    };
+    listed.retain(|snapshot| snapshot.height <= start.height);
+    remove_unlisted(disks, &listed)?;
+
+    let ledger = Arc::new(RwLock::new(ledger));
+    let schedule = Schedule::new(settings, handoffs, start.time, start.transfers);
+    let mut executor = Executor { ledger: ledger.clone(), schedule };
+    for commit in history.commits_after(start.point) {
+        executor.replay(commit?, start.point)?;
     }
-    let reader = Reader { genesis: Arc::new(genesis.clone()), ledger, history };
-    Ok(Replica { recovered, executor, writer: Writer::new(log), reader, chores: Chores::new(upkeep) })
+    tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
+
+    let catalog =
+        Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed: Mutex::new(listed) });
+    let taker = executor.schedule.taker(catalog.clone());
+    let reader = Reader {
+        genesis: Arc::new(genesis.clone()),
+        ledger,
+        history: history.clone(),
+        catalog: catalog.clone(),
+    };
+    let download = Download::new(&reader, protocols, recovered.epochs.clone());
+    let chores = Chores { settings, history, catalog, upkeep, taker, download, mark_due: Time(0) };
+    Ok(Replica { recovered, executor, writer: Writer::new(log), reader, chores })
+}
+
+/// Removes the snapshots that are damaged, unfinished or beyond the log.
+fn remove_unlisted(disks: &Disks, listed: &[Listed]) -> Result<(), StoreError> {
+    let is_listed = |height: &Height| listed.binary_search_by_key(height, |snapshot| snapshot.height).is_ok();
+    let unlisted = SnapshotFile::list(&*disks.data)?.into_iter().filter(|height| !is_listed(height));
+    let drafts = disks.data.list()?.into_iter().filter(|name| name.ends_with(".draft"));
+    unlisted.map(SnapshotFile::name).chain(drafts).try_for_each(|name| disks.data.remove(&name))?;
+    disks.data.sync()
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use switchyard_ledger::{Ledger, ReadError as LedgerError, account_after};
+use switchyard_ledger::{Ledger, ReadError as LedgerError};
 use switchyard_store::{History, ReadError};
 use switchyard_types::*;
+
+use crate::snapshot::Catalog;
 
 /// How many accounts are read before the executor gets the ledger back.
 const ACCOUNTS_PER_LOCK: usize = 256;
@@ -15,6 +17,7 @@ pub struct Reader {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) history: History,
+    pub(crate) catalog: Arc<Catalog>,
 }
 
 impl Reader {
@@ -40,20 +43,15 @@ impl Reader {
         }
     }
 
-    fn old_accounts(&self, ids: &[AccountId], height: Height) -> Result<Vec<Option<Account>>, ReadError> {
-        let mut accounts: Vec<_> = ids.iter().map(|id| self.genesis.account(*id)).collect();
-        let (mut commits, mut reached) = (self.history.commits_from(Height(1)), Height(0));
-        while reached < height {
-            let commit = commits.next().ok_or(ReadError::Behind { newest: reached })??;
-            for block in
-                commit.steps.iter().flat_map(Step::blocks).filter(|block| block.header.height <= height)
-            {
-                reached = block.header.height;
-                for (id, account) in ids.iter().zip(&mut accounts) {
-                    *account = account_after(*id, *account, &block);
-                }
+    /// The proof that the block at `height` is final. A downloaded snapshot's block has one too.
+    pub fn finality(&self, height: Height) -> Result<Finality, ReadError> {
+        match self.history.commit(height) {
+            Ok(commit) => Ok(commit.finality(height).expect("the commit holds this height")),
+            Err(pruned @ ReadError::Pruned { .. }) => {
+                let proof = self.catalog.open(height)?.ok_or(pruned)?.manifest()?.proof;
+                Ok(Finality { headers: vec![proof.header], certificate: proof.certificate })
             }
+            Err(error) => Err(error),
         }
-        Ok(accounts)
     }
 }

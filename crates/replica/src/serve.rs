@@ -6,6 +6,7 @@ use switchyard_store::{Point, ReadError};
 use switchyard_types::*;
 
 use crate::Reader;
+use crate::download::answer;
 
 impl Reader {
     /// The frames for `Input::Served`. What is damaged here is as good as pruned, so the peer asks another.
@@ -15,7 +16,9 @@ impl Reader {
             Request::Batches { epoch, sequence, ref batches } => {
                 self.batches(Point { epoch, sequence }, batches)
             }
-            Request::Snapshot(_) => Ok(Vec::new()),
+            Request::Snapshot(ref ask) => {
+                Ok(answer(&self.catalog, ask).map(Message::Snapshot).into_iter().collect())
+            }
         };
         let messages = messages.unwrap_or_else(|error| match error {
             ReadError::Behind { .. } => Vec::new(),

@@ -8,7 +8,9 @@ pub struct Settings {
     /// Decides when this validator takes its snapshots.
     pub me: ValidatorId,
     pub segment_bytes: u32,
-    /// The fewest transfers between two snapshots.
+    /// The block time between two snapshots.
+    pub snapshot_period: Duration,
+    /// A snapshot is left out unless so many transfers have followed the last.
     pub snapshot_every_transfers: u64,
     /// How much history to keep, in block time. None keeps all.
     pub retain: Option<Duration>,
@@ -19,6 +21,7 @@ impl Default for Settings {
         Self {
             me: ValidatorId(0),
             segment_bytes: SEGMENT_BYTES_DEFAULT,
+            snapshot_period: Duration::from_secs(60),
             snapshot_every_transfers: 250_000,
             retain: None,
         }

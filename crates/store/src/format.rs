@@ -64,8 +64,10 @@ pub(crate) struct Summary {
     pub reach: Reach,
     /// The oldest segment to which this one, or any after it, refers.
     pub needs: u32,
-    /// The segment from which the commits up to here have no gap.
-    pub floor: u32,
+    /// The chain jumped from the end of the segment before to `reach`, by way of a peer's snapshot.
+    pub follows_gap: bool,
+    /// Where the newest gap ends.
+    pub unbroken_after: Height,
     /// That of the segment before.
     pub index: Option<Span>,
 }

@@ -20,6 +20,8 @@ pub(crate) struct Cursor {
     entries: std::vec::IntoIter<IndexEntry>,
     /// The segment to load next.
     next: Option<u32>,
+    /// Commits are missing between this segment and the next.
+    gap_ahead: bool,
 }
 
 impl History {
@@ -28,9 +30,10 @@ impl History {
         self.0.view.lock().tip.header.clone()
     }
 
-    /// The oldest block that is held, or the next to come.
+    /// From here to the tip every block is held. So may be older ones, before a gap.
     pub fn oldest(&self) -> Height {
-        self.0.view.lock().first.summary.reach.height.next()
+        let view = self.0.view.lock();
+        view.first.summary.reach.height.max(view.current.summary.unbroken_after).next()
     }
 
     /// How far the commits that a crash cannot take reach.
@@ -101,8 +104,12 @@ impl History {
     ) -> Result<Option<Stretch>, ReadError> {
         let mut cursor = self.seek(|reach| reach.point > after)?;
         let (mut proposals, mut certificate, mut enough) = (Vec::new(), None, false);
-        while !enough && let Some(commit) = cursor.next_stored()?.filter(|commit| commit.epoch == after.epoch)
-        {
+        while !enough {
+            let commit = match cursor.next_stored() {
+                Err(ReadError::Pruned { .. }) if certificate.is_some() => None,
+                commit => commit?,
+            };
+            let Some(commit) = commit.filter(|commit| commit.epoch == after.epoch) else { break };
             for step in commit.steps.iter().filter(|step| step.sequence > after.sequence) {
                 let proposal = cursor.read(|reader| reader.proposal(step.proposal))?.proposal;
                 enough |= is_enough(&proposal);
@@ -146,7 +153,13 @@ impl History {
         reached: impl Fn(&Reach) -> bool,
     ) -> Result<Cursor, ReadError> {
         let reader = Reader::new(&self.0.disk);
-        let mut cursor = Cursor { history: self.clone(), reader, entries: Default::default(), next: None };
+        let mut cursor = Cursor {
+            history: self.clone(),
+            reader,
+            entries: Default::default(),
+            next: None,
+            gap_ahead: false,
+        };
         let segment = self.explain(first.number, self.last_short_of(first, &mut cursor.reader, &reached))?;
         cursor.load(segment.number, reached)?;
         Ok(cursor)
@@ -191,16 +204,37 @@ impl Cursor {
         let current = (view.current.number == segment).then(|| rest(&view.index));
         drop(view);
         self.next = current.is_none().then_some(segment + 1);
-        let entries = current.map_or_else(|| self.read(|reader| Ok(rest(&reader.index(segment)?))), Ok)?;
+        let entries = if let Some(entries) = current {
+            entries
+        } else {
+            let index;
+            (index, self.gap_ahead) = self.read(|reader| reader.index(segment))?;
+            rest(&index)
+        };
         self.entries = entries.into_iter();
         Ok(())
     }
 
+    /// A gap gives `Pruned` once, and the next call goes on after it.
     pub fn next(&mut self) -> Result<Option<IndexEntry>, ReadError> {
         while let (0, Some(segment)) = (self.entries.len(), self.next) {
+            if std::mem::take(&mut self.gap_ahead) {
+                return Err(ReadError::Pruned { oldest: self.history.oldest() });
+            }
             self.load(segment, |_| true)?;
         }
         Ok(self.entries.next())
+    }
+
+    /// The next entry that is held, and whether any before it were not.
+    pub fn next_held(&mut self) -> Result<Option<(IndexEntry, bool)>, ReadError> {
+        let mut skipped = false;
+        loop {
+            match self.next() {
+                Err(ReadError::Pruned { .. }) => skipped = true,
+                entry => return Ok(entry?.map(|entry| (entry, skipped))),
+            }
+        }
     }
 
     fn next_stored(&mut self) -> Result<Option<StoredCommit>, ReadError> {

@@ -224,7 +224,7 @@ impl Log {
         let (index, witness) = self.tail.close(&self.state.index)?;
         let closed = self.shared.view.lock().current;
         let (reach, needs) = (Reach::of(&self.state.carried.tip), self.state.next_segment(closed.number));
-        let summary = Summary { reach, needs, floor: closed.summary.floor, index: Some(index) };
+        let summary = Summary { reach, needs, follows_gap: false, index: Some(index), ..closed.summary };
         let segment = Segment { number: closed.number + 1, summary };
         let file = self.new_file(segment.number)?;
         self.tail = Tail::begin(file, &self.network, segment, &self.state.carried, witness);

@@ -32,7 +32,7 @@ pub fn set_up(disks: &Disks, genesis: &Genesis) -> Result<(), StoreError> {
     }
     let Base { epochs, tip } = Base::genesis(genesis);
     let marked = Marked { lapses: 0, mark: Mark::default(), token: disks.fresh_token };
-    let summary = Summary { reach: Reach::of(&tip), needs: 1, floor: 1, index: None };
+    let summary = Summary { reach: Reach::of(&tip), needs: 1, ..Summary::default() };
     let witness = Witness { token: marked.token, synced: Place::default() };
     begin(disks, epochs.network(), Segment { number: 1, summary }, &empty(tip), witness)?;
     MarkFile::open(&*disks.mark, epochs.network(), marked).map(drop)
@@ -58,18 +58,20 @@ fn begin(
 
 impl Scan {
     pub fn open(mut self, segment_bytes: u32) -> Result<Store, StoreError> {
-        let (network, holds_base) = (*self.base.epochs.network(), self.holds_base());
-        let amnesia = self.amnesia();
-        let mut prefix = self.prefix.take();
+        let (network, amnesia) = (*self.base.epochs.network(), self.amnesia());
+        let (follows_gap, is_stranded) = (!self.holds_base(), self.is_stranded());
         let mut state = State::new(empty(self.base.tip.clone()));
-        if let Some(prefix) = &mut prefix {
+        if let Some(prefix) = &mut self.prefix {
             std::mem::swap(&mut state, &mut prefix.state);
         }
-        if holds_base {
-            state.handoffs.drain(..).try_for_each(|handoff| self.base.epochs.extend(&handoff))?;
-        } else {
-            restart_at(&mut state, &self.base.tip);
+        if is_stranded {
+            self.prefix = None;
+            state = State::new(Carried { pending: Vec::new(), ..state.carried });
         }
+        if follows_gap {
+            state.advance(self.base.tip.clone());
+        }
+        state.handoffs.drain(..).try_for_each(|handoff| self.base.epochs.extend(&handoff))?;
         let (uncertified, unreadable) = self.read_pending(&mut state)?;
         let amnesia = amnesia.or(unreadable);
 
@@ -78,13 +80,10 @@ impl Scan {
         let found = self.marked.unwrap_or(found);
         let lapses = found.lapses.max(state.lapses()) + u64::from(amnesia.is_some());
         let mark = MarkFile::open(&*self.disks.mark, &network, Marked { lapses, ..found })?;
-        let first = prefix.as_ref().and_then(|prefix| prefix.first).filter(|_| holds_base);
-        let (current, witness) = self.cut(prefix, &mut state, holds_base, found.token)?;
+        let (current, witness) = self.cut(&mut state, follows_gap, found.token)?;
         let tail = begin(&self.disks, &network, current, &state.carried, witness)?;
-        if !holds_base {
-            remove_segments(&*self.disks.data, |number| number < current.summary.needs)?;
-        }
 
+        let first = self.prefix.and_then(|prefix| prefix.first);
         let Carried { tip, checkpoint, evidence, .. } = state.carried.clone();
         let view = View::new(first.unwrap_or(current), current, &state, self.base.epochs.handoffs());
         let shared = Arc::new(Shared { disk: self.disks.data, segment_bytes, view: Mutex::new(view) });
@@ -119,7 +118,7 @@ impl Scan {
             ))
         } else if state.lapses() < marked.lapses {
             Some("an earlier start found that data had been lost".into())
-        } else if !self.holds_base() && Point::of(&state.carried.tip) > Point::of(&self.base.tip) {
+        } else if self.is_stranded() {
             Some("the log is pruned, and no sound snapshot reaches it".into())
         } else {
             None
@@ -151,37 +150,30 @@ impl Scan {
     /// Removes all after the prefix and closes its last segment. Returns how the next one starts.
     fn cut(
         &self,
-        prefix: Option<Prefix>,
         state: &mut State,
-        holds_base: bool,
+        follows_gap: bool,
         token: u64,
     ) -> Result<(Segment, Witness), StoreError> {
         let disk = &*self.disks.data;
-        let (last, end) = prefix.map(|prefix| (prefix.last, prefix.end)).unwrap_or_default();
-        remove_segments(disk, |number| number > last.number)?;
+        let last = self.prefix.as_ref().map(|prefix| prefix.last).unwrap_or_default();
+        remove_segments(disk, |number| self.prefix.is_none() || number > last.number)?;
         let (mut index, mut witness) = (None, Witness { token, synced: Place::default() });
-        if let Some(file) = disk.open(&segment_name(last.number))? {
+        if let Some(Prefix { synced, end, .. }) = self.prefix {
+            let file = disk.open(&segment_name(last.number))?.ok_or_else(|| damaged(end))?;
+            // After a failed sync the system's cache may show bytes that it will never write unasked.
+            let from = if synced.segment == end.segment { synced.offset } else { 0 };
+            file.write(from.into(), &file.read(from.into(), end.offset.saturating_sub(from) as usize)?)?;
             // The cut is durable first, or a crash could join the index to frames that lay past the tear.
             file.truncate(end.offset.into())?;
             file.sync()?;
             let (span, next) = Tail::new(file, end, Witness { token, synced: end }).close(&state.index)?;
             (index, witness) = (Some(span), next);
         }
-        let number = last.number + 1;
-        let (kept, floor) = if holds_base { (last.number, last.summary.floor) } else { (number, number) };
-        let summary =
-            Summary { reach: Reach::of(&state.carried.tip), needs: state.next_segment(kept), floor, index };
-        Ok((Segment { number, summary }, witness))
+        let (reach, needs) = (Reach::of(&state.carried.tip), state.next_segment(last.number.max(1)));
+        let unbroken_after = if follows_gap { reach.height } else { last.summary.unbroken_after };
+        let summary = Summary { reach, needs, follows_gap, unbroken_after, index };
+        Ok((Segment { number: last.number + 1, summary }, witness))
     }
 }
 
 type Uncertified = Vec<(Proposal, Vec<Batch>)>;
-
-/// Moves the tip to a base that the log does not run through. The checkpoint and the evidence stay.
-fn restart_at(state: &mut State, base: &Tip) {
-    if Point::of(&state.carried.tip) > Point::of(base) {
-        state.carried.pending.clear();
-    }
-    state.handoffs.clear();
-    state.advance(base.clone());
-}

@@ -48,10 +48,11 @@ impl Reader {
         self.item(span, |item| if let Item::Summary(summary) = item { Some(summary) } else { None })
     }
 
-    /// The index of a segment that has been closed.
-    pub fn index(&mut self, segment: u32) -> Result<Vec<IndexEntry>, StoreError> {
-        let span = self.summary(segment + 1)?.index.ok_or_else(|| damaged(Place { segment, offset: 0 }))?;
-        self.item(span, |item| if let Item::Index(index) = item { Some(index) } else { None })
+    /// The index of a segment that has been closed, and whether a gap follows it.
+    pub fn index(&mut self, segment: u32) -> Result<(Vec<IndexEntry>, bool), StoreError> {
+        let Summary { index, follows_gap, .. } = self.summary(segment + 1)?;
+        let span = index.ok_or_else(|| damaged(Place { segment, offset: 0 }))?;
+        self.item(span, |item| if let Item::Index(index) = item { Some((index, follows_gap)) } else { None })
     }
 
     pub fn stored_commit(&mut self, span: Span) -> Result<StoredCommit, StoreError> {

@@ -38,6 +38,8 @@ pub(crate) struct Prefix {
     /// The oldest segment whose commits can be read.
     pub first: Option<Segment>,
     pub last: Segment,
+    /// What lies between these two may never have been synced.
+    pub synced: Place,
     pub end: Place,
 }
 
@@ -72,10 +74,16 @@ impl Scan {
         Ok(scan)
     }
 
-    /// Whether the log's history runs through the base. If not, opening drops it and goes on from the base.
+    /// Whether the log's history runs through the base. If not, opening goes on from the base.
     pub fn holds_base(&self) -> bool {
         let Some(Prefix { first: Some(first), state, .. }) = &self.prefix else { return false };
         (first.summary.reach.point..=Point::of(&state.carried.tip)).contains(&Point::of(&self.base.tip))
+    }
+
+    /// Whether the log has passed the base, and no replay leads from the one to the other.
+    pub(crate) fn is_stranded(&self) -> bool {
+        let is_ahead = |prefix: &Prefix| Point::of(&prefix.state.carried.tip) > Point::of(&self.base.tip);
+        !self.holds_base() && self.prefix.as_ref().is_some_and(is_ahead)
     }
 
     /// The oldest segment that a replay from the base reads.
@@ -84,7 +92,7 @@ impl Scan {
         let mut needed = None;
         for &number in numbers.iter().rev() {
             let Some(summary) = sound(reader.summary(number))? else { continue };
-            if summary.reach.point <= base || summary.floor == number {
+            if summary.reach.point <= base {
                 needed.get_or_insert(summary.needs);
             }
             if needed.is_some_and(|needed| number <= needed)
@@ -125,18 +133,20 @@ impl Scan {
         };
         let mut state = State::new(carried);
         if let Some(before) = &mut self.prefix {
-            if (before.last.number + 1, before.end) != (number, follows) {
+            let unbridged = summary.follows_gap && summary.reach.point > Point::of(&self.base.tip);
+            if unbridged || (before.last.number + 1, before.end) != (number, follows) {
                 return Ok(false);
             }
             state.handoffs = std::mem::take(&mut before.state.handoffs);
         }
+        let mut synced = follows;
         let whole = frames(bytes, end).all(|frame| {
             let Some(item) = Item::decode(frame.payload) else { return false };
             state.apply(item, frame.span);
-            end = frame.span.end();
+            (synced, end) = (frame.witness.synced, frame.span.end());
             true
         });
-        self.prefix = Some(Prefix { state, first: None, last: Segment { number, summary }, end });
+        self.prefix = Some(Prefix { state, first: None, last: Segment { number, summary }, synced, end });
         Ok(whole)
     }
 }
@@ -151,7 +161,7 @@ fn frames(segment: &[u8], mut place: Place) -> impl Iterator<Item = Frame<'_>> {
 fn first_segment(reader: &mut Reader, numbers: &[u32], last: Segment) -> Result<Option<Segment>, StoreError> {
     let mut runs = numbers.chunk_by(|number, next| number + 1 == *next);
     let lowest = runs.find(|run| run.contains(&last.number)).map_or(last.number, |run| run[0]);
-    for number in lowest.max(last.summary.floor)..=last.number {
+    for number in lowest..=last.number {
         if let Some(summary) = sound(reader.summary(number))?.filter(|summary| summary.needs >= lowest) {
             return Ok(Some(Segment { number, summary }));
         }

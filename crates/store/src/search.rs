@@ -14,7 +14,7 @@ pub enum Search {
     Found(Height),
     /// Certified time is past the id's window, all the window's blocks are held, and none includes it.
     Absent,
-    /// It is not in the blocks held, but part of its window is pruned or still to come.
+    /// It is not in the blocks held, but part of its window is not held or is still to come.
     Unsure,
 }
 
@@ -76,14 +76,16 @@ impl History {
         let (time, first) = (id.time(), self.0.view.lock().first);
         let has_opened = |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= time;
         let mut cursor = self.seek_from(first, has_opened)?;
-        while let Some(entry) = cursor.next()? {
+        let mut incomplete = has_opened(&first.summary.reach);
+        while let Some((entry, skipped)) = cursor.next_held()? {
+            incomplete |= skipped;
             if (entry.keys.earliest..=entry.keys.latest).contains(&time)
                 && let Some(height) = look_in(&mut cursor, entry, scope, &Lookup::Id(id))?
             {
                 return Ok(Search::Found(height));
             }
             if entry.reach.time > time + ID_LATE_MAX {
-                return Ok(if has_opened(&first.summary.reach) { Search::Unsure } else { Search::Absent });
+                return Ok(if incomplete { Search::Unsure } else { Search::Absent });
             }
         }
         Ok(Search::Unsure)
@@ -93,7 +95,7 @@ impl History {
     pub fn find_name(&self, scope: Scope, label: &str, part: u32) -> Result<Option<Height>, ReadError> {
         let (lookup, first) = (Lookup::Name { label: label.into(), part }, self.0.view.lock().first);
         let (mut cursor, mut newest) = (self.seek_from(first, |_| true)?, None);
-        while let Some(entry) = cursor.next()? {
+        while let Some((entry, _)) = cursor.next_held()? {
             if entry.keys.has_names {
                 newest = look_in(&mut cursor, entry, scope, &lookup)?.or(newest);
             }

@@ -1,0 +1,182 @@
+//! Catching up from the peers' snapshots, trusting only certificates.
+//!
+//! A survey proves the epochs and collects offers. A transfer fetches one of them into a file. The driver then
+//! reopens the replica, and that start, like one after a crash at any moment, picks the file up.
+//!
+//! A liar can offer any real tip and then fail to deliver. So only the first attempt takes the newest offer,
+//! and later ones draw among the peers that have not failed yet.
+
+mod serve;
+mod survey;
+mod transfer;
+mod wire;
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub(crate) use serve::answer;
+use survey::Survey;
+use switchyard_ledger::Restorer;
+use switchyard_store::{History, StoreError};
+use switchyard_types::*;
+use transfer::Transfer;
+
+use crate::snapshot::{Catalog, Manifest, SnapshotWriter, TipProof};
+
+const DRAFT: &str = "download.draft";
+/// It doubles with every second failure, in case the link is slow and not the peers.
+const PATIENCE_MIN: Duration = Duration::from_secs(2);
+const PATIENCE_DOUBLINGS_MAX: u32 = 4;
+
+/// Frames for the votes lane, each with its recipient.
+pub type Outbox = Vec<(ValidatorId, Bytes)>;
+
+/// What the engine outputs for a download.
+#[derive(Debug)]
+pub enum DownloadInput {
+    /// From `Output::WantSnapshot`.
+    Wanted { peers: Vec<ValidatorId> },
+    /// From `Output::Snapshot`.
+    Reply { peer: ValidatorId, bytes: Vec<u8> },
+}
+
+enum Phase {
+    Idle,
+    Survey(Survey),
+    Transfer(Box<Transfer>),
+    Installed,
+}
+
+pub(crate) struct Download {
+    genesis: Arc<Genesis>,
+    protocols: Vec<(String, FaultModel)>,
+    catalog: Arc<Catalog>,
+    history: History,
+    epochs: EpochChain,
+    peers: ValidatorSet,
+    failures: u32,
+    /// Those whose offer came to nothing.
+    failed: ValidatorSet,
+    phase: Phase,
+    pub outbox: Outbox,
+}
+
+impl Download {
+    pub fn new(reader: &crate::Reader, protocols: &[(&str, FaultModel)], epochs: EpochChain) -> Self {
+        Self {
+            genesis: reader.genesis.clone(),
+            protocols: protocols.iter().map(|&(name, model)| (name.into(), model)).collect(),
+            catalog: reader.catalog.clone(),
+            history: reader.history.clone(),
+            epochs,
+            peers: ValidatorSet::default(),
+            failures: 0,
+            failed: ValidatorSet::default(),
+            phase: Phase::Idle,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn is_installed(&self) -> bool {
+        matches!(self.phase, Phase::Installed)
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        if let Phase::Transfer(transfer) = &self.phase { transfer.buffered_bytes() } else { 0 }
+    }
+
+    pub fn take(&mut self, now: Time, input: DownloadInput) -> Result<(), StoreError> {
+        match (input, &mut self.phase) {
+            (DownloadInput::Wanted { peers }, Phase::Idle) => {
+                self.peers = peers.into_iter().collect();
+                let survey =
+                    Survey::begin(now, self.patience() / 2, self.peers, &self.epochs, &mut self.outbox);
+                self.phase = Phase::Survey(survey);
+            }
+            (DownloadInput::Reply { peer, bytes }, Phase::Survey(survey)) => {
+                let Ok(reply) = borsh::from_slice(&bytes) else { return Ok(()) };
+                survey.take(now, peer, reply, &mut self.epochs, &mut self.outbox);
+            }
+            (DownloadInput::Reply { peer, bytes }, Phase::Transfer(transfer)) => {
+                let Ok(reply) = borsh::from_slice(&bytes) else { return Ok(()) };
+                transfer.take(now, peer, reply)?;
+            }
+            _ => return Ok(()),
+        }
+        self.step(now)
+    }
+
+    pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
+        self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
+            Phase::Survey(survey) if survey.is_over(now) => self.begin_transfer(now, survey.into_offers())?,
+            Phase::Transfer(transfer) if !self.is_ahead(&transfer.proof) => self.abandon()?,
+            Phase::Transfer(transfer) if transfer.is_complete() => self.install(*transfer)?,
+            Phase::Transfer(transfer) if transfer.has_failed(now) => {
+                tracing::warn!(height = %transfer.proof.header.height, "the peers did not deliver a snapshot");
+                self.failures += 1;
+                self.failed = self.failed.iter().chain(transfer.offerers.iter()).collect();
+                self.abandon()?
+            }
+            phase => phase,
+        };
+        if let Phase::Transfer(transfer) = &mut self.phase {
+            transfer.ask(now, &mut self.outbox);
+        }
+        Ok(())
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE_MIN * (1 << (self.failures / 2).min(PATIENCE_DOUBLINGS_MAX))
+    }
+
+    fn is_ahead(&self, proof: &TipProof) -> bool {
+        proof.header.height > self.history.tip().height
+    }
+
+    fn begin_transfer(
+        &mut self,
+        now: Time,
+        mut offers: Vec<(ValidatorId, TipProof)>,
+    ) -> Result<Phase, StoreError> {
+        self.failures += u32::from(offers.is_empty());
+        offers.retain(|(_, proof)| self.is_ahead(proof));
+        let Some(proof) = self.choose(now, &offers).cloned() else { return Ok(Phase::Idle) };
+        let height = proof.header.height;
+        let offerers =
+            offers.iter().filter(|(_, its)| its.header.height == height).map(|(peer, _)| *peer).collect();
+        tracing::info!(%height, "downloading a snapshot");
+        let protocols: Vec<_> = self.protocols.iter().map(|(name, model)| (name.as_str(), *model)).collect();
+        let restorer = Restorer::new(&self.genesis, &proof.tip(), &protocols);
+        let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
+        let transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, restorer, writer);
+        Ok(Phase::Transfer(Box::new(transfer)))
+    }
+
+    fn choose<'a>(&mut self, now: Time, offers: &'a [(ValidatorId, TipProof)]) -> Option<&'a TipProof> {
+        if self.failed.is_empty() {
+            return offers.iter().map(|(_, proof)| proof).max_by_key(|proof| proof.header.height);
+        }
+        if offers.iter().all(|(peer, _)| self.failed.contains(*peer)) {
+            self.failed = ValidatorSet::default();
+        }
+        let draw = |peer| BuildHasherDefault::<DefaultHasher>::new().hash_one((now, peer));
+        let untried = offers.iter().filter(|(peer, _)| !self.failed.contains(*peer));
+        untried.min_by_key(|(peer, _)| draw(*peer)).map(|(_, proof)| proof)
+    }
+
+    fn abandon(&self) -> Result<Phase, StoreError> {
+        self.catalog.disk.remove(DRAFT).map(|()| Phase::Idle)
+    }
+
+    fn install(&self, Transfer { proof, writer, .. }: Transfer) -> Result<Phase, StoreError> {
+        let (epoch, height) = (proof.point().epoch, proof.header.height);
+        let handoffs =
+            self.epochs.handoffs().iter().filter(|handoff| handoff.header.epoch < epoch).cloned().collect();
+        let transfers = self.catalog.newest_up_to(height).map_or(0, |own| own.transfers);
+        writer.finish(&Manifest { proof, handoffs, transfers, downloaded: true })?;
+        tracing::info!(%height, "downloaded and checked a snapshot");
+        Ok(Phase::Installed)
+    }
+}

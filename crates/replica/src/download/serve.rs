@@ -1,0 +1,41 @@
+//! The peers' side of a download.
+
+use switchyard_store::StoreError;
+use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_types::*;
+
+use super::wire::{Ask, Reply};
+use crate::snapshot::{Catalog, Manifest};
+
+/// The contents of the reply, or none for a malformed request.
+pub(crate) fn answer(catalog: &Catalog, request: &[u8]) -> Option<Vec<u8>> {
+    let (reply, refusal) = match borsh::from_slice(request).ok()? {
+        Ask::Newest { epoch } => (offer(catalog, epoch), Reply::NoSnapshot),
+        Ask::Piece { height, number } => (piece(catalog, height, number), Reply::Missing { height }),
+    };
+    let reply = reply.inspect_err(|error| tracing::error!(%error, "cannot serve a snapshot to a peer"));
+    Some(encode(&reply.ok().flatten().unwrap_or(refusal)))
+}
+
+fn offer(catalog: &Catalog, known: EpochNumber) -> Result<Option<Reply>, StoreError> {
+    let Some(newest) = catalog.newest_up_to(Height(u64::MAX)) else { return Ok(None) };
+    let Some(file) = catalog.open(newest.height)? else { return Ok(None) };
+    let Manifest { proof, handoffs, .. } = file.manifest()?;
+    if proof.header.epoch <= known {
+        return Ok(Some(Reply::Offer(Box::new(proof))));
+    }
+    let mut bytes = 0;
+    let fits = |handoff: &Handoff| {
+        bytes += encode(handoff).len();
+        bytes <= BATCH_BYTES_MAX
+    };
+    let unknown = handoffs.into_iter().filter(|handoff| handoff.header.epoch >= known);
+    Ok(Some(Reply::Handoffs(unknown.take_while(fits).collect())))
+}
+
+fn piece(catalog: &Catalog, height: Height, number: u32) -> Result<Option<Reply>, StoreError> {
+    catalog
+        .open(height)?
+        .map(|file| Ok(Reply::Piece { height, number, bytes: file.piece(number)? }))
+        .transpose()
+}

@@ -1,0 +1,78 @@
+//! Finds out which certified snapshots the peers offer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use super::Outbox;
+use super::wire::{Ask, Reply};
+use crate::snapshot::TipProof;
+
+pub(super) struct Survey {
+    /// Those whose answer is due, with the newest epoch known when they were asked.
+    asked: BTreeMap<ValidatorId, EpochNumber>,
+    /// Each is proved to be a tip of the chain. That its sender holds a snapshot of it is only a claim.
+    offers: BTreeMap<ValidatorId, TipProof>,
+    patience: Duration,
+    pub until: Time,
+}
+
+impl Survey {
+    pub fn begin(
+        now: Time,
+        patience: Duration,
+        peers: ValidatorSet,
+        epochs: &EpochChain,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let mut survey =
+            Self { asked: BTreeMap::new(), offers: BTreeMap::new(), patience, until: now + patience };
+        peers.iter().for_each(|peer| survey.ask(peer, epochs, outbox));
+        survey
+    }
+
+    fn ask(&mut self, peer: ValidatorId, epochs: &EpochChain, outbox: &mut Outbox) {
+        let epoch = epochs.current().config.number;
+        self.asked.insert(peer, epoch);
+        outbox.push((peer, Ask::Newest { epoch }.frame()));
+    }
+
+    /// A peer is asked again only while it proves epochs that it was not told of, so the work is bounded.
+    pub fn take(
+        &mut self,
+        now: Time,
+        peer: ValidatorId,
+        reply: Reply,
+        epochs: &mut EpochChain,
+        outbox: &mut Outbox,
+    ) {
+        if matches!(reply, Reply::Piece { .. } | Reply::Missing { .. }) {
+            return;
+        }
+        let Some(told) = self.asked.remove(&peer) else { return };
+        match reply {
+            Reply::Handoffs(handoffs) => {
+                let known = epochs.current().config.number;
+                let mut new = handoffs.iter().filter(|handoff| handoff.header.epoch >= known);
+                let is_sound = new.try_for_each(|handoff| epochs.extend(handoff)).is_ok();
+                if epochs.current().config.number > known {
+                    self.until = now + self.patience;
+                }
+                if is_sound && epochs.current().config.number > told {
+                    self.ask(peer, epochs, outbox);
+                }
+            }
+            Reply::Offer(proof) if proof.check(epochs).is_ok() => drop(self.offers.insert(peer, *proof)),
+            _ => {}
+        }
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        self.asked.is_empty() || now >= self.until
+    }
+
+    pub fn into_offers(self) -> Vec<(ValidatorId, TipProof)> {
+        self.offers.into_iter().collect()
+    }
+}

@@ -1,0 +1,147 @@
+//! Fetches one snapshot's pieces from all who hold it, and checks each against the certified state root.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_ledger::{PIECE_BYTES_MAX, Restorer};
+use switchyard_store::StoreError;
+use switchyard_types::*;
+
+use super::Outbox;
+use super::wire::{Ask, Reply};
+use crate::snapshot::{SnapshotWriter, TipProof};
+
+/// Pieces are checked in order, so this many may wait unchecked.
+const WINDOW_PIECES: u32 = 32;
+const ASKS_PER_SOURCE_MAX: usize = 6;
+/// A transfer fails unless it gains this many pieces within each span of its patience.
+const PIECES_PER_PATIENCE_MIN: u32 = 24;
+/// A piece is asked of another source after this part of the patience.
+const HEDGES_PER_PATIENCE: u32 = 4;
+
+pub(super) struct Transfer {
+    pub proof: TipProof,
+    pub offerers: ValidatorSet,
+    pub writer: SnapshotWriter,
+    restorer: Restorer,
+    /// Those that have neither denied holding the snapshot nor sent a wrong piece.
+    sources: ValidatorSet,
+    /// Those that offered it or have sent a piece, and have not let an ask expire since.
+    responsive: ValidatorSet,
+    asked: Vec<Asked>,
+    waiting: BTreeMap<u32, (ValidatorId, Vec<u8>)>,
+    patience: Duration,
+    /// The next piece to reach, and by when.
+    goal: (u32, Time),
+}
+
+struct Asked {
+    peer: ValidatorId,
+    number: u32,
+    at: Time,
+}
+
+impl Transfer {
+    pub fn new(
+        (now, patience): (Time, Duration),
+        (proof, offerers): (TipProof, ValidatorSet),
+        sources: ValidatorSet,
+        restorer: Restorer,
+        writer: SnapshotWriter,
+    ) -> Self {
+        let (asked, waiting, goal) = (Vec::new(), BTreeMap::new(), (PIECES_PER_PATIENCE_MIN, now + patience));
+        Self {
+            proof,
+            offerers,
+            writer,
+            restorer,
+            sources,
+            responsive: offerers,
+            asked,
+            waiting,
+            patience,
+            goal,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.restorer.is_complete()
+    }
+
+    pub fn has_failed(&self, now: Time) -> bool {
+        self.sources.is_empty() || now >= self.goal.1
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.waiting.values().map(|(_, bytes)| bytes.len()).sum()
+    }
+
+    fn window(&self) -> std::ops::Range<u32> {
+        self.restorer.next_piece()..self.restorer.next_piece() + WINDOW_PIECES
+    }
+
+    pub fn take(&mut self, now: Time, peer: ValidatorId, reply: Reply) -> Result<(), StoreError> {
+        match reply {
+            _ if !self.sources.contains(peer) => {}
+            Reply::Missing { height } if height == self.proof.header.height => self.give_up_on(peer),
+            Reply::Piece { height, number, bytes } if height == self.proof.header.height => {
+                self.asked.retain(|asked| (asked.peer, asked.number) != (peer, number));
+                self.responsive.insert(peer);
+                if bytes.len() > PIECE_BYTES_MAX {
+                    self.give_up_on(peer);
+                } else if self.window().contains(&number) {
+                    self.waiting.entry(number).or_insert((peer, bytes));
+                    self.check_waiting(now)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_waiting(&mut self, now: Time) -> Result<(), StoreError> {
+        while !self.is_complete()
+            && let Some((peer, bytes)) = self.waiting.remove(&self.restorer.next_piece())
+        {
+            match self.restorer.push(&bytes) {
+                Ok(()) => self.writer.push(bytes)?,
+                Err(error) => {
+                    tracing::warn!(%peer, %error, "a peer sent a wrong piece of a snapshot");
+                    self.give_up_on(peer);
+                }
+            }
+        }
+        if self.restorer.next_piece() >= self.goal.0 {
+            self.goal = (self.restorer.next_piece() + PIECES_PER_PATIENCE_MIN, now + self.patience);
+        }
+        Ok(())
+    }
+
+    fn give_up_on(&mut self, peer: ValidatorId) {
+        self.sources.remove(peer);
+        self.asked.retain(|asked| asked.peer != peer);
+        self.waiting.retain(|_, (sender, _)| *sender != peer);
+    }
+
+    /// Asks for each piece of the window that is neither here nor on its way in good time.
+    pub fn ask(&mut self, now: Time, outbox: &mut Outbox) {
+        for expired in self.asked.extract_if(.., |asked| now - asked.at >= self.patience / 2) {
+            self.responsive.remove(expired.peer);
+        }
+        let hedge = self.patience / HEDGES_PER_PATIENCE;
+        for number in self.window().filter(|number| !self.waiting.contains_key(number)) {
+            if self.asked.iter().any(|asked| asked.number == number && now - asked.at < hedge) {
+                continue;
+            }
+            let rank = |peer| {
+                let mut its = self.asked.iter().filter(|asked| asked.peer == peer);
+                let count = its.clone().count();
+                let is_free = count < ASKS_PER_SOURCE_MAX && its.all(|asked| now - asked.at < hedge);
+                is_free.then_some((!self.responsive.contains(peer), count, peer))
+            };
+            let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { return };
+            self.asked.push(Asked { peer, number, at: now });
+            outbox.push((peer, Ask::Piece { height: self.proof.header.height, number }.frame()));
+        }
+    }
+}

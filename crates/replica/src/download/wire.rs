@@ -1,0 +1,44 @@
+//! The contents of `Request::Snapshot` and `Message::Snapshot`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use switchyard_engine::wire::{Message, Request};
+use switchyard_types::*;
+
+use crate::snapshot::TipProof;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Ask {
+    /// The asker knows the epochs up to this one.
+    Newest {
+        epoch: EpochNumber,
+    },
+    Piece {
+        height: Height,
+        number: u32,
+    },
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Reply {
+    /// The newest snapshot is of a later epoch, and these lead towards it.
+    Handoffs(Vec<Handoff>),
+    Offer(Box<TipProof>),
+    /// Empty past the last piece.
+    Piece {
+        height: Height,
+        number: u32,
+        bytes: Vec<u8>,
+    },
+    /// The sender lacks the snapshot at this height.
+    Missing {
+        height: Height,
+    },
+    NoSnapshot,
+}
+
+impl Ask {
+    pub fn frame(self) -> Bytes {
+        Message::Request(Request::Snapshot(encode(&self))).encode()
+    }
+}

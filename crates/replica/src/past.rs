@@ -1,0 +1,110 @@
+//! Accounts at heights that the ledger has forgotten: from the snapshot before, forwards through the blocks.
+
+use std::collections::BTreeMap;
+
+use switchyard_ledger::{PieceError, account_after, account_in_snapshot};
+use switchyard_store::{ReadError, StoreError};
+use switchyard_types::*;
+
+use crate::Reader;
+use crate::snapshot::SnapshotFile;
+
+/// The outline, a page of balances and a page of holders.
+const PIECES_CACHED: usize = 3;
+
+type Accounts = BTreeMap<AccountId, Option<Account>>;
+
+impl Reader {
+    pub(crate) fn old_accounts(
+        &self,
+        ids: &[AccountId],
+        height: Height,
+    ) -> Result<Vec<Option<Account>>, ReadError> {
+        let mut accounts: Accounts = ids.iter().map(|id| (*id, None)).collect();
+        let mut reached = self.catalog.newest_up_to(height).map_or(Height(0), |snapshot| snapshot.height);
+        if reached == Height(0) {
+            accounts.iter_mut().for_each(|(id, account)| *account = self.genesis.account(*id));
+        } else if let Some(file) = self.catalog.open(reached)? {
+            read_snapshot(&file, &mut accounts)?;
+        } else {
+            return Err(self.pruned());
+        }
+        let (start, mut commits) = (reached, self.history.commits_from(reached.next()));
+        while reached < height {
+            let commit =
+                commits.next().ok_or(ReadError::Behind { newest: reached })?.map_err(
+                    |error| match error {
+                        ReadError::Pruned { .. } => self.pruned(),
+                        other => other,
+                    },
+                )?;
+            for block in commit.steps.iter().flat_map(Step::blocks) {
+                if (start.next()..=height).contains(&block.header.height) {
+                    reached = block.header.height;
+                    follow(&mut accounts, block);
+                }
+            }
+        }
+        Ok(ids.iter().map(|id| accounts[id]).collect())
+    }
+
+    /// Accounts can be read from the first snapshot that the unbroken history follows.
+    fn pruned(&self) -> ReadError {
+        let oldest = self.history.oldest();
+        let anchor =
+            self.catalog.listed.lock().iter().map(|listed| listed.height).find(|at| at.next() >= oldest);
+        ReadError::Pruned { oldest: anchor.unwrap_or(oldest) }
+    }
+}
+
+enum Unreadable {
+    Store(StoreError),
+    Piece(PieceError),
+}
+
+impl From<PieceError> for Unreadable {
+    fn from(error: PieceError) -> Self {
+        Self::Piece(error)
+    }
+}
+
+/// Accounts come in order, so neighbours share their pieces.
+fn read_snapshot(file: &SnapshotFile, accounts: &mut Accounts) -> Result<(), StoreError> {
+    let mut cache: Vec<(u32, Vec<u8>)> = Vec::new();
+    let mut piece = |number| {
+        let cached = cache.iter().position(|(held, _)| *held == number).map(|at| cache.remove(at).1);
+        let bytes = cached.map_or_else(|| file.piece(number), Ok).map_err(Unreadable::Store)?;
+        cache.truncate(PIECES_CACHED - 1);
+        cache.insert(0, (number, bytes.clone()));
+        Ok(bytes)
+    };
+    for (id, account) in accounts {
+        *account = account_in_snapshot(*id, &mut piece).map_err(|error| match error {
+            Unreadable::Store(error) => error,
+            Unreadable::Piece(PieceError::Wrong { piece } | PieceError::Missing { piece }) => {
+                file.bad_piece(piece)
+            }
+        })?;
+    }
+    Ok(())
+}
+
+/// Orders first, as one may open the account. Sums wrap, so the order of the transfers does not matter.
+fn follow(accounts: &mut Accounts, mut block: Block) {
+    let has_transfers = |entry: &mut Entry| !entry.submission.content.transfers().is_empty();
+    let payments: Vec<_> = block.entries.extract_if(.., has_transfers).collect();
+    if !block.entries.is_empty() {
+        accounts.iter_mut().for_each(|(id, account)| *account = account_after(*id, *account, &block));
+    }
+    let transfers =
+        payments.iter().flat_map(|entry| entry.submission.content.transfers().iter().zip(&entry.outcomes));
+    for (transfer, _) in transfers.filter(|(_, outcome)| outcome.is_success()) {
+        for (party, change) in
+            [(transfer.from, transfer.amount.wrapping_neg()), (transfer.to, transfer.amount)]
+        {
+            if let Some(Some(account)) = accounts.get_mut(&party) {
+                account.balance = account.balance.wrapping_add(change);
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The snapshots that a validator holds, and which of them it keeps.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use switchyard_store::{Disk, Point, StoreError};
+use switchyard_types::*;
+
+use super::{Manifest, SnapshotFile};
+use crate::Settings;
+
+/// The newest may turn out damaged, and a peer may still be downloading the one before.
+const NEWEST_KEPT: usize = 2;
+/// Older ones only anchor reads of old heights, and are kept this many times further apart than taken.
+const THINNING: u64 = 20;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Listed {
+    pub height: Height,
+    pub time: Timestamp,
+    pub point: Point,
+    pub transfers: u64,
+    pub downloaded: bool,
+}
+
+impl Listed {
+    /// The genesis serves where a snapshot would.
+    pub fn genesis(genesis: &Genesis) -> Self {
+        Self {
+            time: genesis.time,
+            point: Point { epoch: EpochNumber(1), sequence: Sequence(0) },
+            ..Self::default()
+        }
+    }
+
+    pub fn of(manifest: &Manifest) -> Self {
+        let Manifest { proof, transfers, downloaded, .. } = manifest;
+        let Header { height, time, .. } = proof.header;
+        Self { height, time, point: proof.point(), transfers: *transfers, downloaded: *downloaded }
+    }
+}
+
+pub(crate) struct Catalog {
+    pub disk: Arc<dyn Disk>,
+    pub network: NetworkId,
+    /// Oldest first. Never held across I/O.
+    pub listed: Mutex<Vec<Listed>>,
+}
+
+impl Catalog {
+    pub fn open(&self, height: Height) -> Result<Option<SnapshotFile>, StoreError> {
+        SnapshotFile::open(&*self.disk, &self.network, height)
+    }
+
+    pub fn newest_up_to(&self, height: Height) -> Option<Listed> {
+        self.listed.lock().iter().rfind(|listed| listed.height <= height).copied()
+    }
+
+    /// Lists a new snapshot and removes those that it makes needless. Returns how far the log may be pruned.
+    pub fn add(&self, new: Listed, settings: &Settings) -> Result<Option<Point>, StoreError> {
+        let mut listed = self.listed.lock();
+        listed.push(new);
+        let is_past = |old: &&Listed| settings.retain.is_some_and(|retain| new.time - old.time >= retain);
+        let oldest = listed[..listed.len().saturating_sub(NEWEST_KEPT - 1)].iter().rfind(is_past).copied();
+        let mut removed: Vec<_> =
+            listed.extract_if(.., |old| oldest.is_some_and(|o| old.height < o.height)).collect();
+        if let Some(third) = listed.len().checked_sub(NEWEST_KEPT + 1) {
+            let Listed { height, transfers, downloaded, .. } = listed[third];
+            let before = listed[..third].last().map_or(0, |before| before.transfers);
+            // The oldest of a pruned log, like a downloaded one, is the only anchor for what follows it.
+            let is_anchor = downloaded || oldest.is_some_and(|oldest| oldest.height == height);
+            if !is_anchor && transfers.saturating_sub(before) / THINNING < settings.snapshot_every_transfers {
+                removed.push(listed.remove(third));
+            }
+        }
+        drop(listed);
+        removed.iter().try_for_each(|old| self.disk.remove(&SnapshotFile::name(old.height)))?;
+        Ok(oldest.map(|oldest| oldest.point))
+    }
+}

@@ -1,0 +1,12 @@
+//! The ledger's state at a certified block, in a file. It bounds the replay at a start, lets the log be
+//! pruned, anchors reads of old heights, and is what a peer far behind downloads.
+
+mod catalog;
+mod file;
+mod manifest;
+mod taker;
+
+pub(crate) use catalog::{Catalog, Listed};
+pub(crate) use file::{SnapshotFile, SnapshotWriter};
+pub(crate) use manifest::{Manifest, TipProof};
+pub(crate) use taker::{Schedule, Taker};

@@ -1,0 +1,129 @@
+//! When snapshots are taken, and how they are written without disturbing the commit path.
+//!
+//! Validators take turns in groups, by block time. Those outside the group whose turn it is make a quorum, and
+//! those within it hold the same snapshot, so a download has many sources.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use switchyard_ledger::{Ledger, Snapshot};
+use switchyard_store::{History, StoreError};
+use switchyard_types::*;
+
+use super::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
+use crate::Settings;
+
+const GROUPS: u32 = 4;
+const DRAFT: &str = "snapshot.draft";
+
+/// Passes a snapshot from the executor's thread to that of the chores, one at a time.
+#[derive(Default)]
+enum Handover {
+    #[default]
+    Free,
+    Taken(Box<(Snapshot, Manifest)>),
+    Writing,
+}
+
+/// The executor's half.
+pub(crate) struct Schedule {
+    settings: Settings,
+    handover: Arc<Mutex<Handover>>,
+    handoffs: Vec<Handoff>,
+    turn: u64,
+    transfers: u64,
+    transfers_at_last: u64,
+}
+
+impl Schedule {
+    /// At the genesis or a snapshot, whose block has `time`.
+    pub fn new(settings: Settings, handoffs: Vec<Handoff>, time: Timestamp, transfers: u64) -> Self {
+        let (handover, turn) = (Arc::default(), turn_at(&settings, time));
+        Self { settings, handover, handoffs, turn, transfers, transfers_at_last: transfers }
+    }
+
+    /// Follows every commit, replayed or new. True if a snapshot is due after this one.
+    pub fn count(&mut self, commit: &Commit) -> bool {
+        self.handoffs.extend(commit.handoff());
+        self.transfers += commit.headers().map(|header| u64::from(header.transfers)).sum::<u64>();
+        let Some(newest) = commit.headers().next_back() else { return false };
+        let before = std::mem::replace(&mut self.turn, turn_at(&self.settings, newest.time));
+        self.turn != before
+            && self.transfers - self.transfers_at_last >= self.settings.snapshot_every_transfers
+    }
+
+    /// Does nothing while the last one is still being written.
+    pub fn take(&mut self, commit: &Commit, ledger: &RwLock<Ledger>) {
+        let mut handover = self.handover.lock();
+        if let Handover::Free = *handover
+            && let Some(proof) = TipProof::of(commit)
+            && let Some(snapshot) = ledger.read().snapshot()
+        {
+            let (handoffs, transfers) = (self.handoffs.clone(), self.transfers);
+            let manifest = Manifest { proof, handoffs, transfers, downloaded: false };
+            *handover = Handover::Taken(Box::new((snapshot, manifest)));
+            self.transfers_at_last = transfers;
+        }
+    }
+
+    pub fn taker(&self, catalog: Arc<Catalog>) -> Taker {
+        Taker {
+            span: self.settings.snapshot_period / GROUPS,
+            handover: self.handover.clone(),
+            catalog,
+            job: None,
+        }
+    }
+}
+
+fn turn_at(settings: &Settings, time: Timestamp) -> u64 {
+    let offset = settings.snapshot_period / GROUPS * (u32::from(settings.me.0) % GROUPS);
+    (time + offset).0 / (settings.snapshot_period.as_micros() as u64).max(1)
+}
+
+/// The chores' half.
+pub(crate) struct Taker {
+    /// How long a group's turn lasts.
+    span: Duration,
+    handover: Arc<Mutex<Handover>>,
+    catalog: Arc<Catalog>,
+    job: Option<Job>,
+}
+
+struct Job {
+    manifest: Manifest,
+    pieces: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    pieces_left: u32,
+    piece_count: u32,
+    writer: SnapshotWriter,
+}
+
+impl Taker {
+    /// Writes the share of the pieces that falls to a step of this length. Returns a finished snapshot.
+    pub fn step(&mut self, step: Duration, history: &History) -> Result<Option<Listed>, StoreError> {
+        let Some(job) = &mut self.job else { return self.begin().map(|()| None) };
+        let share = (f64::from(job.piece_count) * step.div_duration_f64(self.span)).ceil() as u32;
+        let count = share.clamp(1, job.piece_count).min(job.pieces_left);
+        job.pieces.by_ref().take(count as usize).try_for_each(|piece| job.writer.push(piece))?;
+        job.pieces_left -= count;
+        // A crash must not leave a snapshot that the log does not reach.
+        let is_done = |job: &mut Job| job.pieces_left == 0 && history.durable() >= job.manifest.proof.point();
+        let Some(Job { writer, manifest, .. }) = self.job.take_if(is_done) else { return Ok(None) };
+        writer.finish(&manifest)?;
+        *self.handover.lock() = Handover::Free;
+        Ok(Some(Listed::of(&manifest)))
+    }
+
+    fn begin(&mut self) -> Result<(), StoreError> {
+        let mut handover = self.handover.lock();
+        let Handover::Taken(taken) = std::mem::take(&mut *handover) else { return Ok(()) };
+        *handover = Handover::Writing;
+        drop(handover);
+        let (snapshot, manifest) = *taken;
+        let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
+        let (piece_count, pieces) = (snapshot.piece_count(), Box::new(snapshot.into_pieces()));
+        self.job = Some(Job { manifest, pieces, pieces_left: piece_count, piece_count, writer });
+        Ok(())
+    }
+}
