@@ -1,6 +1,6 @@
 //! Bounds on connections, and on what their clients leave unread.
 
-use std::future::Future;
+use std::convert::Infallible;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,7 +16,9 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
+use tonic::service::Routes;
 use tonic::transport::server::Connected;
+use tower::ServiceExt;
 
 use crate::allowance::{Allowance, Held};
 use crate::limits::*;
@@ -94,24 +96,17 @@ impl AsyncWrite for Connection {
 
 /// Counts a read's reply against its connection until it is written to the socket, and replaces it with
 /// `busy` while that connection has too much unread.
-pub fn meter_reads<E, F: Future<Output = Result<Response<Body>, E>>>(
-    request: Request<Body>,
-    serve: impl FnOnce(Request<Body>) -> F,
-) -> impl Future<Output = Result<Response<Body>, E>> {
+pub async fn meter_reads(routes: Routes, request: Request<Body>) -> Result<Response<Body>, Infallible> {
     let is_read = request.uri().path().starts_with("/switchyard.v1.Validator/Get");
     let unread = request.extensions().get::<Arc<Allowance>>().filter(|_| is_read).cloned();
-    let response = serve(request);
-    async move {
-        let response = response.await?;
-        let Some(unread) = unread else { return Ok(response) };
-        if unread.is_spent() {
-            let refusal = Refusal::new(Cause::Busy, 0, "too many replies are unread on this connection");
-            return Ok(Status::from(refusal).into_http());
-        }
-        let meter =
-            move |bytes: Bytes| Bytes::from_owner(Metered { _held: unread.charge(bytes.len()), bytes });
-        Ok(response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&meter)))))
+    let response = routes.oneshot(request).await?;
+    let Some(unread) = unread else { return Ok(response) };
+    if unread.is_spent() {
+        let refusal = Refusal::new(Cause::Busy, 0, "too many replies are unread on this connection");
+        return Ok(Status::from(refusal).into_http());
     }
+    let meter = move |bytes: Bytes| Bytes::from_owner(Metered { _held: unread.charge(bytes.len()), bytes });
+    Ok(response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&meter)))))
 }
 
 struct Metered {
@@ -154,5 +149,26 @@ impl<T: Send + 'static> Outlet<T> {
     pub async fn send(&self, message: T) -> Result<(), Status> {
         let unread = |_| Status::aborted(format!("the client read nothing for {UNREAD_TIME_MAX:?}"));
         self.0.send_timeout(Ok(message), UNREAD_TIME_MAX).await.map_err(unread)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_stream::StreamExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_is_not_read_holds_one_message_and_is_then_ended() {
+        let places = Arc::new(Semaphore::new(1));
+        let mut replies = Outlet::spawn(places.clone().try_acquire_owned().unwrap(), |outlet| async move {
+            loop {
+                outlet.send(()).await?;
+            }
+        });
+        let _freed = places.acquire().await.unwrap();
+        replies.next().await.unwrap().unwrap();
+        assert_eq!(replies.next().await.unwrap().unwrap_err().code(), tonic::Code::Aborted);
+        assert!(replies.next().await.is_none());
     }
 }

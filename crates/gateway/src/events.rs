@@ -36,6 +36,7 @@ impl Events {
     }
 
     pub async fn run(self, mut events: UnboundedReceiver<Event>, mut questions: Questions) {
+        self.health.set(false).await;
         let mut sweep = tokio::time::interval(PENDING_TIME_MAX / 10);
         loop {
             let event = tokio::select! {

@@ -83,16 +83,17 @@ pub struct Gateway {
 impl Gateway {
     /// Starts from the tip of `sources.reader`. It answers `behind` until [`Self::set_intake`] says otherwise.
     pub fn start(listener: TcpListener, config: Config, sources: Sources) -> Result<Self, StartError> {
+        let (questions, asked) = read::freshness_channel();
+        let context = Arc::new(Context::new(config, sources, questions));
+        let (serve, health) = server::prepare(listener, &context)?;
+        let (events, received) = mpsc::unbounded_channel();
+        let handler = Events::new(context.clone(), Retries::start(&context)?, health);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_name("reads")
             .max_blocking_threads(DISK_READS_MAX + LEDGER_READS_MAX)
             .build()?;
-        let (questions, asked) = read::freshness_channel();
-        let context = Arc::new(Context::new(config, sources, questions));
-        let health = server::spawn(&runtime, listener, &context)?;
-        let (events, received) = mpsc::unbounded_channel();
-        let handler = Events::new(context.clone(), Retries::start(&context)?, health);
+        runtime.spawn(serve);
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));
             runtime.shutdown_background();

@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
 use switchyard_api::{DESCRIPTORS, REQUEST_BYTES_MAX};
-use tokio::runtime::Runtime;
 use tonic::service::Routes;
 use tonic::transport::{Certificate, Identity, Server, ServerTlsConfig};
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
-use tower::ServiceExt;
 
 use crate::context::Context;
 use crate::limits::*;
@@ -28,8 +26,11 @@ impl Health {
     }
 }
 
-/// It serves once `runtime` runs.
-pub fn spawn(runtime: &Runtime, listener: TcpListener, context: &Arc<Context>) -> Result<Health, StartError> {
+/// Checks the settings, and returns the task that serves.
+pub fn prepare(
+    listener: TcpListener,
+    context: &Arc<Context>,
+) -> Result<(impl Future<Output = ()> + use<>, Health), StartError> {
     let server = Server::builder()
         .max_concurrent_streams(CONNECTION_CALLS_MAX)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -42,25 +43,16 @@ pub fn spawn(runtime: &Runtime, listener: TcpListener, context: &Arc<Context>) -
         None => return Err(StartError::TlsRequired { address }),
     };
     let (reporter, health_service) = health_reporter();
-    let health = Health(reporter);
-    runtime.block_on(health.set(false));
-
     let routes = routes(context).add_service(health_service).prepare();
-    let service = tower::service_fn(move |request| {
-        connection::meter_reads(request, {
-            let routes = routes.clone();
-            |request| routes.oneshot(request)
-        })
-    });
+    let service = tower::service_fn(move |request| connection::meter_reads(routes.clone(), request));
     listener.set_nonblocking(true)?;
-    let _inside = runtime.enter();
-    let connections = connection::accept(tokio::net::TcpListener::from_std(listener)?);
-    runtime.spawn(async move {
-        if let Err(error) = server.serve_with_incoming(service, connections).await {
+    let serve = async move {
+        let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
+        if let Err(error) = server.serve_with_incoming(service, connection::accept(listener)).await {
             tracing::error!(%error, "the client API has stopped");
         }
-    });
-    Ok(health)
+    };
+    Ok((serve, Health(reporter)))
 }
 
 fn mutual(tls: &Tls) -> ServerTlsConfig {

@@ -4,7 +4,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use switchyard_api::{BlockReply, Cause, CommitReply, Refusal, Span};
+use switchyard_store::{History, Point, ReadError};
 use switchyard_types::*;
 
 use super::chain::block_reply;
@@ -18,21 +20,42 @@ pub fn blocks(context: &Arc<Context>, span: Span) -> Result<Replies<BlockReply>,
 }
 
 pub fn commits(context: &Arc<Context>, span: Span) -> Result<Replies<CommitReply>, Refusal> {
-    follow(context, span, |context, heights| {
-        // Commits without blocks may lie between the block before and the first one wanted.
-        let (before, mut replies) = (Height(heights.start().0 - 1), Vec::new());
-        for commit in context.sources.reader.history().commits_from(before) {
+    let sent = Mutex::new(None);
+    follow(context, span, move |context, heights| {
+        let (history, from, mut sent) = (context.sources.reader.history(), *heights.start(), sent.lock());
+        let point = sent.map_or_else(|| point_before(history, from), Ok).map_err(stored::refusal)?;
+        let mut replies = Vec::new();
+        for commit in history.commits_after(point) {
             let commit = commit.map_err(stored::refusal)?;
-            let last = commit.headers().next_back().map(|header| header.height);
-            if last != Some(before) {
-                replies.push(CommitReply { commit: encode(&commit).into() });
-            }
-            if let Some(last) = last.filter(|&last| last > before) {
-                return Ok((replies, last));
+            replies.push(CommitReply { commit: encode(&commit).into() });
+            if let Some(last) = commit.headers().next_back() {
+                *sent = Some(end_of(&commit));
+                return Ok((replies, last.height));
             }
         }
-        Err(stored::behind(before))
+        Err(stored::behind(Height(from.0 - 1)))
     })
+}
+
+/// Commits without blocks may lie between the block before and the first one wanted.
+fn point_before(history: &History, height: Height) -> Result<Point, ReadError> {
+    if height == Height(1) {
+        return Ok(Point { epoch: EpochNumber(1), sequence: Sequence(0) });
+    }
+    let commit = history.commit(if height == history.oldest() { height } else { Height(height.0 - 1) })?;
+    if commit.headers().all(|header| header.height < height) {
+        return Ok(end_of(&commit));
+    }
+    Ok(Point { epoch: commit.epoch, sequence: Sequence(commit.steps[0].proposal.sequence.0 - 1) })
+}
+
+fn end_of(commit: &Commit) -> Point {
+    match commit.handoff() {
+        Some(_) => Point { epoch: commit.epoch.next(), sequence: Sequence(0) },
+        None => {
+            Point { epoch: commit.epoch, sequence: commit.steps[commit.steps.len() - 1].proposal.sequence }
+        }
+    }
 }
 
 /// Sends what `reply` makes of each block. It is told whether the block ends the span.

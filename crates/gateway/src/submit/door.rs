@@ -140,3 +140,47 @@ impl Backlog {
         Some(first)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::allowance::Allowance;
+
+    fn tickets(numbers: std::ops::Range<u64>, bytes: usize) -> Vec<Ticket> {
+        let (allowance, (replies, _)) = (Allowance::new(0), tokio::sync::mpsc::unbounded_channel());
+        let submission = bytes::Bytes::from(vec![0; bytes]);
+        let ticket = |number| Ticket {
+            number,
+            submission: submission.clone(),
+            held: allowance.charge(0),
+            replies: replies.clone(),
+        };
+        numbers.map(ticket).collect()
+    }
+
+    fn numbers(tickets: &[Ticket]) -> Vec<u64> {
+        tickets.iter().map(|ticket| ticket.number).collect()
+    }
+
+    #[test]
+    fn a_single_transfer_passes_a_large_file_and_has_room_kept_for_it() {
+        let (door, start) = (Door::default(), Instant::now());
+        door.push(door.new_stream(), tickets(0..10, 50_000));
+        door.push(door.new_stream(), tickets(10..11, 150));
+        let runs = |room| {
+            door.queues.lock().cut(room, start).runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
+        };
+        assert_eq!(runs(usize::MAX), [vec![10], vec![0, 1]]);
+        door.push(door.new_stream(), tickets(11..12, 150));
+        assert_eq!(runs(60_000), [vec![11]]);
+    }
+
+    #[test]
+    fn waiting_is_bounded_in_bytes_and_in_time() {
+        let door = Door::default();
+        let stream = door.new_stream();
+        assert!(door.push(stream, tickets(0..2, BACKLOG_BYTES_MAX / 2)).is_empty());
+        assert_eq!(numbers(&door.push(stream, tickets(2..3, 1))), [2]);
+        assert_eq!(numbers(&door.queues.lock().cut(0, Instant::now() + 2 * ROOM_WAIT_MAX).overdue), [0, 1]);
+    }
+}

@@ -1,0 +1,151 @@
+//! A chain whose proposals the test orders and certifies itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_engine::LedgerJob;
+use switchyard_replica::{Disks, MemoryDisk, Replica, Settings};
+use switchyard_types::*;
+
+pub const TEST: TestNetwork = TestNetwork { seed: 7, accounts: 100, opening_balance: 1_000_000 };
+pub const START: Timestamp = Timestamp(1_800_000_000_000_000);
+const PROTOCOLS: [(&str, FaultModel); 3] =
+    [("raft", FaultModel::Crash), ("pbft", FaultModel::Byzantine), ("hotstuff", FaultModel::Byzantine)];
+
+pub struct Chain {
+    pub genesis: Arc<Genesis>,
+    pub epochs: EpochChain,
+    pub replica: Replica,
+    pub now: Timestamp,
+    anchor: Anchor,
+    ids: u64,
+}
+
+pub fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
+    Transfer { from: AccountId(from), to: AccountId(to), amount, reference: String::new() }
+}
+
+pub fn name(label: &str) -> Option<Name> {
+    Some(Name { label: label.into(), part: 0, job: [0; 16] })
+}
+
+pub fn account_key(account: u32) -> SecretKey {
+    TEST.key(TestKey::Account(AccountId(account)))
+}
+
+pub fn batch(submissions: &[Submission]) -> Batch {
+    Batch::of(submissions).unwrap()
+}
+
+impl Chain {
+    /// Four validators, on `raft`.
+    pub fn new() -> Self {
+        let genesis = Arc::new(TEST.genesis(Committee::new(4), "raft", FaultModel::Crash, START));
+        let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
+        switchyard_replica::set_up(&disks, &genesis).unwrap();
+        let accounts = || (0..TEST.accounts).map(|account| genesis.account(AccountId(account)).unwrap());
+        let replica = switchyard_replica::open(&disks, &genesis, accounts, &PROTOCOLS, Settings::default());
+        let epochs = EpochChain::new(&genesis);
+        Self {
+            anchor: epochs.current().origin(),
+            genesis,
+            epochs,
+            replica: replica.unwrap(),
+            now: START,
+            ids: 0,
+        }
+    }
+
+    pub fn tip(&self) -> Header {
+        self.replica.reader.history().tip()
+    }
+
+    pub fn content(&mut self, name: Option<Name>, action: Action) -> Content {
+        self.ids += 1;
+        let random = u128::from(self.ids).to_be_bytes()[6..].try_into().unwrap();
+        Content { id: SubmissionId::new(self.now, &random), name, action }
+    }
+
+    pub fn sign(&self, key: &SecretKey, content: Content) -> Submission {
+        Submission::sign(&self.genesis.id(), key, content)
+    }
+
+    pub fn pay_all(&mut self, name: Option<Name>, transfers: Vec<Transfer>) -> Submission {
+        let key = account_key(transfers[0].from.0);
+        let content = self.content(name, Action::Transfers(transfers));
+        self.sign(&key, content)
+    }
+
+    pub fn pay(&mut self, from: u32, to: u32, amount: u64) -> Submission {
+        self.pay_all(None, vec![transfer(from, to, amount)])
+    }
+
+    pub fn order(&mut self, order: MemberOrder) -> Submission {
+        let content = self.content(None, Action::Member { member: ValidatorId(0), order });
+        self.sign(&TEST.key(TestKey::Operator(ValidatorId(0))), content)
+    }
+
+    /// An approved switch. If it is ordered next, the block after its own ends the epoch.
+    pub fn switch(&mut self, protocol: &str) -> Submission {
+        let (tip, network) = (self.tip(), self.genesis.id());
+        let model = PROTOCOLS.iter().find(|known| known.0 == protocol).unwrap().1;
+        let switch = Switch { protocol: protocol.into(), model, height: Height(tip.height.0 + 3) };
+        let motion = Motion { number: tip.motions, switch, cancel: false };
+        let approve = |member| (member, motion.approve(&network, &TEST.key(TestKey::Operator(member))));
+        let approvals = self.genesis.committee().validators().map(approve).collect();
+        self.order(MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })))
+    }
+
+    /// One proposal for each list of batches, under one certificate.
+    pub fn commit(&mut self, proposals: Vec<Vec<Batch>>) -> Arc<Commit> {
+        let epoch = self.epochs.current().clone();
+        let steps: Vec<_> = proposals.into_iter().map(|batches| self.execute(batches)).collect();
+        let newest = steps.iter().flat_map(|step| &step.execution.headers).next_back().cloned();
+        let slot = Slot { kind: SEAL, round: Round(0), sequence: self.anchor.sequence };
+        let claim = epoch.claim_of(&newest.unwrap_or_else(|| self.tip()));
+        let statement = Statement { slot, subject: self.anchor.id, claim };
+        let certificate = certify(&epoch, statement, epoch.signers_needed(&statement));
+        let commit = Arc::new(Commit { epoch: epoch.config.number, steps, certificate });
+        self.replica.executor.run(LedgerJob::Commit(commit.clone()));
+        self.write(Record::Commit(commit.clone()));
+        if let Some(handoff) = commit.handoff() {
+            self.epochs.extend(&handoff).unwrap();
+            self.anchor = self.epochs.current().origin();
+        }
+        commit
+    }
+
+    fn execute(&mut self, batches: Vec<Batch>) -> Step {
+        self.now = self.now + Duration::from_millis(10);
+        let proposal = Proposal::new(ProposalContent {
+            parent: self.anchor.id,
+            sequence: self.anchor.sequence.next(),
+            round: Round(0),
+            proposer: ValidatorId(0),
+            time: self.now,
+            memo: Vec::new(),
+            batches: batches
+                .iter()
+                .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
+                .collect(),
+        });
+        self.anchor = proposal.anchor();
+        let epoch = self.epochs.current().config.number;
+        self.write(Record::Proposal { epoch, proposal: proposal.clone(), batches: batches.clone() });
+        let job = LedgerJob::Execute { proposal: proposal.clone(), batches: batches.clone() };
+        let execution = self.replica.executor.run(job).unwrap();
+        self.write(Record::Execution(execution.clone()));
+        Step { proposal, batches, execution }
+    }
+
+    fn write(&mut self, record: Record) {
+        self.replica.writer.append(&[record], Some(1)).unwrap();
+        self.replica.writer.finish().unwrap();
+    }
+}
+
+pub fn certify(epoch: &Epoch, statement: Statement, signers: usize) -> Certificate {
+    let seal =
+        |signer| (signer, epoch.sign(signer, &TEST.key(TestKey::Validator(signer)), statement).signature);
+    Certificate { statement, signatures: epoch.committee().validators().take(signers).map(seal).collect() }
+}

@@ -1,0 +1,173 @@
+//! What is refused at the door, and that it harms nobody else.
+
+use bytes::Bytes;
+use http_body_util::Full;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use switchyard_api::*;
+use switchyard_engine::DropReason;
+use switchyard_engine::budget::CLIENT_BYTES_MAX;
+use switchyard_gateway::{StartError, Tls};
+use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_types::*;
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Identity};
+use tonic::{Code, Status};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1 as reflection;
+use tower::{Service, ServiceExt};
+
+use crate::chain::*;
+use crate::validator::*;
+
+#[tokio::test]
+async fn bad_submissions_are_refused_and_their_neighbours_settle() {
+    let mut validator = Validator::new();
+    let chain = &mut validator.chain;
+    let good = [chain.pay(1, 2, 5), chain.pay(3, 4, 5)];
+    let forged = Submission { signature: good[0].signature, ..chain.pay(1, 2, 500) };
+    let other_network = Submission::sign(&Digest([1; 32]), &account_key(1), chain.pay(1, 2, 5).content);
+    let long_reference = Transfer { reference: "x".repeat(36), ..transfer(1, 2, 5) };
+    let bad = [
+        (encode(&forged), Cause::BadSignature),
+        (encode(&other_network), Cause::BadSignature),
+        (Vec::new(), Cause::Malformed),
+        (encode(&good[0])[..100].to_vec(), Cause::Malformed),
+        (encode(&good), Cause::Malformed),
+        (encode(&chain.pay_all(None, vec![long_reference])), Cause::Malformed),
+        (encode(&chain.pay_all(None, vec![transfer(1, 2, 1); 2_001])), Cause::TooLarge),
+        (vec![0; BATCH_BYTES_MAX + 1], Cause::TooLarge),
+    ];
+    let (bad, causes): (Vec<_>, Vec<_>) = bad.into_iter().map(|(bytes, cause)| (bytes, Err(cause))).unzip();
+    let mut stream = validator.stream().await;
+    stream.send_bytes([vec![encode(&good[0])], bad, vec![encode(&good[1])]].concat());
+
+    let answers = validator.run(stream.answers(10)).await;
+
+    assert_eq!(answers[1..9], causes);
+    stream.assert_proves(&validator.chain, &answers[0], &good[0]);
+    stream.assert_proves(&validator.chain, &answers[9], &good[1]);
+}
+
+#[tokio::test]
+async fn an_oversized_message_ends_only_its_own_call() {
+    let mut validator = Validator::new();
+    let request = SubmitRequest { submission: vec![0; REQUEST_BYTES_MAX].into() };
+    assert_eq!(validator.api().submit(request).await.unwrap_err().code(), Code::OutOfRange);
+    let mut stream = validator.stream().await;
+    stream.send_bytes(vec![Vec::new(); 100_000]);
+    assert_eq!(cause(stream.replies.message().await), Cause::TooLarge);
+    let payment = validator.chain.pay(1, 2, 5);
+    validator.submit(&payment).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_flood_that_is_never_ordered_is_busy_within_the_cap() {
+    let mut validator = Validator::new();
+    let large = vec![validator.chain.pay_all(None, vec![transfer(1, 2, 1); 2_000]); 5];
+    let mut stream = validator.stream().await;
+    let held = CLIENT_BYTES_MAX / encode(&large[0]).len();
+    (0..held).for_each(|_| stream.send(&large));
+
+    let answers = stream.answers(held * (large.len() - 1)).await;
+
+    assert!(answers.iter().all(|answer| *answer == Err(Cause::Busy)));
+    assert!((1..=CLIENT_BYTES_MAX).contains(&validator.gateway.buffered_bytes()));
+}
+
+#[tokio::test]
+async fn replies_that_are_left_unread_make_only_that_connection_busy() {
+    let mut validator = Validator::new();
+    let large = validator.chain.pay_all(None, vec![transfer(1, 2, 1); 2_000]);
+    validator.submit(&large).await.unwrap();
+    let mut deaf = validator.channel();
+    let mut unread = Vec::new();
+    let status = loop {
+        let mut request = http::Request::post("/switchyard.v1.Validator/GetBlock");
+        request = request.header("content-type", "application/grpc");
+        let block_1 = Full::new(Bytes::from_static(&[0, 0, 0, 0, 2, 8, 1]));
+        let response =
+            deaf.ready().await.unwrap().call(request.body(Body::new(block_1)).unwrap()).await.unwrap();
+        match Status::from_header_map(response.headers()) {
+            Some(status) => break status,
+            None => unread.push(response),
+        }
+        assert!(unread.len() < 1_000, "40 MB of replies are held");
+    };
+    assert_eq!(cause::<()>(Err(status)), Cause::Busy);
+    validator.api().get_block(BlockRequest { height: 1 }).await.unwrap();
+}
+
+#[test]
+fn off_loopback_it_does_not_start_without_tls() {
+    assert!(matches!(Validator::start("0.0.0.0:0", None), Err(StartError::TlsRequired { .. })));
+    let tls = Tls { certificate: b"none".into(), key: b"none".into(), client_authority: b"none".into() };
+    assert!(matches!(Validator::start("127.0.0.1:0", Some(tls)), Err(StartError::Tls(_))));
+}
+
+struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    fn new() -> Self {
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        Self(CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap())
+    }
+
+    /// A certificate and its key.
+    fn issue(&self) -> (String, String) {
+        let (key, parameters) = (KeyPair::generate().unwrap(), CertificateParams::new(["127.0.0.1".into()]));
+        (parameters.unwrap().signed_by(&key, &self.0).unwrap().pem(), key.serialize_pem())
+    }
+
+    fn client(&self) -> Identity {
+        let (certificate, key) = self.issue();
+        Identity::from_pem(certificate, key)
+    }
+}
+
+#[tokio::test]
+async fn with_tls_only_authorised_clients_are_admitted() {
+    let (servers, clients, strangers) = (Authority::new(), Authority::new(), Authority::new());
+    let (certificate, key) = servers.issue();
+    let tls =
+        Tls { certificate: certificate.into(), key: key.into(), client_authority: clients.0.pem().into() };
+    let validator = Validator::start("127.0.0.1:0", Some(tls)).unwrap();
+    let anonymous = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(servers.0.pem()));
+    let secure = |tls| {
+        let endpoint = Channel::from_shared(format!("https://{}", validator.address)).unwrap();
+        endpoint.tls_config(tls).unwrap().connect_lazy()
+    };
+
+    assert!(health(validator.channel()).await.is_err());
+    assert!(health(secure(anonymous.clone())).await.is_err());
+    assert!(health(secure(anonymous.clone().identity(strangers.client()))).await.is_err());
+    let mut admitted = ValidatorClient::new(secure(anonymous.identity(clients.client())));
+    assert_eq!(admitted.get_block(BlockRequest { height: 0 }).await.unwrap().get_ref().height, 0);
+}
+
+async fn health(channel: Channel) -> Result<ServingStatus, Status> {
+    Ok(HealthClient::new(channel).check(HealthCheckRequest::default()).await?.get_ref().status())
+}
+
+#[tokio::test]
+async fn health_follows_the_engine() {
+    let validator = Validator::new();
+    let watch = HealthClient::new(validator.channel()).watch(HealthCheckRequest::default()).await;
+    let mut changes = watch.unwrap().into_inner();
+    while changes.message().await.unwrap().unwrap().status() != ServingStatus::Serving {}
+    validator.gateway.set_intake(Err(DropReason::Behind));
+    assert_eq!(changes.message().await.unwrap().unwrap().status(), ServingStatus::NotServing);
+}
+
+#[tokio::test]
+async fn reflection_lists_the_service() {
+    let validator = Validator::new();
+    let list = reflection::server_reflection_request::MessageRequest::ListServices(String::new());
+    let request = reflection::ServerReflectionRequest { host: String::new(), message_request: Some(list) };
+    let mut client = reflection::server_reflection_client::ServerReflectionClient::new(validator.channel());
+    let mut replies = client.server_reflection_info(tokio_stream::once(request)).await.unwrap().into_inner();
+    assert!(format!("{:?}", replies.message().await).contains("switchyard.v1.Validator"));
+}

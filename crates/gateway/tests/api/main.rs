@@ -1,0 +1,8 @@
+//! The gateway over real sockets, on a real ledger and log. Each test plays the engine.
+
+mod chain;
+mod guards;
+mod reads;
+mod submit;
+mod validator;
+mod vectors;

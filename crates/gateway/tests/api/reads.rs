@@ -1,0 +1,221 @@
+//! Reads answer from exactly the height that they name, or say why not.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_api::movements_request::Holder;
+use switchyard_api::*;
+use switchyard_types::*;
+use tokio_stream::StreamExt;
+use tonic::Status;
+
+use crate::chain::*;
+use crate::validator::*;
+
+fn accounts(accounts: &[u32], height: Option<u64>) -> AccountsRequest {
+    AccountsRequest { accounts: accounts.into(), height, without_proofs: false }
+}
+
+async fn settle(validator: &mut Validator, from: u32, to: u32, amount: u64) -> Receipt {
+    let payment = validator.chain.pay(from, to, amount);
+    validator.submit(&payment).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_latest_read_waits_for_the_height_that_the_engine_names_and_is_proved() {
+    let mut validator = Validator::new();
+    let mut api = validator.api();
+    let read = tokio::spawn(async move { api.get_accounts(accounts(&[1], None)).await });
+    let token = validator.next_read().await;
+    let payment = batch(&[validator.chain.pay(1, 2, 5)]);
+    validator.commit(vec![vec![payment]]).await;
+    validator.gateway.read_settled(token, Some(Height(1)));
+
+    let reply = read.await.unwrap().unwrap().into_inner();
+
+    let finality =
+        borsh::from_slice::<Finality>(&reply.finality).unwrap().check(&validator.chain.epochs).unwrap();
+    let proof: AccountProof = borsh::from_slice(&reply.accounts[0].proof).unwrap();
+    let proved = proof.check(AccountId(1), finality.header(Height(1)).unwrap()).unwrap().unwrap();
+    assert_eq!((reply.height, reply.accounts[0].balance, proved.balance), (1, 999_995, 999_995));
+}
+
+#[tokio::test]
+async fn a_read_does_not_share_a_question_that_was_asked_before_it_arrived() {
+    let mut validator = Validator::new();
+    let read = |mut api: ValidatorClient<_>| {
+        tokio::spawn(async move { api.get_accounts(accounts(&[1], None)).await })
+    };
+    let first = read(validator.api());
+    let first_token = validator.next_read().await;
+    let second = read(validator.api());
+    let second_token = validator.next_read().await;
+    validator.gateway.read_settled(first_token, Some(Height(0)));
+    validator.gateway.read_settled(second_token, None);
+    assert_eq!(first.await.unwrap().unwrap().get_ref().accounts[0].balance, 1_000_000);
+    assert_eq!(cause(second.await.unwrap()), Cause::Behind);
+}
+
+#[tokio::test]
+async fn each_height_has_its_own_balance_and_old_ones_have_no_proof() {
+    let mut validator = Validator::new();
+    for _ in 0..3 {
+        settle(&mut validator, 1, 2, 5).await;
+        validator.chain.now = validator.chain.now + Duration::from_secs(600);
+    }
+    let mut api = validator.api();
+    for is_recent in [true, false] {
+        for height in 0..=3 {
+            let reply = api.get_accounts(accounts(&[2, 1], Some(height))).await.unwrap().into_inner();
+            let balances: Vec<_> = reply.accounts.iter().map(|account| account.balance).collect();
+            assert_eq!(
+                (reply.height, balances),
+                (height, vec![1_000_000 + 5 * height, 1_000_000 - 5 * height])
+            );
+            let unproved = !is_recent || height == 0;
+            assert_eq!((reply.finality.is_empty(), reply.accounts[0].proof.is_empty()), (unproved, unproved));
+        }
+        let later = (0..300).map(|_| vec![batch(&[validator.chain.pay(1, 2, 1)])]).collect();
+        validator.commit(later).await;
+    }
+    assert_eq!(cause(api.get_accounts(accounts(&[1], Some(604))).await), Cause::Behind);
+    assert_eq!(cause(api.get_accounts(accounts(&[TEST.accounts], Some(3))).await), Cause::NotFound);
+    assert_eq!(cause(api.get_accounts(accounts(&[1; 1_001], Some(3))).await), Cause::TooLarge);
+    assert_eq!(cause(api.get_block(BlockRequest { height: 604 }).await), Cause::Behind);
+}
+
+fn by_id(submission: &Submission) -> ReceiptRequest {
+    let lookup = receipt_request::Lookup::Id(Bytes::copy_from_slice(&submission.content.id.0));
+    ReceiptRequest { scope: Some(receipt_request::Scope::Account(1)), lookup: Some(lookup), part: 0 }
+}
+
+#[tokio::test]
+async fn a_receipt_is_found_by_id_and_by_name_also_after_the_ledger_has_forgotten_them() {
+    let mut validator = Validator::new();
+    let payment = validator.chain.pay_all(name("rent"), vec![transfer(1, 2, 5)]);
+    let unsent = validator.chain.pay(1, 2, 5);
+    let receipt = validator.submit(&payment).await.unwrap();
+    let by_name = |label: &str| ReceiptRequest {
+        lookup: Some(receipt_request::Lookup::Name(label.into())),
+        ..by_id(&payment)
+    };
+    for _ in 0..2 {
+        for request in [by_id(&payment), by_name("rent")] {
+            let reply = validator.run(validator.api().get_receipt(request)).await.unwrap();
+            assert_eq!(validator.check(reply.get_ref()), receipt);
+        }
+        for request in [by_id(&unsent), by_name("other")] {
+            assert_eq!(cause(validator.run(validator.api().get_receipt(request)).await), Cause::NotFound);
+        }
+        validator.chain.now = validator.chain.now + 2 * limits::NAME_LIFETIME;
+        settle(&mut validator, 3, 4, 5).await;
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_is_behind_does_not_say_that_there_is_no_receipt() {
+    let mut validator = Validator::new();
+    let (request, mut api) = (by_id(&validator.chain.pay(1, 2, 5)), validator.api());
+    let read = tokio::spawn(async move { api.get_receipt(request).await });
+    let token = validator.next_read().await;
+    validator.gateway.read_settled(token, None);
+    assert_eq!(cause(read.await.unwrap()), Cause::Behind);
+}
+
+#[tokio::test]
+async fn a_time_gives_the_last_block_before_it() {
+    let mut validator = Validator::new();
+    let first = settle(&mut validator, 1, 2, 5).await.finality.headers[0].time.0;
+    let second = settle(&mut validator, 1, 2, 5).await.finality.headers[0].time.0;
+    for (time_us, height, closed) in
+        [(0, 0, true), (first, 0, true), (second, 1, true), (second + 1, 2, false)]
+    {
+        let reply = validator.run(validator.api().get_height_at(HeightAtRequest { time_us })).await;
+        assert_eq!(reply.unwrap().into_inner(), HeightAtReply { height, closed });
+    }
+}
+
+/// Blocks 1 and 2 in one commit, then block 3, with a commit without blocks before each.
+async fn three_blocks(validator: &mut Validator) -> Vec<Vec<u8>> {
+    let [a, b, c] =
+        [(1, 2), (3, 5), (2, 7)].map(|(from, to)| vec![batch(&[validator.chain.pay(from, to, 5)])]);
+    let mut commits = Vec::new();
+    for proposals in [vec![vec![]], vec![a, b], vec![vec![]], vec![c]] {
+        commits.push(encode(&validator.commit(proposals).await));
+    }
+    commits
+}
+
+fn span(from_height: u64, until_height: u64) -> Span {
+    Span { from_height, until_height: Some(until_height) }
+}
+
+async fn all<T>(stream: Result<tonic::Response<tonic::Streaming<T>>, Status>) -> Vec<T> {
+    stream.unwrap().into_inner().collect::<Result<_, _>>().await.unwrap()
+}
+
+#[tokio::test]
+async fn following_goes_from_old_blocks_to_new_without_a_gap() {
+    let mut validator = Validator::new();
+    three_blocks(&mut validator).await;
+    let stream = validator.api().follow_blocks(span(2, 4)).await;
+    settle(&mut validator, 1, 2, 5).await;
+    let replies = all(stream).await;
+    assert_eq!(replies.iter().map(|reply| reply.height).collect::<Vec<_>>(), [2, 3, 4]);
+    for reply in replies {
+        let block: Block = borsh::from_slice(&reply.block).unwrap();
+        let finality = borsh::from_slice::<Finality>(&reply.finality).unwrap().check(&validator.chain.epochs);
+        assert_eq!(finality.unwrap().header(Height(reply.height)), Some(&block.header));
+        assert_eq!(block.tree().root(), block.header.entries_root);
+        assert_eq!(
+            validator.api().get_block(BlockRequest { height: reply.height }).await.unwrap().into_inner(),
+            reply
+        );
+    }
+}
+
+#[tokio::test]
+async fn commits_without_blocks_are_followed_too() {
+    let mut validator = Validator::new();
+    let commits = three_blocks(&mut validator).await;
+    for (from, until, expected) in [(1, 3, 0..4), (1, 1, 0..2), (2, 3, 1..4), (3, 3, 2..4)] {
+        let replies = all(validator.api().follow_commits(span(from, until)).await).await;
+        assert_eq!(replies.into_iter().map(|reply| reply.commit).collect::<Vec<_>>(), commits[expected]);
+    }
+}
+
+#[tokio::test]
+async fn movements_are_the_holders_own_and_reach_the_end_of_the_span() {
+    let mut validator = Validator::new();
+    three_blocks(&mut validator).await;
+    for (holder, expected) in [
+        (Holder::Member(1), [(1, true, false), (2, false, true)]),
+        (Holder::Account(2), [(1, false, true), (3, true, false)]),
+    ] {
+        let request = MovementsRequest { span: Some(span(1, 3)), holder: Some(holder), with_proofs: true };
+        let blocks = all(validator.api().follow_movements(request).await).await;
+        let sides =
+            |block: &Movements| block.movements.first().map(|one| (block.height, one.debit, one.credit));
+        assert_eq!(blocks.iter().filter_map(sides).collect::<Vec<_>>(), expected);
+        assert_eq!(blocks.last().unwrap().height, 3);
+        let finality =
+            borsh::from_slice::<Finality>(&blocks[0].finality).unwrap().check(&validator.chain.epochs);
+        borsh::from_slice::<Inclusion>(&blocks[0].inclusions[0]).unwrap().check(&finality.unwrap()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn commits_are_followed_across_a_switch() {
+    let mut validator = Validator::new();
+    let switch = batch(&[validator.chain.switch("pbft")]);
+    let mut commits = vec![encode(&validator.commit(vec![vec![switch]]).await)];
+    commits.push(encode(&validator.commit(vec![vec![]]).await));
+    commits.extend(three_blocks(&mut validator).await);
+    for from in 1..=3 {
+        let replies = all(validator.api().follow_commits(span(from, 5)).await).await;
+        assert_eq!(
+            replies.into_iter().map(|reply| reply.commit).collect::<Vec<_>>(),
+            commits[from as usize - 1..]
+        );
+    }
+}

@@ -1,0 +1,167 @@
+//! Every submission ends one way.
+
+use std::time::Duration;
+
+use switchyard_api::*;
+use switchyard_engine::DropReason;
+use switchyard_types::*;
+
+use crate::chain::*;
+use crate::validator::*;
+
+#[tokio::test]
+async fn own_batches_are_answered_among_others_across_blocks_and_proposals() {
+    let mut validator = Validator::new();
+    let chain = &mut validator.chain;
+    let large = |chain: &mut Chain, from| chain.pay_all(None, vec![transfer(from, 9, 1); 1_200]);
+    let own = [chain.pay(1, 2, 5), large(chain, 3), chain.pay(4, 5, u64::MAX), large(chain, 6)];
+    let first = chain.pay(10, 11, 1);
+    let others = [batch(&[first.clone(), large(chain, 12), first]), batch(&[large(chain, 13)])];
+    let earlier = batch(&[chain.pay(14, 15, 1)]);
+    let mut stream = validator.stream().await;
+    stream.send(&own);
+    let ours = validator.next_batch().await;
+    assert_eq!(ours, batch(&own));
+
+    let [before, after] = others;
+    let commit = validator.commit(vec![vec![earlier], vec![], vec![before, ours, after]]).await;
+
+    assert_eq!(commit.headers().count(), 5);
+    let answers = stream.answers(4).await;
+    answers.iter().zip(&own).for_each(|(answer, own)| stream.assert_proves(&validator.chain, answer, own));
+    assert_eq!(answers[2].as_ref().unwrap().entry.outcomes, [Outcome::InsufficientFunds]);
+    assert_eq!(stream.finalities.len(), 1);
+}
+
+#[tokio::test]
+async fn a_batch_cut_short_by_a_switch_is_answered_in_two_epochs() {
+    let mut validator = Validator::new();
+    let switch = validator.chain.switch("pbft");
+    validator.submit(&switch).await.unwrap();
+    let own = [1, 2].map(|from| validator.chain.pay_all(None, vec![transfer(from, 9, 1); 1_500]));
+    let mut stream = validator.stream().await;
+    stream.send(&own);
+    let ours = validator.next_batch().await;
+
+    assert!(validator.commit(vec![vec![ours.clone()]]).await.handoff().is_some());
+    let before = stream.answers(1).await;
+    validator.commit(vec![vec![ours]]).await;
+    let after = stream.answers(1).await;
+
+    stream.assert_proves(&validator.chain, &before[0], &own[0]);
+    stream.assert_proves(&validator.chain, &after[0], &own[1]);
+    let handoffs =
+        validator.api().get_handoffs(HandoffsRequest { known_epoch: 1 }).await.unwrap().into_inner();
+    assert_eq!(handoffs.handoffs, [encode(&validator.chain.epochs.handoffs()[0])]);
+    assert_eq!(validator.submit(&own[0]).await.unwrap().handoffs.len(), 0);
+    assert_eq!(validator.submit(&own[1]).await.unwrap().handoffs.len(), 1);
+}
+
+#[tokio::test]
+async fn a_retry_gets_the_first_receipt_and_its_certificate_is_not_sent_again() {
+    let mut validator = Validator::new();
+    let payment = [validator.chain.pay(1, 2, 5)];
+    let mut stream = validator.stream().await;
+    stream.send(&payment);
+    let first = validator.run(stream.answers(1)).await;
+    stream.send(&payment);
+    assert_eq!(validator.run(stream.answers(1)).await, first);
+    stream.assert_proves(&validator.chain, &first[0], &payment[0]);
+    assert_eq!(stream.finalities.len(), 1);
+}
+
+#[tokio::test]
+async fn a_name_finds_the_first_receipt_under_a_new_id_unless_the_contents_differ() {
+    let mut validator = Validator::new();
+    let [first, rerun, changed] =
+        [5, 5, 6].map(|amount| validator.chain.pay_all(name("rent"), vec![transfer(1, 2, amount)]));
+    let receipt = validator.submit(&first).await.unwrap();
+    assert_eq!(validator.submit(&rerun).await.unwrap(), receipt);
+    let refusal = Refusal::from_status(&validator.submit(&changed).await.unwrap_err()).unwrap();
+    assert_eq!((refusal.cause(), refusal.height), (Cause::Conflict, 1));
+}
+
+#[tokio::test]
+async fn after_its_window_a_submission_gets_its_receipt_a_conflict_or_expires() {
+    let mut validator = Validator::new();
+    let (settled, unsent) = (validator.chain.pay(1, 2, 5), validator.chain.pay(1, 2, 5));
+    let action = Action::Transfers(vec![transfer(1, 2, 6)]);
+    let changed = validator.chain.sign(&account_key(1), Content { action, ..settled.content.clone() });
+    let receipt = validator.submit(&settled).await.unwrap();
+    validator.chain.now = START + Duration::from_secs(3600);
+
+    assert_eq!(validator.submit(&settled).await.unwrap(), receipt);
+    assert_eq!(cause(validator.submit(&changed).await), Cause::Conflict);
+    assert_eq!(cause(validator.submit(&unsent).await), Cause::Expired);
+}
+
+#[tokio::test]
+async fn the_ledgers_other_refusals_name_their_cause() {
+    let mut validator = Validator::new();
+    let chain = &mut validator.chain;
+    let content = chain.pay(1, 2, 5).content;
+    let id = SubmissionId::new(START + Duration::from_secs(60), &[0; 10]);
+    let second_part = Some(Name { part: 1, ..name("file").unwrap() });
+    for (submission, expected) in [
+        (chain.sign(&account_key(2), content.clone()), Cause::Unauthorised),
+        (chain.sign(&account_key(1), Content { id, ..content }), Cause::Early),
+        (chain.pay(TEST.accounts, 2, 5), Cause::UnknownPayer),
+        (chain.pay_all(second_part, vec![transfer(1, 2, 5)]), Cause::OutOfOrder),
+    ] {
+        assert_eq!(cause(validator.submit(&submission).await), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_batch_is_busy_only_if_no_peer_has_seen_it() {
+    let mut validator = Validator::new();
+    let mut stream = validator.stream().await;
+    for (reason, sent, expected) in [
+        (DropReason::Busy, false, Cause::Busy),
+        (DropReason::Behind, false, Cause::Behind),
+        (DropReason::Behind, true, Cause::OutcomeUnknown),
+        (DropReason::TimedOut, true, Cause::OutcomeUnknown),
+    ] {
+        stream.send(&[validator.chain.pay(1, 2, 5)]);
+        let batch = validator.next_batch().await;
+        validator.gateway.dropped(batch.id(), reason, sent);
+        assert_eq!(stream.answers(1).await, [Err(expected)]);
+    }
+}
+
+#[tokio::test]
+async fn an_engine_without_room_is_given_nothing() {
+    let mut validator = Validator::new();
+    let payment = validator.chain.pay(1, 2, 5);
+    for (reason, expected) in [(DropReason::Busy, Cause::Busy), (DropReason::Behind, Cause::Behind)] {
+        validator.gateway.set_intake(Err(reason));
+        assert_eq!(cause(validator.submit(&payment).await), expected);
+    }
+    assert_eq!(validator.chain.tip().height, Height(0));
+}
+
+#[tokio::test]
+async fn the_parts_of_a_large_job_keep_their_order() {
+    let mut validator = Validator::new();
+    let part = |part| Some(Name { part, ..name("file").unwrap() });
+    let parts: Vec<_> =
+        (0..40).map(|n| validator.chain.pay_all(part(n), vec![transfer(1, 2, 1); 500])).collect();
+    let mut stream = validator.stream().await;
+    parts.chunks(7).for_each(|parts| stream.send(parts));
+    let answers = validator.run(stream.answers(parts.len())).await;
+    answers
+        .iter()
+        .zip(&parts)
+        .for_each(|(answer, part)| stream.assert_proves(&validator.chain, answer, part));
+}
+
+#[tokio::test]
+async fn a_stream_ends_after_its_last_answer() {
+    let mut validator = Validator::new();
+    let submissions = vec![encode(&validator.chain.pay(1, 2, 5)).into()];
+    let requests = tokio_stream::once(Submissions { submissions });
+    let mut replies = validator.api().submit_stream(requests).await.unwrap().into_inner();
+    assert_eq!(validator.run(replies.message()).await.unwrap().unwrap().answers.len(), 1);
+    assert_eq!(replies.message().await.unwrap(), None);
+    assert_eq!(validator.gateway.buffered_bytes(), 0);
+}

@@ -1,0 +1,166 @@
+//! A gateway on a [`Chain`], with a client.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_api::*;
+use switchyard_engine::Input;
+use switchyard_gateway::{Config, Gateway, Sources, StartError, Tls};
+use switchyard_types::*;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::transport::Channel;
+use tonic::{Status, Streaming};
+
+use crate::chain::Chain;
+
+pub struct Validator {
+    pub chain: Chain,
+    pub gateway: Gateway,
+    pub address: SocketAddr,
+    pub inputs: mpsc::UnboundedReceiver<Input>,
+}
+
+pub const ROOM_BYTES: usize = 64 << 20;
+
+impl Validator {
+    pub fn new() -> Self {
+        Self::start("127.0.0.1:0", None).unwrap()
+    }
+
+    pub fn start(address: &str, tls: Option<Tls>) -> Result<Self, StartError> {
+        let (chain, listener) = (Chain::new(), TcpListener::bind(address).unwrap());
+        let (address, (engine, inputs)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
+        let config =
+            Config { me: ValidatorId(0), tls, batch_interval: Duration::ZERO, buffer_cap_bytes: 1 << 28 };
+        let sources = Sources {
+            genesis: chain.genesis.clone(),
+            reader: chain.replica.reader.clone(),
+            engine: Box::new(move |input| drop(engine.send(input))),
+            status: Box::new(|| None),
+            observe: Box::new(|_, _| {}),
+        };
+        let gateway = Gateway::start(listener, config, sources)?;
+        gateway.set_intake(Ok(ROOM_BYTES));
+        Ok(Self { chain, gateway, address, inputs })
+    }
+
+    pub fn channel(&self) -> Channel {
+        Channel::from_shared(format!("http://{}", self.address)).unwrap().connect_lazy()
+    }
+
+    pub fn api(&self) -> ValidatorClient<Channel> {
+        ValidatorClient::new(self.channel())
+    }
+
+    pub async fn next_batch(&mut self) -> Batch {
+        match self.inputs.recv().await {
+            Some(Input::Submit(batch)) => batch.into_inner(),
+            other => panic!("expected a batch, not {other:?}"),
+        }
+    }
+
+    pub async fn next_read(&mut self) -> u64 {
+        match self.inputs.recv().await {
+            Some(Input::Read { token }) => token,
+            other => panic!("expected a read, not {other:?}"),
+        }
+    }
+
+    /// Returns once the gateway has taken it in.
+    pub async fn commit(&mut self, proposals: Vec<Vec<Batch>>) -> Arc<Commit> {
+        let (commit, mut api) = (self.chain.commit(proposals), self.api());
+        self.gateway.committed(commit.clone());
+        let request = HandoffsRequest::default();
+        while api.get_handoffs(request).await.unwrap().get_ref().height < self.chain.tip().height.0 {}
+        commit
+    }
+
+    /// Plays an engine that orders each batch at once and is always fresh, until `call` ends.
+    pub async fn run<T>(&mut self, call: impl Future<Output = T>) -> T {
+        let mut call = std::pin::pin!(call);
+        loop {
+            match tokio::select! { result = &mut call => return result, input = self.inputs.recv() => input }
+            {
+                Some(Input::Submit(batch)) => {
+                    self.gateway.committed(self.chain.commit(vec![vec![batch.into_inner()]]));
+                    self.gateway.set_intake(Ok(ROOM_BYTES));
+                }
+                Some(Input::Read { token }) => {
+                    self.gateway.read_settled(token, Some(self.chain.tip().height))
+                }
+                other => panic!("the gateway sent {other:?}"),
+            }
+        }
+    }
+
+    pub async fn submit(&mut self, submission: &Submission) -> Result<Receipt, Status> {
+        let request = SubmitRequest { submission: encode(submission).into() };
+        let reply = self.run(self.api().submit(request)).await?;
+        Ok(self.check(reply.get_ref()))
+    }
+
+    pub fn check(&self, reply: &ReceiptReply) -> Receipt {
+        let receipt: Receipt = borsh::from_slice(&reply.receipt).unwrap();
+        receipt.check(&self.chain.genesis).unwrap();
+        assert_eq!(receipt.inclusion.height.0, reply.height);
+        receipt
+    }
+
+    pub async fn stream(&self) -> Stream {
+        let (requests, sent) = mpsc::unbounded_channel();
+        let replies =
+            self.api().submit_stream(UnboundedReceiverStream::new(sent)).await.unwrap().into_inner();
+        Stream { requests, replies, finalities: Vec::new() }
+    }
+}
+
+pub struct Stream {
+    requests: mpsc::UnboundedSender<Submissions>,
+    pub replies: Streaming<Answers>,
+    pub finalities: Vec<Finality>,
+}
+
+impl Stream {
+    pub fn send(&self, submissions: &[Submission]) {
+        self.send_bytes(submissions.iter().map(encode).collect());
+    }
+
+    pub fn send_bytes(&self, submissions: Vec<Vec<u8>>) {
+        let submissions = submissions.into_iter().map(Bytes::from).collect();
+        self.requests.send(Submissions { submissions }).unwrap();
+    }
+
+    /// The next `count` answers, by number.
+    pub async fn answers(&mut self, count: usize) -> Vec<Result<Inclusion, Cause>> {
+        let mut answers = BTreeMap::new();
+        while answers.len() < count {
+            let message = self.replies.message().await.unwrap().unwrap();
+            self.finalities.extend(message.finalities.iter().map(|bytes| borsh::from_slice(bytes).unwrap()));
+            for Answer { number, result } in message.answers {
+                let result = match result.unwrap() {
+                    answer::Result::Inclusion(bytes) => Ok(borsh::from_slice(&bytes).unwrap()),
+                    answer::Result::Refusal(refusal) => Err(refusal.cause()),
+                };
+                assert!(answers.insert(number, result).is_none(), "submission {number} has two answers");
+            }
+        }
+        answers.into_values().collect()
+    }
+
+    pub fn assert_proves(&self, chain: &Chain, answer: &Result<Inclusion, Cause>, submission: &Submission) {
+        let inclusion = answer.as_ref().unwrap();
+        let finality = self.finalities.iter().find(|finality| finality.header(inclusion.height).is_some());
+        inclusion.check(&finality.unwrap().clone().check(&chain.epochs).unwrap()).unwrap();
+        assert_eq!(inclusion.entry.submission, *submission);
+    }
+}
+
+pub fn cause<T: Debug>(result: Result<T, Status>) -> Cause {
+    let status = result.unwrap_err();
+    Refusal::from_status(&status).unwrap_or_else(|| panic!("no refusal in {status:?}")).cause()
+}
