@@ -1,11 +1,11 @@
 //! The accounts, and the rules for moving money between them.
 
 use std::hint::black_box;
-use std::sync::Arc;
 
 use switchyard_types::*;
 
 use crate::column::{Column, Undo};
+use crate::pages::{Page, Pages};
 
 const BALANCE_BYTES: usize = Table::BALANCES.cell_bytes;
 const HOLDER_BYTES: usize = Table::HOLDERS.cell_bytes;
@@ -38,7 +38,7 @@ pub struct Accounts {
 struct Pager {
     page_bytes: usize,
     open: Vec<u8>,
-    pages: Vec<Arc<[u8]>>,
+    pages: Vec<Page>,
 }
 
 impl Pager {
@@ -54,7 +54,7 @@ impl Pager {
         }
     }
 
-    fn finish(mut self) -> Vec<Arc<[u8]>> {
+    fn finish(mut self) -> Vec<Page> {
         if !self.open.is_empty() {
             self.open.resize(self.page_bytes, 0);
             self.pages.push(self.open.into());
@@ -77,9 +77,9 @@ impl Accounts {
         Self::from_pages(count, balances.finish(), holders.finish())
     }
 
-    pub fn from_pages(count: u32, balances: Vec<Arc<[u8]>>, holders: Vec<Arc<[u8]>>) -> Self {
-        let balances = Balances::new(Table::BALANCES, balances);
-        Self { count, balances, holders: Holders::new(Table::HOLDERS, holders) }
+    pub fn from_pages(count: u32, balances: Vec<Page>, holders: Vec<Page>) -> Self {
+        let balances = Balances::new(Table::BALANCES, Pages::new(balances).with_spares());
+        Self { count, balances, holders: Holders::new(Table::HOLDERS, Pages::new(holders)) }
     }
 
     pub fn get(&self, id: AccountId) -> Option<Account> {
@@ -87,13 +87,15 @@ impl Accounts {
     }
 
     /// Pulls the transfers' accounts into the cache. These loads overlap, unlike those of the real work.
-    pub fn warm(&self, transfers: &[Transfer]) {
-        let touch = |id: AccountId| {
-            let holder = self.holders.get(id);
-            self.balances.get(id)[0] ^ holder[0] ^ holder[HOLDER_BYTES - 1]
-        };
-        let ids = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
-        black_box(ids.filter(|id| id.0 < self.count).fold(0, |sum, id| sum ^ touch(id)));
+    pub fn warm<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
+        let ids = transfers.flat_map(|transfer| [transfer.from, transfer.to]).filter(|id| id.0 < self.count);
+        // Finding the cells first leaves a loop so short that the processor runs many turns of it at once.
+        let cells: Vec<_> = ids.map(|id| (self.balances.get(id), self.holders.get(id))).collect();
+        black_box(
+            cells
+                .iter()
+                .fold(0, |sum, (balance, holder)| sum ^ balance[0] ^ holder[0] ^ holder[HOLDER_BYTES - 1]),
+        );
     }
 
     pub fn transfer(&mut self, transfer: &Transfer) -> Outcome {

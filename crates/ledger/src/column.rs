@@ -4,11 +4,11 @@
 //! old nodes from the pages' roots upwards. Old nodes within a page are hashed again when asked for.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
 use switchyard_types::*;
 
 use crate::hashing::hash_each;
+use crate::pages::Pages;
 
 /// Four siblings, in two cache lines.
 #[derive(Clone, Copy, Default)]
@@ -58,7 +58,7 @@ impl<const CELL: usize> Undo<CELL> {
 
 /// A leaf has `LEAF` bytes, and a page `4^PAGE_DEPTH` leaves. A node with no page below it is zero.
 pub struct Column<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> {
-    pages: Vec<Arc<[u8]>>,
+    pages: Pages,
     /// From the leaves' hashes up to the root.
     levels: Vec<Level>,
     /// How many pages the tree covers. The rest were added by the open block.
@@ -73,7 +73,7 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
     pub const PAGE_CELLS: usize = Self::PAGE_LEAVES * Self::LEAF_CELLS;
     pub const PAGE_BYTES: usize = Self::PAGE_LEAVES * LEAF;
 
-    pub fn new(table: Table, pages: Vec<Arc<[u8]>>) -> Self {
+    pub fn new(table: Table, pages: Pages) -> Self {
         let levels = vec![Level::new(); table.depth + 1];
         let mut column = Self { pages, levels, pages_hashed: 0, written: Vec::new() };
         column.close_block();
@@ -90,7 +90,7 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
 
     pub fn get(&self, account: AccountId) -> &[u8; CELL] {
         let index = account.0 as usize;
-        &self.pages[index / Self::PAGE_CELLS].as_chunks().0[index % Self::PAGE_CELLS]
+        &self.pages.get(index / Self::PAGE_CELLS).as_chunks().0[index % Self::PAGE_CELLS]
     }
 
     /// `account` may be the first of a new page.
@@ -103,7 +103,7 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
     }
 
     fn cell_mut(&mut self, index: usize) -> &mut [u8; CELL] {
-        let page = Arc::make_mut(&mut self.pages[index / Self::PAGE_CELLS]);
+        let page = self.pages.get_mut(index / Self::PAGE_CELLS);
         &mut page.as_chunks_mut().0[index % Self::PAGE_CELLS]
     }
 
@@ -158,7 +158,7 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
         hash_each::<LEAF>(
             &STATE_LEAF,
             dirty.len(),
-            |i| &pages[dirty[i] / Self::PAGE_LEAVES].as_chunks().0[dirty[i] % Self::PAGE_LEAVES],
+            |i| &pages.get(dirty[i] / Self::PAGE_LEAVES).as_chunks().0[dirty[i] % Self::PAGE_LEAVES],
             |i, digest| leaves[dirty[i] / 4].0[dirty[i] % 4] = digest,
         );
         for level in 1..self.levels.len() {
@@ -205,12 +205,11 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
     pub fn share_pages(&self) -> Self {
         let upper = self.levels[PAGE_DEPTH..].iter().cloned();
         let levels = std::iter::repeat_n(Level::new(), PAGE_DEPTH).chain(upper).collect();
-        Self { pages: self.pages.clone(), levels, pages_hashed: self.pages_hashed, written: Vec::new() }
+        Self { pages: self.pages.share(), levels, pages_hashed: self.pages_hashed, written: Vec::new() }
     }
 
-    /// Lets go of a shared page, which saves its other holder from copying it.
     pub fn release_page(&mut self, position: usize) {
-        self.pages[position] = Arc::default();
+        self.pages.release(position);
     }
 
     pub fn get_before<'a>(&self, account: AccountId, mut undos: impl Undos<'a, CELL>) -> [u8; CELL] {
@@ -220,7 +219,7 @@ impl<const CELL: usize, const LEAF: usize, const PAGE_DEPTH: usize> Column<CELL,
 
     /// Borrowed if those blocks left the page alone.
     pub fn page_before<'a>(&self, position: usize, undos: impl Undos<'a, CELL>) -> Cow<'_, [u8]> {
-        let mut page = Cow::Borrowed(&self.pages[position][..]);
+        let mut page = Cow::Borrowed(self.pages.get(position));
         let first = (position * Self::PAGE_CELLS) as u32;
         let changes = undos.rev().flat_map(|undo| within(&undo.cells, first, Self::PAGE_CELLS));
         for (account, cell) in changes {

@@ -1,7 +1,6 @@
 //! Executes one proposal, and cuts it into blocks.
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::sync::Arc;
 
 use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
@@ -67,15 +66,14 @@ impl<'a> Cutter<'a> {
 
     /// Makes at least one block.
     pub fn run(mut self, batches: &[Batch]) -> Execution {
-        let mut candidates = (0..).zip(batches).flat_map(|(number, batch)| {
-            batch.submissions().map(move |(submission, bytes)| (number, Candidate::new(submission, bytes)))
+        let mut submissions = (0..).zip(batches).flat_map(|(number, batch)| {
+            batch.submissions().map(move |(submission, encoding)| (submission, encoding, number))
         });
-        let mut window = Vec::new();
-        while self.look_ahead(&mut candidates, &mut window) {
-            for (batch, candidate) in &window {
-                self.note_start(*batch);
+        while let Some(window) = self.look_ahead(&mut submissions) {
+            for candidate in &window {
+                self.note_start(candidate.batch);
                 let Some(fate) = self.decide(candidate) else {
-                    return Execution { batches_used: *batch, ..self.execution };
+                    return Execution { batches_used: candidate.batch, ..self.execution };
                 };
                 self.execution.fates.push(fate);
             }
@@ -94,26 +92,21 @@ impl<'a> Cutter<'a> {
         }
     }
 
-    /// Fills `window` anew, unless no candidate is left.
+    /// The next few submissions, if any are left.
     fn look_ahead<'b>(
         &self,
-        candidates: &mut impl Iterator<Item = (u32, Candidate<'b>)>,
-        window: &mut Vec<(u32, Candidate<'b>)>,
-    ) -> bool {
-        window.clear();
+        submissions: &mut impl Iterator<Item = (Submission, &'b [u8], u32)>,
+    ) -> Option<Vec<Candidate<'b>>> {
         let mut transfers = 0;
-        while transfers < LOOKAHEAD_TRANSFERS
-            && let Some(next) = candidates.next()
-        {
-            transfers += next.1.submission.content.weight();
-            window.push(next);
-        }
+        let window = Candidate::of_all(std::iter::from_fn(|| {
+            let next = (transfers < LOOKAHEAD_TRANSFERS).then(|| submissions.next())??;
+            transfers += next.0.content.weight();
+            Some(next)
+        }));
         let State { accounts, ids, .. } = &*self.state;
-        window.iter().for_each(|(_, candidate)| accounts.warm(candidate.submission.content.transfers()));
-        black_box(
-            window.iter().filter_map(|(_, candidate)| ids.find(&candidate.id_key, &ids.extent())).count(),
-        );
-        !window.is_empty()
+        accounts.warm(window.iter().flat_map(|candidate| candidate.submission.content.transfers()));
+        ids.warm(window.iter().map(|candidate| &candidate.id_key));
+        (!window.is_empty()).then_some(window)
     }
 
     /// None if the epoch ends before the submission.

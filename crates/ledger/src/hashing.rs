@@ -60,6 +60,7 @@ mod tests {
 
     #[test]
     fn many_at_once_equal_one_at_a_time() {
+        agrees_with_single_hashes::<64>();
         agrees_with_single_hashes::<128>();
         agrees_with_single_hashes::<256>();
         agrees_with_single_hashes::<576>();

@@ -12,6 +12,7 @@ mod governance;
 mod hashing;
 mod ledger;
 mod memo;
+mod pages;
 mod reads;
 mod register;
 mod replay;

@@ -6,11 +6,14 @@
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
+use crate::hashing::hash_each;
 use crate::register::{KEY_BYTES, Key};
 
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
 const NAME: HashDomain = HashDomain::new("switchyard 1 name memo");
 const CONTENTS: HashDomain = HashDomain::new("switchyard 1 contents memo");
+const LONG_CONTENTS: HashDomain = HashDomain::new("switchyard 1 long contents");
+const JOB: HashDomain = HashDomain::new("switchyard 1 job memo");
 
 /// The key, and 6 bytes for the contents.
 pub const ID_MEMO_BYTES: usize = 20;
@@ -24,10 +27,30 @@ fn prefix<const BYTES: usize>(digest: Digest) -> [u8; BYTES] {
     std::array::from_fn(|i| digest.0[i])
 }
 
+/// Inputs of exactly one BLAKE3 block can be hashed many at once, in a tenth of the time.
+type Padded = [u8; 64];
+
+fn padded_id(scope: Scope, id: &SubmissionId) -> Padded {
+    let mut padded = [0; 64];
+    borsh::to_writer(&mut padded[..], &(scope, id)).expect("a scope and an id fit");
+    padded
+}
+
+/// The name and the action, or their hash if they are long, and last a byte that tells these apart.
+fn padded_contents(encoding: &[u8]) -> Padded {
+    let contents = &encoding[Submission::CONTENT_OFFSET + size_of::<SubmissionId>()..];
+    let mut padded = [0; 64];
+    if contents.len() < padded.len() {
+        padded[..contents.len()].copy_from_slice(contents);
+        padded[63] = contents.len() as u8;
+    } else {
+        padded[..32].copy_from_slice(&LONG_CONTENTS.hash(contents).0);
+    }
+    padded
+}
+
 pub fn id_key(scope: Scope, id: &SubmissionId) -> Key {
-    let mut bytes = [0; 21];
-    borsh::to_writer(&mut bytes[..], &(scope, id)).expect("a scope and an id fit");
-    prefix(ID.hash(&bytes))
+    prefix(ID.hash(&padded_id(scope, id)))
 }
 
 pub fn name_key(scope: Scope, label: &str, part: u32) -> Key {
@@ -58,16 +81,31 @@ impl NameMemo {
 pub struct Candidate<'a> {
     pub submission: Submission,
     pub encoding: &'a [u8],
+    /// The place of its batch in the proposal.
+    pub batch: u32,
     pub id_key: Key,
     /// Covers the name and the action, so it is the same under another id, key or signature.
     contents: [u8; 8],
 }
 
 impl<'a> Candidate<'a> {
-    pub fn new(submission: Submission, encoding: &'a [u8]) -> Self {
-        let id_key = id_key(submission.content.scope(), &submission.content.id);
-        let after_id = &encoding[Submission::CONTENT_OFFSET + size_of::<SubmissionId>()..];
-        Self { submission, encoding, id_key, contents: prefix(CONTENTS.hash(after_id)) }
+    /// Takes each submission with its encoding and its batch.
+    pub fn of_all(submissions: impl Iterator<Item = (Submission, &'a [u8], u32)>) -> Vec<Self> {
+        let unhashed = |(submission, encoding, batch)| Self {
+            submission,
+            encoding,
+            batch,
+            id_key: [0; KEY_BYTES],
+            contents: [0; 8],
+        };
+        let mut all: Vec<_> = submissions.map(unhashed).collect();
+        let pad = |Self { submission: Submission { content, .. }, encoding, .. }: &Self| {
+            (padded_id(content.scope(), &content.id), padded_contents(encoding))
+        };
+        let padded: Vec<_> = all.iter().map(pad).collect();
+        hash_each(&ID, all.len(), |i| &padded[i].0, |i, hash| all[i].id_key = prefix(Digest(hash)));
+        hash_each(&CONTENTS, all.len(), |i| &padded[i].1, |i, hash| all[i].contents = prefix(Digest(hash)));
+        all
     }
 
     pub fn id_memo(&self) -> [u8; ID_MEMO_BYTES] {
@@ -83,7 +121,7 @@ impl<'a> Candidate<'a> {
         let mut memo = [0; NAME_MEMO_BYTES];
         memo[..KEY_BYTES].copy_from_slice(&key);
         memo[KEY_BYTES..JOB_OFFSET].copy_from_slice(&self.contents);
-        memo[JOB_OFFSET..MEMBER_OFFSET].copy_from_slice(&prefix::<8>(CONTENTS.hash(&name.job)));
+        memo[JOB_OFFSET..MEMBER_OFFSET].copy_from_slice(&prefix::<8>(JOB.hash(&name.job)));
         memo[MEMBER_OFFSET..].copy_from_slice(&member.0.to_le_bytes());
         Some(NameMemo(memo))
     }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,7 @@ pub type Key = [u8; KEY_BYTES];
 const SEGMENT_MEMOS: u64 = 2048;
 /// More than a block can add, yet few enough that the first block after a quiet minute does not stall.
 const FORGOTTEN_PER_BLOCK_MAX: u64 = 2 * BLOCK_TRANSFERS_MAX as u64;
-/// Each grows and shrinks alone, so no step rehashes more than a thousandth of the index.
+/// Each grows and shrinks alone, so one rehash covers about a thousandth of the index.
 const SHARDS: usize = 1024;
 
 /// The live memos, counted from the genesis, and the hash of all memos so far.
@@ -131,9 +132,13 @@ impl<const MEMO: usize> Queue<MEMO> {
     }
 }
 
-/// Takes bits that the shard's own table does not use.
+/// Takes bits that the shard's own table does not use. The first shard gets twice the share of the last:
+/// equal shards would all outgrow their tables at about the same moment.
 fn shard_of(hash: u64) -> usize {
-    (hash >> 32) as usize % SHARDS
+    const ONE: u64 = 1 << 24;
+    let even = (hash >> 32) % ONE;
+    let skewed = (2 * even + even * even / ONE) / 3;
+    (skewed * SHARDS as u64 / ONE) as usize
 }
 
 pub struct Register<const MEMO: usize> {
@@ -168,6 +173,12 @@ impl<const MEMO: usize> Register<MEMO> {
     /// The segments that hold `extent`. The last may go on beyond it.
     pub fn share_segments(&self, extent: &Extent) -> Vec<Arc<Segment<MEMO>>> {
         extent.segments().map(|number| self.queue.segment(number * SEGMENT_MEMOS).clone()).collect()
+    }
+
+    /// Pulls the keys' places in the index into the cache, with loads that overlap.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        let hashes: Vec<_> = keys.map(|key| self.queue.hash(key)).collect();
+        black_box(hashes.iter().filter_map(|hash| self.index[shard_of(*hash)].find(*hash, |_| true)).count());
     }
 
     /// The newest memo under `key` within `extent`, which is no older than the last commit's.

@@ -9,6 +9,7 @@ use switchyard_types::*;
 use crate::Ledger;
 use crate::accounts::{Accounts, Balances, Holders};
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
 use crate::state::{Charter, Outline, State};
@@ -29,8 +30,8 @@ fn decode<T: BorshDeserialize>(piece: &[u8]) -> Option<T> {
 struct Assembly {
     outline: Outline,
     missing: VecDeque<Part>,
-    balances: Vec<Arc<[u8]>>,
-    holders: Vec<Arc<[u8]>>,
+    balances: Vec<Page>,
+    holders: Vec<Page>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
     names: VecDeque<Arc<Segment<NAME_MEMO_BYTES>>>,
 }

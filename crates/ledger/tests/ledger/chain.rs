@@ -1,0 +1,182 @@
+//! A ledger with a chain of proposals to feed it. The ledger checks no submission's signature, so none is made.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use switchyard_ledger::{Ledger, PieceError, Restorer};
+use switchyard_types::*;
+
+pub const PROTOCOLS: &[(&str, FaultModel)] =
+    &[("pbft", FaultModel::Byzantine), ("hotstuff", FaultModel::Byzantine), ("raft", FaultModel::Crash)];
+pub const MEMBERS: u16 = 4;
+pub const OPENING_BALANCE: u64 = 1_000_000;
+pub const WEAK_KEY: PublicKey = PublicKey([0; 32]);
+
+const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 0, opening_balance: 0 };
+static KEYS: LazyLock<Vec<PublicKey>> =
+    LazyLock::new(|| (0..16).map(|i| TEST.key(TestKey::Account(AccountId(i))).public_key()).collect());
+
+/// Account `a` starts with `key(a)`. There are 16 keys.
+pub fn key(number: u32) -> PublicKey {
+    KEYS[number as usize % KEYS.len()]
+}
+
+pub fn genesis(accounts: u32) -> Genesis {
+    let account = |a: u32| Account {
+        member: ValidatorId(a as u16 % MEMBERS),
+        key: key(a),
+        balance: OPENING_BALANCE,
+        frozen: false,
+    };
+    let time = Timestamp(1_800_000_000_000_000);
+    let genesis = TEST.genesis(Committee::new(MEMBERS.into()), "pbft", FaultModel::Byzantine, time);
+    Genesis { accounts: (0..accounts).map(account).collect(), test: None, ..genesis }
+}
+
+pub fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
+    Transfer { from: AccountId(from), to: AccountId(to), amount, reference: String::new() }
+}
+
+pub fn named(mut submission: Submission, label: &str, part: u32, job: u8) -> Submission {
+    submission.content.name = Some(Name { label: label.into(), part, job: [job; 16] });
+    submission
+}
+
+pub fn switch(protocol: &str, height: u64) -> Switch {
+    let model = if protocol == "raft" { FaultModel::Crash } else { FaultModel::Byzantine };
+    Switch { protocol: protocol.into(), model, height: Height(height) }
+}
+
+pub struct Chain {
+    pub genesis: Genesis,
+    network: NetworkId,
+    pub ledger: Ledger,
+    pub now: Timestamp,
+    pub committed: Anchor,
+    /// Dropping the newest makes the next proposal a rival of theirs.
+    pub uncommitted: Vec<Step>,
+    serial: u64,
+}
+
+impl Chain {
+    pub fn new(accounts: u32) -> Self {
+        let genesis = genesis(accounts);
+        Self {
+            ledger: Ledger::new(&genesis, genesis.accounts.iter().copied(), PROTOCOLS),
+            network: genesis.id(),
+            now: genesis.time,
+            committed: EpochChain::new(&genesis).current().origin(),
+            uncommitted: Vec::new(),
+            serial: 0,
+            genesis,
+        }
+    }
+
+    pub fn wait(&mut self, span: Duration) {
+        self.now = self.now + span;
+    }
+
+    /// Under a new id.
+    pub fn submission(&mut self, key: PublicKey, action: Action) -> Submission {
+        self.serial += 1;
+        let random = std::array::from_fn(|i| u128::from(self.serial).to_be_bytes()[i + 6]);
+        let content = Content { id: SubmissionId::new(self.now, &random), name: None, action };
+        Submission { key, signature: Signature([0; 64]), content }
+    }
+
+    pub fn pay(&mut self, from: u32, to: u32, amount: u64) -> Submission {
+        self.pay_all(vec![transfer(from, to, amount)])
+    }
+
+    pub fn pay_all(&mut self, transfers: Vec<Transfer>) -> Submission {
+        self.submission(key(transfers[0].from.0), Action::Transfers(transfers))
+    }
+
+    pub fn order(&mut self, member: u16, order: MemberOrder) -> Submission {
+        let operator = self.genesis.members[usize::from(member)].operator_key;
+        self.submission(operator, Action::Member { member: ValidatorId(member), order })
+    }
+
+    pub fn rejoin(&mut self, validator: u16, nonce: u128) -> Submission {
+        let key = self.genesis.members[usize::from(validator)].validator_key;
+        self.submission(key, Action::Rejoin(Rejoin { validator: ValidatorId(validator), nonce }))
+    }
+
+    pub fn motion(&mut self, motion: Motion, approvers: u16) -> Submission {
+        let approve = |member| (member, motion.approve(&self.network, &TEST.key(TestKey::Operator(member))));
+        let approvals = (0..approvers).map(ValidatorId).map(approve).collect();
+        self.order(0, MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })))
+    }
+
+    pub fn execute(&mut self, batches: &[&[Submission]]) -> Step {
+        let batches: Vec<_> = batches.iter().map(|batch| Batch::of(batch).unwrap()).collect();
+        let parent = self.uncommitted.last().map_or(self.committed.clone(), |step| step.proposal.anchor());
+        self.serial += 1;
+        let proposal = Proposal::new(ProposalContent {
+            parent: parent.id,
+            sequence: parent.sequence.next(),
+            round: Round(self.serial),
+            proposer: ValidatorId(self.serial as u16 % MEMBERS),
+            time: self.now,
+            memo: Vec::new(),
+            batches: batches
+                .iter()
+                .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
+                .collect(),
+        });
+        let execution = Arc::new(self.ledger.execute(&proposal, &batches));
+        let step = Step { proposal, batches, execution };
+        self.uncommitted.push(step.clone());
+        step
+    }
+
+    pub fn commit(&mut self, steps: usize) -> Commit {
+        let steps: Vec<_> = self.uncommitted.drain(..steps).collect();
+        self.committed = steps.last().unwrap().proposal.anchor();
+        let slot = Slot { kind: SEAL, round: self.committed.round, sequence: self.committed.sequence };
+        let statement = Statement { slot, subject: self.committed.id, claim: Claim::None };
+        let commit = Commit {
+            epoch: EpochNumber(0),
+            steps,
+            certificate: Certificate { statement, signatures: Vec::new() },
+        };
+        self.ledger.commit(&commit);
+        if let Some(handoff) = commit.handoff() {
+            self.committed = Epoch::after(&handoff.header).unwrap().origin();
+            self.uncommitted.clear();
+        }
+        commit
+    }
+
+    /// Executes and commits one proposal, which is empty or has one batch.
+    pub fn settle(&mut self, submissions: &[Submission]) -> Arc<Execution> {
+        let batches: &[_] = if submissions.is_empty() { &[] } else { &[submissions] };
+        let step = self.execute(batches);
+        self.commit(self.uncommitted.len());
+        step.execution
+    }
+
+    pub fn fate(&mut self, submission: &Submission) -> Fate {
+        self.settle(std::slice::from_ref(submission)).fates[0]
+    }
+
+    pub fn outcome(&mut self, submission: &Submission) -> Outcome {
+        self.settle(std::slice::from_ref(submission)).outcomes[0]
+    }
+
+    pub fn balance(&self, account: u32) -> u64 {
+        self.ledger.account(AccountId(account)).unwrap().balance
+    }
+
+    pub fn tip(&self) -> Tip {
+        Tip { header: self.ledger.certified().clone(), anchor: self.committed.clone() }
+    }
+
+    pub fn restore(&self, tip: &Tip, pieces: impl Iterator<Item = Vec<u8>>) -> Result<Ledger, PieceError> {
+        let mut restorer = Restorer::new(&self.genesis, tip, PROTOCOLS);
+        for piece in pieces {
+            restorer.push(&piece)?;
+        }
+        restorer.finish()
+    }
+}

@@ -1,0 +1,10 @@
+//! The ledger through its public interface: short scenarios, and random runs against a model.
+
+mod chain;
+mod epochs;
+mod founding;
+mod model;
+mod payments;
+mod random_runs;
+mod snapshots;
+mod workload;

@@ -1,0 +1,313 @@
+//! The rules of docs/ledger.md in the plainest form: whole values in lists, no hashes, copies to go back.
+
+use std::collections::{HashMap, VecDeque};
+use std::rc::Rc;
+
+use switchyard_ledger::Capacity;
+use switchyard_types::*;
+
+use crate::chain::{PROTOCOLS, WEAK_KEY};
+
+const SECOND: u64 = 1_000_000;
+const WEEK: u64 = 7 * 24 * 3600 * SECOND;
+
+#[derive(Clone)]
+struct Use {
+    key: (Scope, Lookup),
+    content: Content,
+    member: ValidatorId,
+    height: Height,
+    time: u64,
+}
+
+#[derive(Clone, Default)]
+struct Memory {
+    order: VecDeque<Rc<Use>>,
+    newest: HashMap<(Scope, Lookup), Rc<Use>>,
+}
+
+impl Memory {
+    fn add(&mut self, used: Use) {
+        let used = Rc::new(used);
+        self.newest.insert(used.key.clone(), used.clone());
+        self.order.push_back(used);
+    }
+
+    fn forget(&mut self, now: u64, lifetime: u64) {
+        for _ in 0..4_000 {
+            let Some(old) = self.order.pop_front_if(|used| used.time + lifetime < now) else { break };
+            if Rc::ptr_eq(&self.newest[&old.key], &old) {
+                self.newest.remove(&old.key);
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Model {
+    pub accounts: Vec<Account>,
+    /// The open block while one is being made. Its hashes are zero.
+    pub header: Header,
+    pub epoch: EpochConfig,
+    /// The epoch has had its last block.
+    pub ended: bool,
+    began: u64,
+    operators: Vec<PublicKey>,
+    capacity: Capacity,
+    ids: Memory,
+    names: Memory,
+    rejoins: HashMap<ValidatorId, u128>,
+    new_keys: HashMap<ValidatorId, PublicKey>,
+    rests_until: HashMap<ValidatorId, u64>,
+    unapproved: Vec<ValidatorId>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Expected {
+    pub headers: Vec<Header>,
+    pub fates: Vec<Fate>,
+    pub outcomes: Vec<Outcome>,
+    pub batches_used: u32,
+    pub starts: Vec<BatchStart>,
+}
+
+impl Expected {
+    pub fn of(execution: &Execution) -> Self {
+        let Execution { headers, fates, outcomes, batches_used, starts, .. } = execution.clone();
+        let zero = Digest::ZERO;
+        let unhashed = |header| Header { parent: zero, entries_root: zero, state_root: zero, ..header };
+        Self { headers: headers.into_iter().map(unhashed).collect(), fates, outcomes, batches_used, starts }
+    }
+}
+
+impl Model {
+    pub fn new(genesis: &Genesis, capacity: Capacity) -> Self {
+        let (ids, names, rejoins, new_keys, rests_until, unapproved) = Default::default();
+        Self {
+            accounts: genesis.accounts.clone(),
+            header: Header { parent: Digest::ZERO, ..genesis.header() },
+            epoch: *genesis.header().next_epoch.unwrap(),
+            ended: false,
+            began: genesis.time.0,
+            operators: genesis.members.iter().map(|member| member.operator_key).collect(),
+            capacity,
+            ids,
+            names,
+            rejoins,
+            new_keys,
+            rests_until,
+            unapproved,
+        }
+    }
+
+    pub fn find(&self, scope: Scope, lookup: &Lookup) -> Option<Height> {
+        let key = (scope, lookup.clone());
+        self.ids.newest.get(&key).or(self.names.newest.get(&key)).map(|used| used.height)
+    }
+
+    pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Expected {
+        let mut expected = Expected::default();
+        let waiting = self.header.pending_switch.is_some() || self.header.epoch_ending;
+        if self.ended || (batches.is_empty() && !waiting) {
+            return expected;
+        }
+        self.open(proposal, 0);
+        for batch in batches {
+            let entries = expected.fates.iter().filter(|fate| **fate == Fate::Included).count() as u32;
+            let (fates, outcomes) = (expected.fates.len() as u32, expected.outcomes.len() as u32);
+            expected.starts.push(BatchStart { fates, entries, outcomes });
+            for (submission, _) in batch.submissions() {
+                let verdict = self.judge(&submission);
+                if let Ok(member) = verdict {
+                    if self.header.transfers as usize + submission.content.weight() > 2_000 {
+                        expected.headers.push(self.close(proposal, false));
+                        if self.ended {
+                            return expected;
+                        }
+                        self.open(proposal, self.header.part + 1);
+                    }
+                    expected.outcomes.extend(self.include(&submission.content, member));
+                }
+                expected.fates.push(verdict.err().unwrap_or(Fate::Included));
+            }
+            expected.batches_used += 1;
+        }
+        expected.headers.push(self.close(proposal, true));
+        expected
+    }
+
+    fn open(&mut self, proposal: &Proposal, part: u32) {
+        let header = &mut self.header;
+        (header.height, header.time) = (header.height.next(), header.time.max(proposal.time));
+        (header.epoch, header.sequence, header.part) = (self.epoch.number, proposal.sequence, part);
+        (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
+        self.ids.forget(header.time.0, 65 * SECOND);
+        self.names.forget(header.time.0, WEEK + 60 * SECOND);
+        self.unapproved.clear();
+    }
+
+    fn close(&mut self, proposal: &Proposal, last: bool) -> Header {
+        let (now, header) = (self.header.time.0, &mut self.header);
+        header.epoch_ending = !self.rejoins.is_empty() || !self.new_keys.is_empty();
+        let switch = header.pending_switch.take_if(|switch| switch.height.0 == header.height.0 + 1);
+        self.ended = switch.is_some() || (last && header.epoch_ending && now >= self.began + 3 * SECOND);
+        if let Some(switch) = switch {
+            (self.epoch.protocol, self.epoch.model) = (switch.protocol, switch.model);
+            header.motions += 1;
+        }
+        if self.ended {
+            self.rests_until
+                .extend(self.rejoins.keys().chain(self.new_keys.keys()).map(|v| (*v, now + 5 * SECOND)));
+            self.epoch.rejoined =
+                self.rejoins.drain().map(|(validator, nonce)| Rejoin { validator, nonce }).collect();
+            self.epoch.rejoined.sort_by_key(|rejoin| rejoin.validator);
+            self.new_keys.drain().for_each(|(member, key)| self.epoch.validators[member.index()] = key);
+            (self.epoch.number, self.epoch.first_leader) = (self.epoch.number.next(), proposal.proposer);
+            (self.began, header.epoch_ending) = (now, false);
+            header.next_epoch = Some(Box::new(self.epoch.clone()));
+        }
+        header.clone()
+    }
+
+    fn owner(&self, submission: &Submission) -> Result<ValidatorId, Fate> {
+        for transfer in submission.content.transfers() {
+            if self.accounts.get(transfer.from.0 as usize).ok_or(Fate::UnknownPayer)?.key != submission.key {
+                return Err(Fate::Unauthorised);
+            }
+        }
+        let (member, keys) = match &submission.content.action {
+            Action::Transfers(transfers) => return Ok(self.accounts[transfers[0].from.0 as usize].member),
+            Action::Member { member, .. } => (*member, &self.operators),
+            Action::Rejoin(rejoin) => (rejoin.validator, &self.epoch.validators),
+        };
+        if keys.get(member.index()) == Some(&submission.key) { Ok(member) } else { Err(Fate::Unauthorised) }
+    }
+
+    fn judge(&self, submission: &Submission) -> Result<ValidatorId, Fate> {
+        let (content, now) = (&submission.content, self.header.time.0);
+        let (scope, born) = (content.scope(), content.id.time().0);
+        let part = |back: u32| {
+            let name = content.name.as_ref()?;
+            let lookup = Lookup::Name { label: name.label.clone(), part: name.part.checked_sub(back)? };
+            self.names.newest.get(&(scope, lookup)).filter(|used| born <= used.time + WEEK)
+        };
+        let earlier = self.ids.newest.get(&(scope, Lookup::Id(content.id))).or(part(0));
+        match earlier {
+            Some(used) if used.content.name == content.name && used.content.action == content.action => {
+                return Err(Fate::Duplicate { first: used.height });
+            }
+            _ if now > born + 60 * SECOND => return Err(Fate::Late),
+            _ if now + 5 * SECOND < born => return Err(Fate::Early),
+            _ => {}
+        }
+        let member = self.owner(submission)?;
+        let job = |content: &Content| content.name.as_ref().map(|name| name.job);
+        if let Some(used) = earlier.or(part(1).filter(|used| job(&used.content) != job(content))) {
+            return Err(Fate::Conflict { first: used.height });
+        }
+        if content.name.as_ref().is_some_and(|name| name.part > 0) && part(1).is_none() {
+            return Err(Fate::OutOfOrder);
+        }
+        let held = || self.names.order.iter().filter(|used| used.member == member).count() as u32;
+        let full = self.ids.order.len() as u64 >= self.capacity.ids
+            || (content.name.is_some() && held() >= self.capacity.names_per_member);
+        if full { Err(Fate::Full) } else { Ok(member) }
+    }
+
+    fn include(&mut self, content: &Content, member: ValidatorId) -> Vec<Outcome> {
+        let (height, time) = (self.header.height, self.header.time.0);
+        let used =
+            |lookup| Use { key: (content.scope(), lookup), content: content.clone(), member, height, time };
+        self.ids.add(used(Lookup::Id(content.id)));
+        if let Some(Name { label, part, .. }) = content.name.clone() {
+            self.names.add(used(Lookup::Name { label, part }));
+        }
+        self.header.entries += 1;
+        self.header.transfers += content.weight() as u32;
+        match &content.action {
+            Action::Transfers(transfers) => transfers.iter().map(|transfer| self.pay(transfer)).collect(),
+            Action::Member { order, .. } => vec![self.obey(member, order).err().unwrap_or(Outcome::Settled)],
+            Action::Rejoin(_) if self.is_resting(member) => vec![Outcome::TooSoon],
+            Action::Rejoin(rejoin) => {
+                self.rejoins.insert(member, rejoin.nonce);
+                vec![Outcome::Settled]
+            }
+        }
+    }
+
+    fn is_resting(&self, member: ValidatorId) -> bool {
+        self.rests_until.get(&member).is_some_and(|until| self.header.time.0 < *until)
+    }
+
+    fn pay(&mut self, transfer: &Transfer) -> Outcome {
+        let (from, to) = (transfer.from.0 as usize, transfer.to.0 as usize);
+        match () {
+            _ if to >= self.accounts.len() => Outcome::UnknownAccount,
+            _ if transfer.amount == 0 => Outcome::ZeroAmount,
+            _ if self.accounts[from].frozen || self.accounts[to].frozen => Outcome::Frozen,
+            _ if self.accounts[from].balance < transfer.amount => Outcome::InsufficientFunds,
+            _ => {
+                self.accounts[from].balance -= transfer.amount;
+                self.accounts[to].balance += transfer.amount;
+                Outcome::Settled
+            }
+        }
+    }
+
+    fn held(&mut self, member: ValidatorId, account: AccountId) -> Result<&mut Account, Outcome> {
+        let account = self.accounts.get_mut(account.0 as usize).ok_or(Outcome::UnknownAccount)?;
+        if account.member == member { Ok(account) } else { Err(Outcome::NotHeld) }
+    }
+
+    /// Any outcome but `Settled` is an `Err`.
+    fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Result<(), Outcome> {
+        use MemberOrder::*;
+        match *order {
+            OpenAccount { key } | RekeyAccount { key, .. } | RekeyValidator { key } if key == WEAK_KEY => {
+                return Err(Outcome::WeakKey);
+            }
+            OpenAccount { key } => {
+                self.accounts.push(Account { member, key, balance: 0, frozen: false });
+                return Err(Outcome::Opened(AccountId(self.accounts.len() as u32 - 1)));
+            }
+            FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
+            RekeyAccount { account, key } => self.held(member, account)?.key = key,
+            RekeyValidator { key }
+                if self.epoch.validators.iter().chain(self.new_keys.values()).any(|k| *k == key) =>
+            {
+                return Err(Outcome::WeakKey);
+            }
+            RekeyValidator { .. } if self.is_resting(member) => return Err(Outcome::TooSoon),
+            RekeyValidator { key } => drop(self.new_keys.insert(member, key)),
+            Switch(ref approved) => self.consider(member, approved)?,
+        }
+        Ok(())
+    }
+
+    /// The workload's approvals are all genuine, so it is enough to count them.
+    fn consider(&mut self, member: ValidatorId, approved: &ApprovedMotion) -> Result<(), Outcome> {
+        let Motion { number, switch, cancel } = &approved.motion;
+        let header = &mut self.header;
+        let usable =
+            PROTOCOLS.contains(&(&switch.protocol, switch.model)) && switch.protocol != self.epoch.protocol;
+        match () {
+            _ if self.unapproved.iter().filter(|sender| **sender == member).count() >= 4 => {
+                Err(Outcome::TooSoon)
+            }
+            _ if approved.approvals.len() < 3 => {
+                self.unapproved.push(member);
+                Err(Outcome::NotApproved)
+            }
+            _ if *number != header.motions => Err(Outcome::Lapsed),
+            _ if *cancel && header.pending_switch.as_ref() != Some(switch) => Err(Outcome::NoSuchSwitch),
+            _ if !cancel && header.pending_switch.is_some() => Err(Outcome::SwitchPending),
+            _ if !cancel && !usable => Err(Outcome::UnsuitableProtocol),
+            _ if !cancel && switch.height <= header.height => Err(Outcome::HeightPassed),
+            _ => {
+                header.pending_switch = (!cancel).then(|| switch.clone());
+                header.motions += 1;
+                Ok(())
+            }
+        }
+    }
+}

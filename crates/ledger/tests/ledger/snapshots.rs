@@ -1,0 +1,74 @@
+//! Snapshots from liars, and at their largest. The random runs cover round trips.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use switchyard_ledger::*;
+use switchyard_types::*;
+
+use crate::chain::*;
+
+/// Two pages of balances, and two segments each of ids and names, the first with a block for each name.
+fn busy_chain() -> (Chain, Vec<Vec<u8>>) {
+    let mut chain = Chain::new(9_000);
+    for payer in 0..2_100 {
+        let payment = named(chain.pay(payer, 8_999 - payer, 5), "wages", 0, 1);
+        chain.fate(&payment);
+    }
+    let pieces = chain.ledger.snapshot().unwrap().into_pieces().collect();
+    (chain, pieces)
+}
+
+#[test]
+fn a_wrong_piece_is_refused_and_the_right_one_still_fits() {
+    let (chain, pieces) = busy_chain();
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut restorer = Restorer::new(&chain.genesis, &chain.tip(), PROTOCOLS);
+    for (number, piece) in (0..).zip(&pieces) {
+        assert!(piece.len() <= PIECE_BYTES_MAX && !restorer.is_complete());
+        let refused = Err(PieceError::Wrong { piece: number });
+        let edges = (0..64).chain(piece.len() - 64..piece.len());
+        for place in edges.chain((0..200).map(|_| random.random_range(0..piece.len()))) {
+            let mut changed = piece.clone();
+            changed[place] ^= 1;
+            assert_eq!(restorer.push(&changed), refused, "byte {place} is not covered");
+        }
+        let others = pieces.iter().filter(|other| *other != piece).cloned();
+        for wrong in others.chain([Vec::new(), piece[1..].to_vec(), [piece, &[0][..]].concat()]) {
+            assert_eq!(restorer.push(&wrong), refused);
+        }
+        assert_eq!(restorer.push(piece), Ok(()));
+    }
+    assert!(restorer.push(&pieces[1]).is_err() && restorer.is_complete());
+    assert!(restorer.finish().unwrap().snapshot().unwrap().into_pieces().eq(pieces));
+}
+
+#[test]
+fn an_unfinished_snapshot_restores_nothing() {
+    let (chain, mut pieces) = busy_chain();
+    pieces.pop();
+    let missing = PieceError::Missing { piece: pieces.len() as u32 };
+    assert_eq!(chain.restore(&chain.tip(), pieces.into_iter()).err(), Some(missing));
+}
+
+#[test]
+fn one_account_can_be_read_from_stored_pieces() {
+    let (chain, pieces) = busy_chain();
+    for id in [0, 1_023, 1_024, 8_191, 8_192, 8_999, 9_000].map(AccountId) {
+        let stored = account_in_snapshot(id, |piece| Ok::<_, PieceError>(pieces[piece as usize].clone()));
+        assert_eq!(stored, Ok(chain.ledger.account(id)));
+    }
+}
+
+/// The hash chain and the outline are consensus: a release that changes this root forks the network.
+#[test]
+fn the_state_root_and_the_pieces_keep_their_format() {
+    let (chain, pieces) = busy_chain();
+    assert_eq!(
+        chain.ledger.certified().state_root.to_string(),
+        "f6411d7564432aa27cc062fa73a09e496d36eb63934ce681baceb20e74dde3e8"
+    );
+    assert_eq!(
+        blake3::hash(&pieces.concat()).to_string(),
+        "61a72258e171480a60e5a4dd3aaf012cc30fa2353c86e3cc93479efccad5c492"
+    );
+}
