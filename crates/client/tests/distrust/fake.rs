@@ -1,0 +1,233 @@
+//! Seven validators over one real ledger, each of which misbehaves as it is told to.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, StreamExt};
+use parking_lot::Mutex;
+use switchyard_api::validator_server::{Validator, ValidatorServer};
+use switchyard_api::*;
+use switchyard_client::{Addresses, Client, Network, Options};
+use switchyard_types::*;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::ledger::{SharedChain, TEST, VALIDATORS};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Conduct {
+    Honest,
+    /// Takes requests and never answers.
+    Frozen,
+    /// Breaks its streams.
+    Down,
+    Refuses(Cause),
+    /// Has the submission ordered, and says that it was refused.
+    SettlesAndRefuses(Cause),
+    /// Changes an outcome, a balance or a block, and keeps the true proof.
+    Alters,
+    /// Answers with the true receipt or state of block 1.
+    Replays,
+    /// Invents a block, under the signatures of all who can lie.
+    Invents,
+}
+
+pub struct Fake {
+    chain: SharedChain,
+    conduct: Mutex<Conduct>,
+    submissions: Mutex<usize>,
+}
+
+pub struct Fakes {
+    pub chain: SharedChain,
+    pub client: Client,
+    validators: Vec<Arc<Fake>>,
+}
+
+impl Fakes {
+    /// The first validators behave as given, and the rest are honest. Account `a` prefers validator `a`.
+    pub fn start(conducts: &[Conduct]) -> Self {
+        let chain = SharedChain::default();
+        let (mut validators, mut addresses) = (Vec::new(), Vec::new());
+        for place in 0..VALIDATORS {
+            let conduct = Mutex::new(conducts.get(place).copied().unwrap_or(Conduct::Honest));
+            let fake = Arc::new(Fake { chain: chain.clone(), conduct, submissions: Mutex::new(0) });
+            let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
+            let api = incoming.local_addr().unwrap().to_string();
+            let service = ValidatorServer::new(Service(fake.clone()));
+            tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(service, incoming));
+            addresses.push(Addresses { peer: String::new(), api, http: String::new() });
+            validators.push(fake);
+        }
+        let network = Network::new(chain.lock().genesis.clone(), addresses);
+        Self { client: Client::new(network, Options::default()).unwrap(), chain, validators }
+    }
+
+    pub fn set(&self, validator: usize, conduct: Conduct) {
+        *self.validators[validator].conduct.lock() = conduct;
+    }
+
+    /// How many submissions each validator has received.
+    pub fn received(&self) -> Vec<usize> {
+        self.validators.iter().map(|fake| *fake.submissions.lock()).collect()
+    }
+
+    /// For a request that is meant to run out of time.
+    pub fn hasty(&self) -> Client {
+        self.client.with_timeout(Duration::from_secs(1))
+    }
+
+    /// From account 0 to account 1.
+    pub fn payment(&self, amount: u64, name: Option<Name>) -> Submission {
+        let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
+        self.client.sign(&TEST.key(TestKey::Account(AccountId(0))), name, Action::Transfers(vec![transfer]))
+    }
+}
+
+impl Fake {
+    fn answer(&self, number: u64, submission: &[u8]) -> Option<Result<Answers, Status>> {
+        *self.submissions.lock() += 1;
+        let (conduct, chain) = (*self.conduct.lock(), &mut *self.chain.lock());
+        let submission: Submission = borsh::from_slice(submission).unwrap();
+        let proof = match conduct {
+            Conduct::Frozen => return None,
+            Conduct::Down => return Some(Err(Status::unavailable("down"))),
+            Conduct::Refuses(cause) => Err(cause),
+            Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
+            Conduct::Replays => Ok(chain.receipt(Height(1))),
+            Conduct::Invents => Ok(chain.invent(submission)),
+            Conduct::Honest | Conduct::Alters => chain.order(submission).map(|height| chain.receipt(height)),
+        };
+        let (finalities, result) = match proof {
+            Ok((finality, mut inclusion)) => {
+                if conduct == Conduct::Alters {
+                    inclusion.entry.outcomes[0] = Outcome::InsufficientFunds;
+                }
+                (vec![bytes(&finality)], answer::Result::Inclusion(bytes(&inclusion)))
+            }
+            Err(cause) => (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, "so I say"))),
+        };
+        Some(Ok(Answers { finalities, answers: vec![Answer { number, result: Some(result) }] }))
+    }
+
+    async fn admit_read(&self) -> Result<Conduct, Status> {
+        let conduct = *self.conduct.lock();
+        match conduct {
+            Conduct::Frozen => std::future::pending().await,
+            Conduct::Down => Err(Status::unavailable("down")),
+            Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
+            _ => Ok(conduct),
+        }
+    }
+
+    fn block(&self, height: u64, conduct: Conduct) -> Option<BlockReply> {
+        let (finality, mut block) = self.chain.lock().blocks.get(height as usize - 1)?.clone();
+        if conduct == Conduct::Alters {
+            block.entries.clear();
+        }
+        Some(BlockReply { height, block: bytes(&block), finality: bytes(&finality) })
+    }
+}
+
+fn bytes(value: &impl borsh::BorshSerialize) -> Bytes {
+    encode(value).into()
+}
+
+struct Service(Arc<Fake>);
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+fn not_served<T>() -> Reply<T> {
+    Err(Status::unimplemented("no test asks for this"))
+}
+
+#[tonic::async_trait]
+impl Validator for Service {
+    type SubmitStreamStream = Replies<Answers>;
+    type FollowBlocksStream = Replies<BlockReply>;
+    type FollowCommitsStream = Replies<CommitReply>;
+    type FollowMovementsStream = Replies<Movements>;
+
+    async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
+        let fake = self.0.clone();
+        let submissions =
+            request.into_inner().flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
+        let answer =
+            move |(number, submission): (usize, Bytes)| stream::iter(fake.answer(number as u64, &submission));
+        Ok(Response::new(submissions.enumerate().flat_map(answer).boxed()))
+    }
+
+    /// Gives proofs for the latest state only.
+    async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
+        let (conduct, request) = (self.0.admit_read().await?, request.into_inner());
+        let chain = self.0.chain.lock();
+        let latest = if conduct == Conduct::Replays { 1 } else { chain.blocks.len() as u64 };
+        let height = request.height.unwrap_or(latest);
+        let state = |account: &u32| {
+            let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
+            let Account { member, key, balance, frozen } = reading.account.unwrap();
+            let balance = balance + u64::from(conduct == Conduct::Alters);
+            AccountState {
+                member: member.0.into(),
+                key: bytes(&key),
+                balance,
+                frozen,
+                proof: bytes(&reading.proof),
+            }
+        };
+        let finality =
+            if request.height.is_none() { bytes(&chain.receipt(Height(height)).0) } else { Bytes::new() };
+        Ok(Response::new(AccountsReply {
+            height,
+            accounts: request.accounts.iter().map(state).collect(),
+            finality,
+        }))
+    }
+
+    async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
+        let block = self.0.block(request.get_ref().height, self.0.admit_read().await?);
+        Ok(Response::new(block.ok_or_else(|| Refusal::new(Cause::Behind, 0, "not yet"))?))
+    }
+
+    async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
+        let conduct = self.0.admit_read().await?;
+        let skipped = u64::from(conduct == Conduct::Replays);
+        let heights = request.get_ref().from_height + skipped..;
+        let blocks: Vec<_> = heights.map_while(|height| self.0.block(height, conduct)).map(Ok).collect();
+        Ok(Response::new(stream::iter(blocks).chain(stream::pending()).boxed()))
+    }
+
+    /// Finds block 1, whatever is asked.
+    async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
+        self.0.admit_read().await?;
+        let (finality, inclusion) = self.0.chain.lock().receipt(Height(1));
+        let receipt = bytes(&Receipt { handoffs: Vec::new(), finality, inclusion });
+        Ok(Response::new(ReceiptReply { receipt, height: 1 }))
+    }
+
+    async fn submit(&self, _: Request<SubmitRequest>) -> Reply<ReceiptReply> {
+        not_served()
+    }
+
+    async fn get_handoffs(&self, _: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
+        not_served()
+    }
+
+    async fn get_height_at(&self, _: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
+        not_served()
+    }
+
+    async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
+        not_served()
+    }
+
+    async fn follow_commits(&self, _: Request<Span>) -> Reply<Replies<CommitReply>> {
+        not_served()
+    }
+
+    async fn follow_movements(&self, _: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
+        not_served()
+    }
+}

@@ -1,0 +1,93 @@
+//! A chain that makes a certified block of each submission at once.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use switchyard_client::{Cause, now};
+use switchyard_ledger::Ledger;
+use switchyard_types::*;
+
+pub const VALIDATORS: usize = 7;
+pub const LIARS_MAX: usize = 2;
+pub const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 8, opening_balance: 1_000_000 };
+
+pub type SharedChain = Arc<Mutex<Chain>>;
+
+pub struct Chain {
+    pub genesis: Genesis,
+    pub ledger: Ledger,
+    /// From block 1.
+    pub blocks: Vec<(Finality, Block)>,
+    epoch: Epoch,
+    anchor: Anchor,
+}
+
+impl Default for Chain {
+    fn default() -> Self {
+        let genesis = TEST.genesis(Committee::new(VALIDATORS), "pbft", FaultModel::Byzantine, now());
+        let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
+        let ledger = Ledger::new(&genesis, accounts, &[("pbft", FaultModel::Byzantine)]);
+        let epoch = EpochChain::new(&genesis).current().clone();
+        Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis }
+    }
+}
+
+impl Chain {
+    /// The block that holds the submission, or its first copy.
+    pub fn order(&mut self, submission: Submission) -> Result<Height, Cause> {
+        let batches = vec![Batch::of(&[submission]).unwrap()];
+        let proposal = Proposal::new(ProposalContent {
+            parent: self.anchor.id,
+            sequence: self.anchor.sequence.next(),
+            round: Round(0),
+            proposer: ValidatorId(0),
+            time: now(),
+            memo: Vec::new(),
+            batches: vec![BatchRef { id: batches[0].id(), source: ValidatorId(0) }],
+        });
+        self.anchor = proposal.anchor();
+        let step = Step { execution: Arc::new(self.ledger.execute(&proposal, &batches)), proposal, batches };
+        let (block, fate) = (step.blocks().remove(0), step.execution.fates[0]);
+        let (finality, height) = (self.seal(&block.header, VALIDATORS), block.header.height);
+        self.ledger.commit(&Commit {
+            epoch: EpochNumber(1),
+            steps: vec![step],
+            certificate: finality.certificate.clone(),
+        });
+        self.blocks.push((finality, block));
+        match fate {
+            Fate::Included => Ok(height),
+            Fate::Duplicate { first } => Ok(first),
+            Fate::Conflict { .. } => Err(Cause::Conflict),
+            Fate::OutOfOrder => Err(Cause::OutOfOrder),
+            other => panic!("no test expects {other:?}"),
+        }
+    }
+
+    pub fn receipt(&self, height: Height) -> (Finality, Inclusion) {
+        let (finality, block) = self.blocks[height.0 as usize - 1].clone();
+        (finality, Inclusion { height, position: 0, entry: block.entries[0].clone(), path: Vec::new() })
+    }
+
+    /// A receipt from block 1 with the submission put in, signed by the liars alone.
+    pub fn invent(&self, submission: Submission) -> (Finality, Inclusion) {
+        let (finality, mut inclusion) = self.receipt(Height(1));
+        inclusion.entry.submission = submission;
+        let header = Header { entries_root: inclusion.entry.hash(), ..finality.headers[0].clone() };
+        (self.seal(&header, LIARS_MAX), inclusion)
+    }
+
+    pub fn balance(&self, account: u32) -> u64 {
+        self.ledger.account(AccountId(account)).unwrap().balance
+    }
+
+    fn seal(&self, header: &Header, signers: usize) -> Finality {
+        let slot = Slot { kind: SEAL, round: Round(0), sequence: self.anchor.sequence };
+        let statement = Statement { slot, subject: self.anchor.id, claim: self.epoch.claim_of(header) };
+        let sign = |signer| {
+            (signer, self.epoch.sign(signer, &TEST.key(TestKey::Validator(signer)), statement).signature)
+        };
+        let signatures = self.epoch.committee().validators().take(signers).map(sign).collect();
+        Finality { headers: vec![header.clone()], certificate: Quorum { statement, signatures } }
+    }
+}

@@ -1,0 +1,6 @@
+//! The client against validators that fail and lie.
+
+mod fake;
+mod ledger;
+mod reads;
+mod submissions;

@@ -1,0 +1,79 @@
+use switchyard_client::{Cause, Client, Error, Options, Proofs};
+use switchyard_types::*;
+
+use crate::fake::Conduct::{self, *};
+use crate::fake::Fakes;
+use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
+
+const PAYER: AccountId = AccountId(0);
+
+/// Three blocks, each of which takes 10 from the payer. The client has seen none of them.
+fn three_blocks(conducts: &[Conduct]) -> Fakes {
+    let net = Fakes::start(conducts);
+    for _ in 0..3 {
+        let payment = net.payment(10, None);
+        net.chain.lock().order(payment).unwrap();
+    }
+    net
+}
+
+#[tokio::test]
+async fn no_conduct_of_the_liars_changes_a_balance() {
+    for conduct in [Frozen, Down, Alters, Replays, Refuses(Cause::NotFound), Refuses(Cause::Pruned)] {
+        let client = three_blocks(&[conduct; LIARS_MAX]).client;
+        let latest = client.latest_accounts(&[PAYER]).await.unwrap();
+        assert_eq!(
+            (latest.height, latest.accounts[0].balance),
+            (Height(3), TEST.opening_balance - 30),
+            "{conduct:?}"
+        );
+        let old = client.accounts(&[PAYER], Some(Height(2)), Proofs::Checked).await.unwrap();
+        assert_eq!((old.proved, old.accounts[0].balance), (false, TEST.opening_balance - 20), "{conduct:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_latest_read_is_never_older_than_a_block_already_seen() {
+    let client = three_blocks(&[Replays]).client;
+    client.block(Height(3)).await.unwrap();
+    assert!(matches!(client.only(ValidatorId(0)).account(PAYER, None).await, Err(Error::Behind { .. })));
+    assert_eq!(client.account(PAYER, None).await.unwrap().0, Height(3));
+}
+
+#[tokio::test]
+async fn an_altered_answer_is_reported_as_wrong() {
+    let client = three_blocks(&[Alters]).client.only(ValidatorId(0));
+    assert!(matches!(client.account(PAYER, None).await, Err(Error::Wrong { .. })));
+    assert!(matches!(client.block(Height(1)).await, Err(Error::Wrong { .. })));
+    let another = Lookup::Id(SubmissionId([9; 16]));
+    assert!(matches!(client.receipt(Scope::Account(PAYER), &another).await, Err(Error::Wrong { .. })));
+}
+
+#[tokio::test]
+async fn behind_pruned_and_not_found_differ() {
+    let read = async |cause| {
+        let mut conducts = [Refuses(cause); VALIDATORS];
+        conducts[0] = Frozen;
+        three_blocks(&conducts).client.account(PAYER, None).await.unwrap_err()
+    };
+    assert!(matches!(read(Cause::Behind).await, Error::Behind { .. }));
+    assert!(matches!(read(Cause::Pruned).await, Error::Pruned { .. }));
+    assert!(read(Cause::NotFound).await.is_refusal(Cause::NotFound));
+}
+
+#[tokio::test]
+async fn a_follower_gets_every_block_whole_and_in_order() {
+    let net = three_blocks(&[Alters, Replays, Frozen, Down, Alters, Replays]);
+    let mut follower = net.client.follow(Height(0));
+    for height in 1..=3 {
+        assert_eq!(follower.next().await.unwrap().block, net.chain.lock().blocks[height - 1].1.clone());
+    }
+    assert_eq!(follower.next_height(), Height(4));
+}
+
+#[tokio::test]
+async fn a_validator_that_the_network_lacks_is_an_error() {
+    let network = Fakes::start(&[]).client.network().clone();
+    let options = Options { only: Some(ValidatorId(7)), ..Options::default() };
+    assert!(matches!(Client::new(network, options), Err(Error::NoSuchValidator { .. })));
+}

@@ -1,0 +1,122 @@
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use switchyard_client::{Cause, Error};
+use switchyard_types::*;
+
+use crate::fake::Conduct::*;
+use crate::fake::Fakes;
+use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
+
+fn name(part: u32) -> Option<Name> {
+    Some(Name { label: "payroll".into(), part, job: [7; 16] })
+}
+
+#[tokio::test]
+async fn a_receipt_comes_from_the_payers_validator_and_checks_offline() {
+    let net = Fakes::start(&[]);
+    let confirmation = net.client.submit(&net.payment(5, None), None).await.unwrap();
+    assert_eq!((confirmation.validator, confirmation.outcomes()), (ValidatorId(0), &[Outcome::Settled][..]));
+    assert!(net.client.export(&confirmation).check(&net.client.network().genesis).is_ok());
+}
+
+#[tokio::test]
+async fn no_conduct_of_the_liars_changes_an_outcome_or_pays_twice() {
+    let refusals = [
+        Cause::Expired,
+        Cause::Conflict,
+        Cause::Unauthorised,
+        Cause::BadSignature,
+        Cause::Busy,
+        Cause::Behind,
+    ];
+    let refusing = refusals.into_iter().flat_map(|cause| [Refuses(cause), SettlesAndRefuses(cause)]);
+    for conduct in [Frozen, Down, Alters, Replays, Invents].into_iter().chain(refusing) {
+        let net = Fakes::start(&[conduct; LIARS_MAX]);
+        net.client.only(ValidatorId(6)).submit(&net.payment(5, None), None).await.unwrap();
+        let payment = net.payment(5, None);
+        let confirmation = net.client.submit(&payment, None).await.unwrap();
+        assert_eq!(
+            (confirmation.id(), confirmation.outcomes()),
+            (payment.content.id, &[Outcome::Settled][..])
+        );
+        assert_eq!(net.chain.lock().balance(0), TEST.opening_balance - 10, "{conduct:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_stands_only_when_more_give_it_than_can_lie() {
+    let net = Fakes::start(&[Refuses(Cause::Expired), Refuses(Cause::Expired), Down, Down, Down, Down, Down]);
+    let payment = net.payment(5, None);
+    assert!(matches!(net.hasty().submit(&payment, None).await, Err(Error::Unknown { .. })));
+    net.set(2, Refuses(Cause::Expired));
+    assert!(net.client.submit(&payment, None).await.unwrap_err().is_refusal(Cause::Expired));
+}
+
+#[tokio::test]
+async fn one_validator_is_never_believed_on_expiry() {
+    let net = Fakes::start(&[SettlesAndRefuses(Cause::Expired)]);
+    let error = net.client.only(ValidatorId(0)).submit(&net.payment(5, None), None).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { last: Some(Cause::Expired), .. }), "{error}");
+}
+
+#[tokio::test]
+async fn a_name_gets_the_first_receipt_only_for_the_same_contents() {
+    let net = Fakes::start(&[]);
+    let first = net.client.submit(&net.payment(5, name(0)), None).await.unwrap();
+    assert_eq!(net.client.submit(&net.payment(5, name(0)), None).await.unwrap().id(), first.id());
+    net.set(0, Replays);
+    assert!(net.client.submit(&net.payment(6, name(0)), None).await.unwrap_err().is_refusal(Cause::Conflict));
+}
+
+#[tokio::test]
+async fn a_receipt_whose_name_has_lapsed_is_not_that_of_a_new_submission() {
+    let net = Fakes::start(&[]);
+    let payment = net.payment(5, name(0));
+    let first = net.client.submit(&payment, None).await.unwrap();
+    let later = |span| Content {
+        id: SubmissionId::new(first.header().time + span, &[1; 10]),
+        ..payment.content.clone()
+    };
+    assert!(first.is_for(&later(limits::NAME_LIFETIME / 2)));
+    assert!(!first.is_for(&later(limits::NAME_LIFETIME * 2)));
+}
+
+#[tokio::test]
+async fn later_submissions_avoid_a_frozen_validator_until_it_recovers() {
+    let net = Fakes::start(&[Frozen]);
+    let pay = async || net.client.submit(&net.payment(1, None), None).await.unwrap().validator;
+    for _ in 0..200 {
+        assert_ne!(pay().await, ValidatorId(0));
+    }
+    assert!(net.received()[0] < 100, "{:?}", net.received());
+    net.set(0, Honest);
+    let returns = async { while pay().await != ValidatorId(0) {} };
+    tokio::time::timeout(Duration::from_secs(60), returns).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_network_that_is_stalled_or_busy_everywhere_gets_few_copies() {
+    const SUBMISSIONS: usize = 10_000;
+    for conduct in [Frozen, Refuses(Cause::Busy)] {
+        let net = Fakes::start(&[conduct; VALIDATORS]);
+        let (client, payment) = (net.hasty(), net.payment(1, None));
+        let results = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))).await;
+        assert!(results.iter().all(|result| matches!(result, Err(Error::Unknown { .. }))));
+        assert!(net.received().iter().sum::<usize>() < 2 * SUBMISSIONS, "{conduct:?}: {:?}", net.received());
+    }
+}
+
+#[tokio::test]
+async fn parts_settle_in_order_when_their_validator_fails_midway() {
+    for conduct in [Frozen, Down, Refuses(Cause::Busy), Replays] {
+        let net = Fakes::start(&[]);
+        let parts: Vec<_> = (0..20).map(|part| net.payment(1, name(part))).collect();
+        net.client.submit_in_order(&parts[..5], None, drop).await.unwrap();
+        net.set(0, conduct);
+        let mut heights = Vec::new();
+        net.client.submit_in_order(&parts, None, |receipt| heights.push(receipt.height())).await.unwrap();
+        assert!(heights.len() == 20 && heights.is_sorted(), "{conduct:?}: {heights:?}");
+        assert_eq!(net.chain.lock().balance(0), TEST.opening_balance - 20);
+    }
+}
