@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_engine::wire::{Lane, Message};
-use switchyard_types::{SEAL, Time};
+use switchyard_types::{EpochNumber, Round, SEAL, Time};
 
 use crate::{Dice, MachineId};
 
@@ -36,6 +36,30 @@ impl Topic {
             Message::Heartbeat(_) => Self::Heartbeat,
             _ => Self::Other,
         }
+    }
+}
+
+/// All that the network looks at in a frame.
+#[derive(Clone, Copy)]
+pub struct Label {
+    pub lane: Lane,
+    pub topic: Topic,
+    /// For a proposal, a vote or a seal: its epoch and round, and the kind of vote.
+    pub step: Option<(EpochNumber, Round, Option<u8>)>,
+}
+
+impl Label {
+    pub fn of(message: &Message) -> Self {
+        let step = match message {
+            Message::Vote { epoch, statement, .. } => {
+                Some((*epoch, statement.slot.round, Some(statement.slot.kind)))
+            }
+            Message::Note { epoch, note, .. } => {
+                note.proposals.first().map(|proposal| (*epoch, proposal.round, None))
+            }
+            _ => None,
+        };
+        Self { lane: message.lane(), topic: Topic::of(message), step }
     }
 }
 
@@ -93,6 +117,11 @@ pub struct RuleId(u64);
 
 pub struct Network {
     pub weather: Weather,
+    /// The share of steps, such as one round's votes, that some machines never hear, however often they are
+    /// repeated. Such lasting gaps are what leaves validators with different locks.
+    pub muted_percent: u32,
+    /// For each step so far, the machines that never hear it.
+    deaf: BTreeMap<(EpochNumber, Round, Option<u8>), Vec<MachineId>>,
     dice: Dice,
     /// From each machine to the middle of the network.
     distances: Vec<Duration>,
@@ -107,6 +136,8 @@ impl Network {
         let distance = |_| Duration::from_micros(25) + dice.up_to(delay_max / 2);
         Self {
             weather: Weather::default(),
+            muted_percent: 0,
+            deaf: BTreeMap::new(),
             distances: (0..machines).map(distance).collect(),
             dice,
             rules: BTreeMap::new(),
@@ -127,6 +158,8 @@ impl Network {
 
     pub fn heal(&mut self) {
         self.rules.clear();
+        self.deaf.clear();
+        self.muted_percent = 0;
         self.weather = Weather::default();
     }
 
@@ -135,7 +168,7 @@ impl Network {
         !self.rules.values().any(|rule| rule.effect == Effect::Disconnect && cuts(rule))
     }
 
-    pub fn delay(&self, from: MachineId, to: MachineId) -> Duration {
+    fn delay(&self, from: MachineId, to: MachineId) -> Duration {
         self.distances[from] + self.distances[to]
     }
 
@@ -144,11 +177,10 @@ impl Network {
         &mut self,
         now: Time,
         (from, to): (MachineId, MachineId),
-        lane: Lane,
-        topic: Topic,
+        Label { lane, topic, step }: Label,
     ) -> [Option<Time>; 2] {
         let Some(added) = self.added_delay(from, to, topic) else { return [None; 2] };
-        if self.dice.percent(self.weather.loss_percent) {
+        if self.dice.percent(self.weather.loss_percent) || step.is_some_and(|step| self.is_deaf(to, step)) {
             return [None; 2];
         }
         let mut arrival = now + self.delay(from, to) + added + self.dice.up_to(self.weather.jitter);
@@ -161,6 +193,15 @@ impl Network {
         }
         let repeated = self.dice.percent(self.weather.duplicate_percent);
         [Some(arrival), repeated.then(|| arrival + self.dice.tail(STRAGGLE_MAX))]
+    }
+
+    fn is_deaf(&mut self, machine: MachineId, step: (EpochNumber, Round, Option<u8>)) -> bool {
+        let Self { deaf, dice, distances, muted_percent, .. } = self;
+        let draw = || {
+            let share = if dice.percent(*muted_percent) { dice.pick(&[40, 60, 100]) } else { 0 };
+            (0..distances.len()).filter(|_| dice.percent(share)).collect()
+        };
+        *muted_percent > 0 && deaf.entry(step).or_insert_with(draw).contains(&machine)
     }
 
     /// None if a rule loses the frame.

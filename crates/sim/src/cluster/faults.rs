@@ -38,6 +38,11 @@ impl Cluster {
         self.network.weather = weather;
     }
 
+    /// Leaves some machines deaf to this share of the rounds' steps, until the network is healed.
+    pub fn mute_steps(&mut self, percent: u32) {
+        self.network.muted_percent = percent;
+    }
+
     /// Lifts every rule and clears the weather.
     pub fn heal_network(&mut self) {
         self.log(Detail::Events, format_args!("network: healed"));

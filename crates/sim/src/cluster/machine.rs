@@ -27,6 +27,8 @@ pub struct Machine {
     pub disk_hung_until: Time,
     /// Its operator's word at the next start that the disk is current.
     pub vouched: bool,
+    /// If it is faulty, it takes no notice of the quorums that others show it when a round fails.
+    pub ignores_locks: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,
     pub(super) process: Option<Process>,
@@ -116,6 +118,7 @@ impl Machine {
             skew_us: 0,
             disk_hung_until: Time(0),
             vouched: false,
+            ignores_locks: false,
             failure: None,
             process: None,
             life: 0,

@@ -7,6 +7,7 @@ use switchyard_types::*;
 
 use super::{Cluster, Event, Job, MachineId};
 use crate::liars::Pen;
+use crate::network::Label;
 use crate::trace::Brief;
 use crate::{Detail, Topic, Violation};
 
@@ -32,7 +33,7 @@ impl Cluster {
             if lies {
                 self.lie(machine, peer, message.clone());
             } else {
-                self.transmit(machine, peer, (lane, Topic::of(&message)), &frame);
+                self.transmit(machine, peer, Label::of(&message), &frame);
             }
         }
     }
@@ -43,14 +44,14 @@ impl Cluster {
         self.log_sent(machine, Recipient::One(to), message);
         let (lane, frame) = (message.lane(), message.encode());
         if frame.len() <= lane.frame_bytes_max() {
-            self.transmit(machine, to, (lane, Topic::of(message)), &frame);
+            self.transmit(machine, to, Label::of(message), &frame);
         }
     }
 
     /// As [`Self::inject`], for bytes that need not decode.
     pub fn inject_bytes(&mut self, machine: MachineId, to: ValidatorId, frame: Bytes) {
         self.witness.faulty.insert(self.machines[machine].validator);
-        self.transmit(machine, to, (Lane::Bulk, Topic::Other), &frame);
+        self.transmit(machine, to, Label { lane: Lane::Bulk, topic: Topic::Other, step: None }, &frame);
     }
 
     /// Signs with the machine's key.
@@ -86,11 +87,11 @@ impl Cluster {
         self.machines[machine].liar = Some(liar);
     }
 
-    fn transmit(&mut self, machine: MachineId, to: ValidatorId, (lane, topic): (Lane, Topic), frame: &Bytes) {
+    fn transmit(&mut self, machine: MachineId, to: ValidatorId, label: Label, frame: &Bytes) {
         let from = self.machines[machine].validator;
         for to in self.machines_of(to) {
             for arrival in
-                self.network.arrivals(self.agenda.now(), (machine, to), lane, topic).into_iter().flatten()
+                self.network.arrivals(self.agenda.now(), (machine, to), label).into_iter().flatten()
             {
                 self.agenda.at(arrival, Event::Frame { from, to, frame: frame.clone() });
             }
@@ -103,14 +104,23 @@ impl Cluster {
         {
             self.log(Detail::Everything, format_args!("{to} gets from {from}: {}", Brief(&message)));
         }
-        // A liar takes no notice of proof that its disk is old, or a twin would never vote.
         if !self.is_honest(to)
-            && let Ok(Message::Report(mut report)) = Message::decode(&frame)
+            && let Ok(mut message) = Message::decode(&frame)
         {
-            report.your_mark = None;
-            frame = Message::Report(report).encode();
+            self.overlook(to, &mut message);
+            frame = message.encode();
         }
         self.give(to, Input::Frame { from, frame });
+    }
+
+    /// Takes out what a liar would rather not know. A twin would never vote if it heard of the other's mark.
+    fn overlook(&self, liar: MachineId, message: &mut Message) {
+        let ignores_locks = self.machines[liar].ignores_locks && self.may_lie(message);
+        match message {
+            Message::Report(report) => report.your_mark = None,
+            Message::Note { note, .. } if ignores_locks && note.proposals.is_empty() => note.quorums.clear(),
+            _ => {}
+        }
     }
 
     /// Every transport soon finds out what has changed.

@@ -17,6 +17,7 @@ const FULL_SIZE: usize = 49;
 pub enum Lie {
     Twin,
     Equivocate,
+    IgnoreLocks,
     Mutate { percent: u32 },
 }
 
@@ -27,6 +28,8 @@ pub struct Plan {
     pub switch: Option<(&'static str, Duration)>,
     pub liars: Vec<(MachineId, Lie)>,
     pub faults: Vec<Fault>,
+    /// The share of the rounds' steps that some machines never hear.
+    pub muted_percent: u32,
     /// How long faults go on.
     pub turmoil: Duration,
     /// The longest wait for the next fault.
@@ -50,8 +53,10 @@ impl Plan {
         } else {
             usual
         });
+        let muted_percent = dice.pick(&[0, 0, 0, 40, 70]);
         let mut millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
-        let turmoil = millis(&[2_000, 4_000, 8_000]);
+        // Muted rounds end by timeout, so few fit in a second.
+        let turmoil = millis(if muted_percent > 0 { &[8_000, 16_000] } else { &[2_000, 4_000, 8_000] });
         let setup = Setup {
             seed,
             delay_max: millis(&[2, 20, 20, 100]),
@@ -61,6 +66,7 @@ impl Plan {
         let kinds = Fault::ALL.len();
         let mut plan = Self {
             setup,
+            muted_percent,
             turmoil,
             fault_gap: millis(&[200, 600, 2_000]),
             fault_span: millis(&[500, 2_000, 5_000]),
@@ -113,8 +119,14 @@ impl fmt::Display for Plan {
 /// As many as the network tolerates. In half the runs they are the first to lead.
 fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
     let among = dice.pick(&[committee.liars_max(), committee.size()]);
-    let lies =
-        [Lie::Twin, Lie::Twin, Lie::Equivocate, Lie::Mutate { percent: 10 }, Lie::Mutate { percent: 50 }];
+    let lies = [
+        Lie::Twin,
+        Lie::Twin,
+        Lie::Equivocate,
+        Lie::IgnoreLocks,
+        Lie::Mutate { percent: 10 },
+        Lie::Mutate { percent: 50 },
+    ];
     let machines = dice.sample(0..among, committee.liars_max());
     machines.into_iter().map(|machine| (machine, dice.pick(&lies))).collect()
 }

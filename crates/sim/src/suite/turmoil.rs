@@ -41,6 +41,7 @@ pub(super) fn run(cluster: &mut Cluster, plan: &Plan, operators: &mut Operators)
     let mut steps = Agenda::new();
     steps.at(Time(0) + cluster.dice.up_to(plan.fault_gap), Step::Routine);
     steps.at(Time(0), Step::Glance);
+    cluster.mute_steps(plan.muted_percent);
     let mut twins = corrupt(cluster, plan);
     let (on_leader, on_commit) = (cluster.dice.pick(&[0, 10, 70]), cluster.dice.pick(&[0, 0, 15]));
     let end = Time(0) + plan.turmoil;
@@ -90,6 +91,7 @@ fn corrupt(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
     for &(machine, lie) in &plan.liars {
         cluster.witness.faulty.insert(cluster.machines[machine].validator);
         match lie {
+            Lie::IgnoreLocks => cluster.machines[machine].ignores_locks = true,
             Lie::Twin => twins.push(machine),
             Lie::Equivocate => {
                 cluster.corrupt(machine, liars::equivocator(deceived, |rival| rival.time.0 += 1))
