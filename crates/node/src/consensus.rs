@@ -1,14 +1,17 @@
 //! The thread that owns the engine and the links, so that a vote crosses no other thread.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use switchyard_engine::{Engine, Input, Output};
+use switchyard_engine::wire::Lane;
+use switchyard_engine::{Engine, Input, Output, Recipient};
 use switchyard_gateway::Gateway;
 use switchyard_transport::{Event, Transport};
 use switchyard_types::*;
 
 use crate::NodeError;
+use crate::clock::{Clock, wall_clock};
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::Recorder;
 use crate::workers::Workers;
@@ -16,26 +19,11 @@ use crate::workers::Workers;
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
-pub fn wall_clock() -> Timestamp {
-    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-/// The engine's time: microseconds since the start.
-#[derive(Clone, Copy)]
-pub struct Clock(Instant);
-
-impl Clock {
-    pub fn start() -> Self {
-        Self(Instant::now())
-    }
-
-    pub fn now(self) -> Time {
-        Time(0) + self.0.elapsed()
-    }
-
-    fn instant(self, time: Time) -> Instant {
-        self.0 + (time - Time(0))
-    }
+/// Why the engine ended, if not for a failure.
+#[derive(PartialEq)]
+pub enum Ending {
+    Signalled,
+    SnapshotInstalled,
 }
 
 pub struct Consensus<'a> {
@@ -49,17 +37,22 @@ pub struct Consensus<'a> {
 }
 
 impl Consensus<'_> {
-    pub fn run(mut self) -> Result<(), NodeError> {
+    /// It wakes at least for each snapshot of the monitor's, and so notices `signalled`.
+    pub fn run(mut self, signalled: &AtomicBool) -> Result<Ending, NodeError> {
         let (mut letters, mut outputs) = (Vec::new(), Vec::new());
         let mut next_wall_clock = self.clock.now();
-        loop {
+        while !signalled.load(Relaxed) {
             self.hear_peers()?;
             let now = self.clock.now();
             self.mailbox.collect(&mut letters);
             for letter in letters.drain(..) {
                 match letter {
                     Letter::Input(input) => self.handle(now, input),
-                    Letter::Stop(result) => return result,
+                    Letter::Send(peer, frame) => {
+                        self.transport.send(Recipient::One(peer), Lane::Votes, &frame)
+                    }
+                    Letter::SnapshotInstalled => return Ok(Ending::SnapshotInstalled),
+                    Letter::Failed(error) => return Err(error),
                 }
             }
             if now >= next_wall_clock {
@@ -72,6 +65,7 @@ impl Consensus<'_> {
             self.gateway.set_intake(self.engine.intake());
             self.record();
         }
+        Ok(Ending::Signalled)
     }
 
     /// A validator whose disk has hung falls silent, rather than follow the chain into its memory.
@@ -80,7 +74,7 @@ impl Consensus<'_> {
             std::thread::sleep(DISK_RETRY_INTERVAL);
             return Ok(());
         }
-        let latest = Time(0) + (self.recorder.deadline() - self.clock.0);
+        let latest = self.clock.time(self.recorder.deadline());
         let deadline = self.clock.instant(self.engine.deadline().min(latest));
         Ok(self.transport.poll(deadline, |event| {
             let input = match event {
@@ -117,7 +111,8 @@ impl Consensus<'_> {
             }
             Output::Dropped { batch, reason, sent } => self.gateway.dropped(batch, reason, sent),
             Output::ReadSettled { token, height } => self.gateway.read_settled(token, height),
-            Output::WantSnapshot { .. } | Output::Snapshot { .. } => {}
+            Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),
+            Output::Snapshot { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
             Output::Halt(halt) => return Err(halt.into()),
         }
         Ok(())
@@ -127,8 +122,7 @@ impl Consensus<'_> {
         let now = Instant::now();
         if now >= self.recorder.deadline() {
             let status = self.engine.status(self.clock.now());
-            let (client_bytes, log_bytes) = (self.gateway.buffered_bytes(), self.workers.log_backlog_bytes());
-            self.recorder.publish(now, status, &self.transport, client_bytes, log_bytes);
+            self.recorder.publish(now, status, &self.transport, self.workers, self.gateway.buffered_bytes());
         }
         self.recorder.turned(now - self.transport.woke());
     }

@@ -8,18 +8,20 @@
 //! | `verifier` | checks the signatures in peers' batches |
 //! | `executor` | runs the ledger |
 //! | `log` | appends and syncs |
-//! | `chores` | the mark, snapshots and pruning |
+//! | `chores` | the mark, snapshots, their download, and pruning |
 //! | `history` | answers peers from disk |
 //! | `monitor` | HTTP and signals |
 //!
 //! The gateway has its own.
 
+mod clock;
 mod config;
 mod consensus;
 mod error;
 mod folder;
 mod mailbox;
 mod monitor;
+mod replies;
 mod start;
 mod workers;
 

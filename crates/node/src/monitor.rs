@@ -68,12 +68,13 @@ pub struct Snapshot {
     links: switchyard_transport::Counters,
     /// Why dialling failed, for each peer.
     link_failures: Vec<Option<String>>,
-    transport_bytes: [(&'static str, usize); 3],
+    /// The terms of the buffer cap that are neither the engine's nor the gateway's.
+    node_bytes: Vec<(&'static str, usize)>,
     client_bytes: usize,
     log_backlog_bytes: usize,
 }
 
-/// Since this process started.
+/// Since the engine started.
 #[derive(Clone, Copy, Default)]
 struct Totals {
     blocks: u64,
@@ -93,14 +94,14 @@ struct Sample {
 
 impl Snapshot {
     pub fn node_status(&self) -> NodeStatus {
-        let buffers = self.transport_bytes.map(|(owner, bytes)| (owner.to_owned(), bytes)).into();
+        let buffers = self.node_bytes.iter().map(|&(owner, bytes)| (owner.to_owned(), bytes)).collect();
         NodeStatus { engine: self.engine.clone(), buffers }
     }
 
     /// Every term of the buffer cap.
     fn buffers(&self) -> impl Iterator<Item = (&str, usize)> {
         let engine = self.engine.buffered_bytes.iter().map(|(owner, bytes)| (owner.as_str(), *bytes));
-        engine.chain(self.transport_bytes).chain([("clients", self.client_bytes)])
+        engine.chain(self.node_bytes.iter().copied()).chain([("clients", self.client_bytes)])
     }
 }
 
@@ -140,6 +141,11 @@ impl Monitor {
     /// Counts those of the calling thread.
     pub fn allocations(&self, thread: &'static str) -> Allocations {
         Allocations::new(self.allocations.get_or_create_owned(&[("thread", thread)]))
+    }
+
+    /// The engine has stopped, and a new one will start.
+    pub fn forget_snapshot(&self) {
+        self.snapshot.lock().take();
     }
 
     /// None until the engine has first run.

@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -13,12 +14,16 @@ use switchyard_replica::{Disks, Reader, Replica, Settings};
 use switchyard_transport::{Transport, Wan};
 use switchyard_types::*;
 
-use crate::consensus::{Clock, Consensus, wall_clock};
+use crate::clock::{Clock, wall_clock};
+use crate::consensus::{Consensus, Ending};
 use crate::folder::{self, Tenancy};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{self, Monitor, Recorder};
 use crate::workers::{Storage, Workers};
 use crate::{Config, NodeError};
+
+/// A stop waits no longer than this for a hung disk.
+const STOP_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Runs a validator until SIGTERM, SIGINT or a failure. `vouched` is the operator's word that the disk is
 /// current. It logs to standard error.
@@ -47,6 +52,15 @@ struct Validator {
     api_tls: Option<Tls>,
 }
 
+/// What outlasts an engine.
+struct Premises<'a> {
+    disks: &'a Disks,
+    peer_listener: TcpListener,
+    api_listener: TcpListener,
+    monitor: Arc<Monitor>,
+    signalled: Arc<AtomicBool>,
+}
+
 impl Validator {
     fn load(config: Config, vouched: bool) -> Result<Self, NodeError> {
         let genesis = switchyard_client::read_genesis(&config.genesis)?;
@@ -70,25 +84,42 @@ impl Validator {
         let (network, version) = (genesis.id(), env!("CARGO_PKG_VERSION"));
         tracing::info!(validator = %config.validator, %network, name = genesis.name, version, "starting");
         allow_many_files();
-        let peer_listener = listen("peer", config.listen.peer)?;
-        let api_listener = listen("api", config.listen.api)?;
-        let (mailbox, monitor) = (Mailbox::default(), Arc::new(Monitor::new(config, genesis)));
-        let _server = monitor::serve(listen("http", config.listen.http)?, monitor.clone(), mailbox.clone())?;
+        let premises = Premises {
+            disks,
+            peer_listener: listen("peer", config.listen.peer)?,
+            api_listener: listen("api", config.listen.api)?,
+            monitor: Arc::new(Monitor::new(config, genesis)),
+            signalled: Arc::default(),
+        };
+        let http_listener = listen("http", config.listen.http)?;
+        let _server = monitor::serve(http_listener, premises.monitor.clone(), premises.signalled.clone())?;
+        while self.run_engine(&premises)? == Ending::SnapshotInstalled {
+            tracing::info!("starting again from a snapshot of its peers'");
+            premises.monitor.forget_snapshot();
+        }
+        Ok(())
+    }
 
+    fn run_engine(&self, premises: &Premises) -> Result<Ending, NodeError> {
+        let Premises { disks, peer_listener, api_listener, monitor, signalled } = premises;
         let Replica { recovered, executor, writer, reader, chores } = self.open_replica(disks)?;
-        let transport = self.start_transport(peer_listener, recovered.epochs.clone())?;
-        mailbox.wake_with(transport.waker());
-        let gateway = self.start_gateway(api_listener, reader.clone(), &mailbox, &monitor)?;
-        let storage = Storage { executor, writer, reader, chores };
-        let workers =
-            Workers::start(network, config.verifiers.get(), storage, mailbox.clone(), monitor.clone())?;
-        let clock = Clock::start();
+        let transport = self.start_transport(peer_listener.try_clone()?, recovered.epochs.clone())?;
+        let mailbox = Mailbox::new(transport.waker());
+        let gateway = self.start_gateway(api_listener.try_clone()?, reader.clone(), &mailbox, monitor)?;
+        let (storage, verifiers) =
+            (Storage { executor, writer, reader, chores }, self.config.verifiers.get());
+        let workers = Workers::start(&self.genesis, verifiers, storage, mailbox.clone(), monitor.clone())?;
+        let (clock, recorder) = (Clock::start(), Recorder::new(monitor.clone()));
         let engine = Engine::new(clock.now(), self.engine_config(), recovered);
-        let recorder = Recorder::new(monitor);
-        let result =
-            Consensus { clock, engine, transport, gateway, workers: &workers, mailbox, recorder }.run();
-        workers.stop();
-        result
+        let ending = Consensus { clock, engine, transport, gateway, workers: &workers, mailbox, recorder }
+            .run(signalled);
+        // No write of the old log's may be in flight when the disk is opened again.
+        let patience =
+            if matches!(ending, Ok(Ending::SnapshotInstalled)) { Duration::MAX } else { STOP_WAIT_MAX };
+        if !workers.stop(patience) {
+            tracing::warn!("stopping although the disk has not answered");
+        }
+        ending
     }
 
     fn open_replica(&self, disks: &Disks) -> Result<Replica, NodeError> {
@@ -132,7 +163,7 @@ impl Validator {
         let sources = Sources {
             genesis: self.genesis.clone(),
             reader,
-            engine: Box::new(move |input| mailbox.post(input)),
+            engine: Box::new(move |input| mailbox.post(Letter::Input(input))),
             status: Box::new(move || reporter.snapshot().map(|snapshot| snapshot.node_status())),
             observe: Box::new(move |stage, time| observer.observe(stage.into(), time)),
         };

@@ -6,22 +6,23 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
+use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_BYTES_MAX;
 use switchyard_engine::wire::Request;
 use switchyard_engine::{Input, LedgerJob};
-use switchyard_replica::{Chores, Executor, Reader, Writer};
+use switchyard_replica::{Chores, DownloadInput, Executor, Reader, Writer};
 use switchyard_types::*;
 
 use crate::NodeError;
-use crate::mailbox::Mailbox;
+use crate::clock::Clock;
+use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{Monitor, Stage};
+use crate::replies::ReplyRoom;
 
 /// With more than this waiting for the disk, the validator takes no more input.
 const LOG_BACKLOG_BYTES_MAX: usize = 2 * PINNED_BYTES_MAX;
 /// What a record is taken to hold beside its batches.
 const RECORD_BYTES: usize = 4 << 10;
-/// A stop waits no longer than this for a hung disk.
-const STOP_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Work with the time at which it was asked for.
 type Job<T> = (Instant, T);
@@ -31,7 +32,8 @@ pub struct Workers {
     ledger: Sender<Job<LedgerJob>>,
     log: Sender<Job<(Vec<Record>, Option<u64>)>>,
     history: Sender<(ValidatorId, Request)>,
-    chores: Sender<()>,
+    chores: Sender<DownloadInput>,
+    replies: Arc<Mutex<ReplyRoom>>,
     log_backlog_bytes: Arc<AtomicUsize>,
     /// Disconnected once every thread has ended.
     running: Receiver<()>,
@@ -54,7 +56,7 @@ struct Worker {
 
 impl Workers {
     pub fn start(
-        network: NetworkId,
+        genesis: &Genesis,
         verifiers: usize,
         storage: Storage,
         mailbox: Mailbox,
@@ -64,14 +66,16 @@ impl Workers {
         let (_running, running) = unbounded();
         let worker = Worker { mailbox, monitor, _running };
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
-        let backlog = log_backlog_bytes.clone();
+        let replies = Arc::new(Mutex::new(ReplyRoom::new(genesis.committee())));
+        let (network, backlog, room) = (genesis.id(), log_backlog_bytes.clone(), replies.clone());
         Ok(Self {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
             ledger: worker.spawn("executor", move |worker, jobs| worker.execute(executor, jobs))?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
-            chores: worker.spawn("chores", move |worker, stop| worker.do_chores(chores, stop))?,
+            chores: worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?,
+            replies,
             log_backlog_bytes,
             running,
         })
@@ -96,6 +100,21 @@ impl Workers {
         self.history.send((peer, request)).ok();
     }
 
+    pub fn want_snapshot(&self, peers: Vec<ValidatorId>) {
+        self.replies.lock().open();
+        self.chores.send(DownloadInput::Wanted { peers }).ok();
+    }
+
+    pub fn take_snapshot_reply(&self, peer: ValidatorId, bytes: Vec<u8>) {
+        if self.replies.lock().enter(peer, bytes.len()) {
+            self.chores.send(DownloadInput::Reply { peer, bytes }).ok();
+        }
+    }
+
+    pub fn download_bytes(&self) -> usize {
+        self.replies.lock().buffered_bytes()
+    }
+
     pub fn log_backlog_bytes(&self) -> usize {
         self.log_backlog_bytes.load(Relaxed)
     }
@@ -104,12 +123,10 @@ impl Workers {
         self.log_backlog_bytes() > LOG_BACKLOG_BYTES_MAX
     }
 
-    /// Lets the threads finish what they were given.
-    pub fn stop(self) {
+    /// Lets the threads finish what they were given. Returns whether they did so within `patience`.
+    pub fn stop(self, patience: Duration) -> bool {
         drop((self.checks, self.ledger, self.log, self.history, self.chores));
-        if self.running.recv_timeout(STOP_WAIT_MAX) == Err(RecvTimeoutError::Timeout) {
-            tracing::warn!("stopping although the disk has not answered");
-        }
+        self.running.recv_timeout(patience) == Err(RecvTimeoutError::Disconnected)
     }
 }
 
@@ -142,12 +159,12 @@ impl Worker {
         work: impl FnOnce(&Self) -> Result<(), NodeError> + Send + 'static,
     ) -> io::Result<()> {
         let worker = self.clone();
-        let run = move || work(&worker).unwrap_or_else(|error| worker.mailbox.stop(Err(error)));
+        let run = move || work(&worker).unwrap_or_else(|error| worker.mailbox.post(Letter::Failed(error)));
         std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
     }
 
     fn answer(&self, input: Input, stage: Stage, asked: Instant) {
-        self.mailbox.post(input);
+        self.mailbox.post(Letter::Input(input));
         self.monitor.observe(stage, asked.elapsed());
     }
 
@@ -201,19 +218,40 @@ impl Worker {
 
     fn serve(&self, reader: &Reader, jobs: Receiver<(ValidatorId, Request)>) -> Result<(), NodeError> {
         for (peer, request) in jobs {
-            self.mailbox.post(Input::Served { peer, frames: reader.serve(&request) });
+            self.mailbox.post(Letter::Input(Input::Served { peer, frames: reader.serve(&request) }));
         }
         Ok(())
     }
 
-    fn do_chores(&self, mut chores: Chores, stop: Receiver<()>) -> Result<(), NodeError> {
-        let start = Instant::now();
-        loop {
-            let next = chores.run(Time(0) + start.elapsed())?;
-            if stop.recv_deadline(start + (next - Time(0))) == Err(RecvTimeoutError::Disconnected) {
-                return Ok(());
+    fn do_chores(
+        &self,
+        mut chores: Chores,
+        room: &Mutex<ReplyRoom>,
+        inputs: Receiver<DownloadInput>,
+    ) -> Result<(), NodeError> {
+        let clock = Clock::start();
+        let mut next = clock.now();
+        while !chores.must_reopen() {
+            match inputs.recv_deadline(clock.instant(next)) {
+                Ok(input) => {
+                    if let DownloadInput::Reply { peer, bytes } = &input {
+                        room.lock().leave(*peer, bytes.len());
+                    }
+                    chores.download(clock.now(), input)?;
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            if clock.now() >= next {
+                next = chores.run(clock.now())?;
+            }
+            room.lock().download_bytes = chores.buffered_bytes();
+            for (peer, frame) in chores.take_frames() {
+                self.mailbox.post(Letter::Send(peer, frame));
             }
         }
+        self.mailbox.post(Letter::SnapshotInstalled);
+        Ok(())
     }
 }
 

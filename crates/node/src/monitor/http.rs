@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +20,6 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::{Monitor, health, metrics};
-use crate::mailbox::Mailbox;
 
 const CONNECTIONS_MAX: usize = 64;
 /// Each connection carries one request.
@@ -37,17 +37,17 @@ type Response = hyper::Response<Full<Bytes>>;
 pub fn serve(
     listener: std::net::TcpListener,
     monitor: Arc<Monitor>,
-    mailbox: Mailbox,
+    signalled: Arc<AtomicBool>,
 ) -> io::Result<impl Sized> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let context = runtime.enter();
     listener.set_nonblocking(true)?;
     runtime.spawn(accept_all(TcpListener::from_std(listener)?, monitor));
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signal, mailbox) = (signal(kind)?, mailbox.clone());
+        let (mut signal, signalled) = (signal(kind)?, signalled.clone());
         runtime.spawn(async move {
             signal.recv().await;
-            mailbox.stop(Ok(()));
+            signalled.store(true, Relaxed);
         });
     }
     drop(context);

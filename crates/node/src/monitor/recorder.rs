@@ -10,7 +10,8 @@ use switchyard_types::*;
 
 use super::allocations::Allocations;
 use super::{Monitor, Sample, Snapshot, Stage, Totals};
-use crate::consensus::wall_clock;
+use crate::clock::wall_clock;
+use crate::workers::Workers;
 
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -94,8 +95,8 @@ impl Recorder {
         now: Instant,
         engine: EngineStatus,
         transport: &Transport,
+        workers: &Workers,
         client_bytes: usize,
-        log_backlog_bytes: usize,
     ) {
         self.next_snapshot = now + SNAPSHOT_INTERVAL;
         self.allocations.publish();
@@ -106,9 +107,13 @@ impl Recorder {
             totals: self.totals,
             links: transport.counters(),
             link_failures: peers.map(|peer| transport.connector().failure(peer)).collect(),
-            transport_bytes: transport.buffered_bytes(),
+            node_bytes: transport
+                .buffered_bytes()
+                .into_iter()
+                .chain([("download", workers.download_bytes())])
+                .collect(),
             client_bytes,
-            log_backlog_bytes,
+            log_backlog_bytes: workers.log_backlog_bytes(),
         });
         self.monitor.snapshot.lock().replace(snapshot);
         if now - self.sampled.0 >= SAMPLE_INTERVAL {

@@ -1,0 +1,67 @@
+//! The room for pieces of a snapshot on their way from the consensus thread to the download.
+
+use std::time::{Duration, Instant};
+
+use switchyard_types::{Committee, ValidatorId};
+
+/// The engine repeats its wish for a snapshot more often than this.
+const WISH_LIFETIME: Duration = Duration::from_secs(15);
+const REPLIES_PER_PEER_MAX: usize = 8;
+/// Past this, a peer has room for one reply only, so liars cannot shut out an honest source.
+const SHARED_BYTES_MAX: usize = 4 << 20;
+
+/// Open only while the validator is too far behind to vote, when its room for proposals stands empty.
+pub struct ReplyRoom {
+    wished: Option<Instant>,
+    replies: Vec<usize>,
+    bytes: usize,
+    /// What the download itself holds.
+    pub download_bytes: usize,
+}
+
+impl ReplyRoom {
+    pub fn new(committee: Committee) -> Self {
+        Self { wished: None, replies: vec![0; committee.size()], bytes: 0, download_bytes: 0 }
+    }
+
+    pub fn open(&mut self) {
+        self.wished = Some(Instant::now());
+    }
+
+    pub fn enter(&mut self, peer: ValidatorId, bytes: usize) -> bool {
+        let replies = &mut self.replies[peer.index()];
+        let fits = *replies == 0 || (*replies < REPLIES_PER_PEER_MAX && self.bytes < SHARED_BYTES_MAX);
+        let admitted = fits && self.wished.is_some_and(|wished| wished.elapsed() < WISH_LIFETIME);
+        if admitted {
+            *replies += 1;
+            self.bytes += bytes;
+        }
+        admitted
+    }
+
+    pub fn leave(&mut self, peer: ValidatorId, bytes: usize) {
+        self.replies[peer.index()] -= 1;
+        self.bytes -= bytes;
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.bytes + self.download_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_need_a_wish_and_liars_leave_room_for_others() {
+        let mut room = ReplyRoom::new(Committee::new(49));
+        assert!(!room.enter(ValidatorId(0), 1));
+        room.open();
+        for liar in (0..16).map(ValidatorId) {
+            while room.enter(liar, 128 << 10) {}
+        }
+        assert!(room.buffered_bytes() <= SHARED_BYTES_MAX + 16 * (128 << 10));
+        assert!(room.enter(ValidatorId(16), 128 << 10));
+    }
+}
