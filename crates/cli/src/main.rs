@@ -1,8 +1,5 @@
 //! The `switchyard` command.
 
-// Shared pieces land before the commands that use them.
-#![allow(dead_code)]
-
 mod commands;
 mod connect;
 mod failure;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use switchyard_api::Span;
+use switchyard_api::{Cause, Refusal, Span};
 use switchyard_client::{Client, Error};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
@@ -45,6 +45,7 @@ pub struct Audit {
 /// Why a validator's chain was not audited to its end.
 enum Stop {
     Flaw(Flaw),
+    Pruned,
     Unserved(String),
 }
 
@@ -89,7 +90,7 @@ pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duratio
     })
 }
 
-/// Starts with the validator that claims the longest chain, and goes on with the next if that one fails to
+/// Starts with the validator that claims the longest whole chain, and goes on with the next if that one fails to
 /// serve it. Returns the flaw that ended the replay, if any.
 async fn replay_from_any(
     client: &Client,
@@ -97,15 +98,9 @@ async fn replay_from_any(
     auditor: &mut Auditor,
     patience: Duration,
 ) -> Result<Option<String>, Failure> {
-    let mut sources: Vec<_> = views.iter().filter(|view| view.node.oldest_height <= 1).collect();
-    sources.sort_by_key(|view| std::cmp::Reverse(view.node.height));
-    let mut failure = match views {
-        [] => Failure::not_now("unavailable", "no validator answers"),
-        _ => Failure::refused(
-            "pruned",
-            "an audit starts from the genesis, and every validator asked has pruned",
-        ),
-    };
+    let mut sources: Vec<_> = views.iter().collect();
+    sources.sort_by_key(|view| (view.node.oldest_height > 1, std::cmp::Reverse(view.node.height)));
+    let mut failure = Failure::not_now("unavailable", "no validator answers");
     for View { validator, node, .. } in sources {
         match replay(client, *validator, Height(node.height), auditor, patience).await {
             Ok(()) => return Ok(None),
@@ -114,6 +109,11 @@ async fn replay_from_any(
                 return Ok(Some(format!(
                     "in what validator {validator} serves after block {height}, {flaw}"
                 )));
+            }
+            Err(Stop::Pruned) => {
+                let needed = auditor.newest().height.next();
+                let message = format!("an audit starts from the genesis, and block {needed} has been pruned");
+                failure = Failure::refused("pruned", message);
             }
             Err(Stop::Unserved(reason)) => {
                 failure = Failure::not_now(
@@ -161,12 +161,12 @@ async fn replay(
     Ok(())
 }
 
-async fn served<T>(
-    patience: Duration,
-    call: impl Future<Output = Result<T, impl ToString>>,
-) -> Result<T, Stop> {
+async fn served<T>(patience: Duration, call: impl Future<Output = tonic::Result<T>>) -> Result<T, Stop> {
     let answer = timeout(patience, call).await.map_err(|_| Stop::Unserved("it has gone silent".into()))?;
-    answer.map_err(|error| Stop::Unserved(error.to_string()))
+    answer.map_err(|status| match Refusal::from_status(&status) {
+        Some(refusal) if refusal.cause() == Cause::Pruned => Stop::Pruned,
+        _ => Stop::Unserved(status.message().into()),
+    })
 }
 
 /// Returns those that agree with `hashes`, and what is wrong with those that do not. A block's hash covers

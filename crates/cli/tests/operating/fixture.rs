@@ -1,0 +1,109 @@
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use switchyard_harness::processes::Processes;
+use switchyard_harness::testnet::Spec;
+use switchyard_types::*;
+use tempfile::TempDir;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_switchyard");
+/// Only ends a test that would hang.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A finished command.
+#[derive(Debug)]
+pub struct Ran {
+    pub exit: i32,
+    pub json: Value,
+}
+
+impl Ran {
+    pub fn of(child: Child) -> Self {
+        let output = child.wait_with_output().unwrap();
+        let json =
+            serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("no JSON object: {output:?}"));
+        Self { exit: output.status.code().unwrap(), json }
+    }
+
+    #[track_caller]
+    pub fn done(self) -> Value {
+        assert_eq!(self.exit, 0, "{}", self.json);
+        self.json
+    }
+
+    #[track_caller]
+    pub fn fails(&self, exit: i32, words: &str) {
+        let message = self.json["message"].as_str().unwrap_or_default();
+        assert!(self.exit == exit && message.contains(words), "{self:?}");
+    }
+}
+
+/// A folder in which commands run, and which is their `--net` unless they name another.
+pub struct Folder(TempDir);
+
+impl Folder {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        std::fs::write(self.path(name), text).unwrap();
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        std::fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    /// `line` holds the arguments, between spaces.
+    pub fn spawn(&self, line: &str) -> Child {
+        let mut command = Command::new(BINARY);
+        command.args(line.split_whitespace()).arg("--json").current_dir(self.path(""));
+        command.env("SWITCHYARD_NET", ".").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+    }
+
+    pub fn run(&self, line: &str) -> Ran {
+        Ran::of(self.spawn(line))
+    }
+
+    /// Returns the first status that meets `condition`.
+    pub fn await_status(&self, condition: impl Fn(&Value) -> bool) -> Value {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let Ran { exit, json } = self.run("status");
+            if exit == 0 && condition(&json) {
+                return json;
+            }
+            assert!(Instant::now() < deadline, "the status stayed {json}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+/// Four validators on PBFT, with 100 accounts.
+pub struct Net {
+    /// Comes first, so that the validators die before their folder goes.
+    pub processes: Processes,
+    pub folder: Folder,
+}
+
+impl Net {
+    pub fn start(opening_balance: u64) -> Self {
+        let (folder, mut spec) = (Folder::new(), Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap());
+        spec.test.opening_balance = opening_balance;
+        let network = spec.write(&folder.path("")).unwrap();
+        let mut processes = Processes::new(BINARY.as_ref(), &folder.path(""), network.committee());
+        processes.start_all().unwrap();
+        folder.await_status(|status| status["voters"] == 4);
+        Self { processes, folder }
+    }
+}
+
+pub fn number(value: &Value) -> u64 {
+    value.as_u64().unwrap_or_else(|| panic!("{value} is not a count"))
+}

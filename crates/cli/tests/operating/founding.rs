@@ -1,0 +1,60 @@
+//! What founding refuses. `scripts/founding.sh` takes the whole way that works.
+
+use serde_json::json;
+
+use crate::fixture::*;
+
+fn keygen(folder: &Folder, file: &str) -> String {
+    folder.run(&format!("keygen --out {file}")).done()["public_key"].as_str().unwrap().into()
+}
+
+fn add(folder: &Folder, name: &str, options: &str) -> Ran {
+    let [validator, operator] =
+        ["validator", "operator"].map(|role| keygen(folder, &format!("{name}.{role}")));
+    let keys = format!("--validator-key {validator} --operator-key {operator}");
+    folder
+        .run(&format!("genesis add --net draft --name {name} --address {name}.invalid:7400 {keys} {options}"))
+}
+
+fn signed_by_its_one_member() -> Folder {
+    let folder = Folder::new();
+    add(&folder, "alder", "--network-name example").done();
+    folder.run("genesis sign --net draft --key alder.operator").done();
+    folder
+}
+
+#[test]
+fn a_change_after_signing_voids_the_signatures_and_the_fingerprint() {
+    let folder = signed_by_its_one_member();
+    let fingerprint =
+        folder.run("genesis check --net draft").done()["fingerprint"].as_str().unwrap().to_owned();
+    add(&folder, "birch", "").done();
+    assert_eq!(folder.run("genesis check --net draft").json["unsigned"], json!([0, 1]));
+    folder.run("init --net draft --dir home --key alder.validator").fails(1, "have not signed");
+    folder
+        .run(&format!("genesis sign --net draft --key alder.operator --fingerprint {fingerprint}"))
+        .fails(1, "fingerprint");
+}
+
+#[test]
+fn a_bad_member_leaves_the_draft_as_it_was() {
+    let folder = signed_by_its_one_member();
+    folder.write("weak.csv", &format!("key,balance\n{},5\n", "0".repeat(64)));
+    folder.write("fraction.csv", &format!("key,balance\n{},10.50\n", keygen(&folder, "account")));
+    add(&folder, "birch", "--accounts weak.csv").fails(2, "weak");
+    add(&folder, "cedar", "--accounts fraction.csv").fails(2, "whole minor units");
+    add(&folder, "damson", "--protocol paxos").fails(2, "choose one of");
+    folder.run("genesis sign --net draft --key account").fails(2, "no member's operator key");
+    folder.run("genesis check --net draft").done();
+}
+
+#[test]
+fn only_a_first_set_up_claims_never_to_have_voted() {
+    let folder = signed_by_its_one_member();
+    let init = |options: &str| folder.run(&format!("init --net draft {options}"));
+    init("--dir first --key alder.operator").fails(2, "no member's validator key");
+    assert_eq!(init("--dir first --key alder.validator").done()["tls"], true);
+    init("--dir first --key alder.validator").fails(2, "set up here already");
+    init("--dir second --key alder.validator --replace 0").done();
+    assert!(folder.path("first/mark").exists() && !folder.path("second/mark").exists());
+}

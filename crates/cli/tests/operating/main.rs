@@ -1,0 +1,8 @@
+//! The operators' commands, on real processes.
+
+mod audit;
+mod bench;
+mod fixture;
+mod founding;
+mod status;
+mod testnet;
