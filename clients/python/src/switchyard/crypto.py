@@ -1,0 +1,47 @@
+"""Hashes and signatures, each of which names its purpose."""
+
+from enum import IntEnum
+from pathlib import Path
+from typing import Self
+
+from blake3 import blake3
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+
+from . import zip215
+
+
+class Purpose(IntEnum):
+    SUBMISSION = 1
+    STATEMENT = 2
+
+
+def digest(label: str, data: bytes) -> bytes:
+    return blake3(data, key=f"switchyard 1 {label}".encode().ljust(32, b"\0")).digest()
+
+
+def signed_bytes(purpose: Purpose, scope: bytes, message: bytes) -> bytes:
+    return b"\x25SWY1" + bytes([purpose]) + scope + message
+
+
+def verifies(key: bytes, signed: bytes, signature: bytes) -> bool:
+    """All that libsodium accepts passes ZIP-215, so the slow check runs only on what it refuses."""
+    try:
+        VerifyKey(key).verify(signed, signature)
+    except BadSignatureError:
+        return zip215.verifies(key, signed, signature)
+    return True
+
+
+class SecretKey:
+    def __init__(self, seed: bytes) -> None:
+        self._key = SigningKey(seed)
+        self.public_key = bytes(self._key.verify_key)
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        """Reads a key file, as `switchyard keygen` writes it."""
+        return cls(bytes.fromhex(path.read_text()))
+
+    def sign(self, signed: bytes) -> bytes:
+        return self._key.sign(signed).signature

@@ -1,0 +1,153 @@
+"""What a payer signs."""
+
+import os
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Self
+from uuid import UUID
+
+from .crypto import Purpose, SecretKey, digest, signed_bytes
+from .encoding import Reader, listed, optional, string, uint
+from .genesis import Model
+
+TRANSFERS_MAX = 2_000
+REFERENCE_BYTES_MAX = 35
+LABEL_BYTES_MAX = 64
+NAME_LIFETIME_US = 7 * 24 * 3600 * 1_000_000
+
+
+def new_id() -> UUID:
+    """A UUIDv7. Its submission must be ordered within 60 seconds."""
+    raw = bytearray((time.time_ns() // 1_000_000).to_bytes(6, "big") + os.urandom(10))
+    raw[6] = 0x70 | raw[6] & 0x0F
+    raw[8] = 0x80 | raw[8] & 0x3F
+    return UUID(bytes=bytes(raw))
+
+
+@dataclass(frozen=True)
+class Transfer:
+    payer: int
+    payee: int
+    amount: int
+    """Whole minor units."""
+    reference: str = ""
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.uint(4), reader.uint(4), reader.uint(8), reader.string())
+
+    def encode(self) -> bytes:
+        return uint(self.payer, 4) + uint(self.payee, 4) + uint(self.amount, 8) + string(self.reference)
+
+
+@dataclass(frozen=True)
+class Name:
+    label: str
+    part: int
+    job: bytes
+
+    @classmethod
+    def of_job(cls, label: str, transfers: Sequence[Transfer], part: int = 0) -> Self:
+        """`transfers` are those of the whole job, in all its parts."""
+        return cls(label, part, digest("job", _encode_transfers(transfers))[:16])
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.string(), reader.uint(4), reader.take(16))
+
+    def encode(self) -> bytes:
+        return string(self.label) + uint(self.part, 4) + self.job
+
+
+@dataclass(frozen=True)
+class Content:
+    id: UUID
+    name: Name | None
+    action: tuple[Transfer, ...] | bytes
+    """Transfers, or the encoding of a member's order."""
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(UUID(bytes=reader.take(16)), reader.optional(Name.read), _read_action(reader))
+
+    def encode(self) -> bytes:
+        action = self.action if isinstance(self.action, bytes) else _encode_transfers(self.action)
+        return self.id.bytes + optional(self.name.encode() if self.name else None) + action
+
+    def check_limits(self) -> None:
+        if self.name and not (1 <= len(self.name.label.encode()) <= LABEL_BYTES_MAX):
+            raise ValueError(f"a name has 1 to {LABEL_BYTES_MAX} bytes")
+        if isinstance(self.action, bytes):
+            return
+        if not 1 <= len(self.action) <= TRANSFERS_MAX:
+            raise ValueError(f"a submission holds 1 to {TRANSFERS_MAX} transfers")
+        if any(len(transfer.reference.encode()) > REFERENCE_BYTES_MAX for transfer in self.action):
+            raise ValueError(f"a reference has up to {REFERENCE_BYTES_MAX} bytes")
+
+    def repeats(self, first: "Content", first_time_us: int) -> bool:
+        """Whether the receipt of `first`, from a block of that time, answers this content."""
+        name_holds = int.from_bytes(self.id.bytes[:6], "big") * 1000 <= first_time_us + NAME_LIFETIME_US
+        same_job = self.id == first.id or (self.name is not None and name_holds)
+        return same_job and (self.name, self.action) == (first.name, first.action)
+
+
+@dataclass(frozen=True)
+class Submission:
+    key: bytes
+    signature: bytes
+    content: Content
+
+    @classmethod
+    def sign(cls, network_id: bytes, key: SecretKey, content: Content) -> Self:
+        content.check_limits()
+        signature = key.sign(signed_bytes(Purpose.SUBMISSION, network_id, content.encode()))
+        return cls(key.public_key, signature, content)
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        return cls(reader.take(32), reader.take(64), Content.read(reader))
+
+    def encode(self) -> bytes:
+        return self.key + self.signature + self.content.encode()
+
+
+def _encode_transfers(transfers: Sequence[Transfer]) -> bytes:
+    return b"\0" + listed([transfer.encode() for transfer in transfers])
+
+
+def read_switch(reader: Reader) -> tuple[str, Model, int]:
+    return reader.string(), Model.read(reader), reader.uint(8)
+
+
+def read_rejoin(reader: Reader) -> tuple[int, int]:
+    return reader.uint(2), reader.uint(16)
+
+
+def _read_action(reader: Reader) -> tuple[Transfer, ...] | bytes:
+    start = reader.position
+    match reader.variant(3):
+        case 0:
+            return reader.listed(Transfer.read)
+        case 1:
+            reader.uint(2)
+            _skip_order(reader)
+        case _:
+            read_rejoin(reader)
+    return reader.since(start)
+
+
+def _skip_order(reader: Reader) -> None:
+    match reader.variant(5):
+        case 0 | 3:
+            reader.take(32)
+        case 1:
+            reader.uint(4)
+            reader.flag()
+        case 2:
+            reader.take(4 + 32)
+        case _:
+            reader.uint(8)
+            read_switch(reader)
+            reader.flag()
+            reader.listed(lambda approval: approval.take(2 + 64))
