@@ -1,0 +1,64 @@
+//! The check that every validator makes on every submission.
+
+use switchyard_types::limits::*;
+use switchyard_types::*;
+
+use crate::network::Network;
+
+fn network() -> Network {
+    Network::new(4, FaultModel::Byzantine)
+}
+
+#[test]
+fn one_bad_signature_spoils_only_its_own_batch() {
+    let network = network();
+    let forged = Submission { signature: network.payment(1).signature, ..network.payment(2) };
+    let batches = [network.payment(3), forged, network.payment(4)]
+        .map(|last| Batch::of(&[network.payment(1), last]).unwrap());
+    let verdicts = Batch::check_all(&network.genesis.id(), &batches);
+    assert_eq!(verdicts.iter().map(Option::is_some).collect::<Vec<_>>(), [true, false, true]);
+}
+
+#[test]
+fn a_batch_with_any_byte_changed_added_or_missing_is_refused() {
+    let network = network();
+    let bytes = Batch::of(&[network.payment(1), network.payment(2)]).unwrap().bytes().to_vec();
+    let is_good =
+        |bytes: &[u8]| Batch::new(bytes.to_vec().into()).unwrap().check(&network.genesis.id()).is_some();
+    assert!(is_good(&bytes));
+    assert!(!is_good(&bytes[..bytes.len() - 1]) && !is_good(&[&bytes[..], &[0]].concat()));
+    for place in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[place] ^= 1;
+        assert!(!is_good(&changed), "byte {place} is not covered");
+    }
+}
+
+#[test]
+fn a_batch_of_another_network_is_refused() {
+    assert_eq!(Batch::of(&[network().payment(1)]).unwrap().check(&Digest::ZERO), None);
+}
+
+#[test]
+fn the_largest_submission_fits_a_batch_and_a_larger_one_is_refused_though_signed() {
+    let network = network();
+    let is_good = |transfers, reference_bytes| {
+        let reference = "r".repeat(reference_bytes);
+        let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference };
+        let submission = network.submission(0, Action::Transfers(vec![transfer; transfers]));
+        Batch::of(&[submission]).unwrap().check(&network.genesis.id()).is_some()
+    };
+    assert!(is_good(SUBMISSION_TRANSFERS_MAX, REFERENCE_BYTES_MAX));
+    assert!(
+        !is_good(0, 0) && !is_good(SUBMISSION_TRANSFERS_MAX + 1, 0) && !is_good(1, REFERENCE_BYTES_MAX + 1)
+    );
+}
+
+#[test]
+fn an_entry_has_one_hash_however_it_is_computed() {
+    let entry =
+        Entry { submission: network().payment(1), index: 7, outcomes: vec![Outcome::Opened(AccountId(3))] };
+    let from_parts =
+        Entry::hash_parts(&encode(&entry.submission), entry.index, &entry.outcomes, &mut vec![1, 2]);
+    assert_eq!(from_parts, entry.hash());
+}

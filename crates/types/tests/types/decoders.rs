@@ -1,0 +1,141 @@
+//! Seeded mutations of good encodings. Whatever decodes has no second encoding, and no check panics on it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use switchyard_types::limits::*;
+use switchyard_types::*;
+
+use crate::network::*;
+
+const ROUNDS: usize = 5_000;
+
+fn mutate(bytes: &mut Vec<u8>, random: &mut ChaCha8Rng) {
+    let place = random.random_range(0..bytes.len());
+    let span = place..bytes.len().min(place + (1 << random.random_range(0..4)));
+    match random.random_range(0..8) {
+        0 => bytes.truncate(place + 1),
+        1 => drop(bytes.splice(place..place, bytes[span].to_vec())),
+        2 => drop(bytes.splice(span, [0])),
+        3 => bytes[span].fill(0xff),
+        4 => bytes[span].fill(0),
+        5 => bytes[place] = random.random_range(0..5),
+        _ => bytes[place] ^= 1 << random.random_range(0..8),
+    }
+}
+
+/// `accepts` runs the checks that a receiver would. It must accept `good` and nothing else.
+fn fuzz<T: BorshSerialize + BorshDeserialize>(good: &T, accepts: impl Fn(&T) -> bool) {
+    assert!(accepts(good));
+    let (original, mut decoded) = (encode(good), 0);
+    let mut random = ChaCha8Rng::seed_from_u64(original.len() as u64);
+    for round in 0..ROUNDS {
+        let mut bytes = original.clone();
+        (0..random.random_range(1..4)).for_each(|_| mutate(&mut bytes, &mut random));
+        if let Ok(value) = borsh::from_slice::<T>(&bytes) {
+            assert_eq!(encode(&value), bytes, "round {round}: a value has two encodings");
+            assert_eq!(accepts(&value), bytes == original, "round {round}");
+            decoded += 1;
+        }
+    }
+    assert!(decoded > ROUNDS / 20, "only {decoded} mutations got past the decoder");
+}
+
+fn network() -> Network {
+    Network::new(4, FaultModel::Byzantine)
+}
+
+fn proposal(batches: Vec<BatchRef>, memo_bytes: usize) -> Proposal {
+    let (sequence, round, proposer, time) = Default::default();
+    let memo = vec![1; memo_bytes];
+    Proposal::new(ProposalContent { parent: Digest::ZERO, sequence, round, proposer, time, memo, batches })
+}
+
+#[test]
+fn submissions_of_every_kind() {
+    let network = network();
+    let (member, account, key) = (ValidatorId(1), AccountId(2), PublicKey([3; 32]));
+    let orders = [
+        MemberOrder::OpenAccount { key },
+        MemberOrder::FreezeAccount { account, frozen: true },
+        MemberOrder::RekeyAccount { account, key },
+        MemberOrder::RekeyValidator { key },
+        MemberOrder::Switch(Box::new(network.motion(3))),
+    ];
+    let others = [network.payment(1).content.action, Action::Rejoin(Rejoin { validator: member, nonce: 4 })];
+    for action in orders.into_iter().map(|order| Action::Member { member, order }).chain(others) {
+        fuzz(&network.submission(0, action), |submission| {
+            let _ = submission.content.id.time() + ID_LATE_MAX;
+            submission.content.check_limits().map(|()| submission.content.scope()).is_ok()
+                && submission.is_signed_for(network.epochs().network())
+        });
+    }
+}
+
+#[test]
+fn batches() {
+    let network = network();
+    let batch = Batch::of(&[network.payment(1), network.payment(2)]).unwrap();
+    fuzz(&batch, |batch| batch.clone().check(network.epochs().network()).is_some());
+}
+
+#[test]
+fn receipts() {
+    let network = network();
+    fuzz(&network.receipt(), |receipt| receipt.check(&network.genesis).is_ok());
+}
+
+#[test]
+fn handoffs() {
+    let network = network();
+    fuzz(&network.receipt().handoffs[0], |handoff| network.epochs().extend(handoff).is_ok());
+}
+
+#[test]
+fn evidence() {
+    let network = network();
+    let epoch = &network.epoch;
+    let first = vote(epoch, 1, seal(epoch, &network.first_header(None), 0).statement);
+    let claim = Claim::Lock { round: Round(1), sequence: Sequence(2) };
+    let second = vote(epoch, 1, Statement { claim, ..first.statement });
+    fuzz(&Equivocation { epoch: EpochNumber(1), first, second }, |evidence| {
+        network.epochs().get(evidence.epoch).and_then(|epoch| epoch.check_equivocation(evidence)).is_ok()
+    });
+}
+
+#[test]
+fn commits() {
+    let network = network();
+    let batch = Batch::of(&[network.payment(1)]).unwrap();
+    let proposal = proposal(vec![BatchRef { id: batch.id(), source: ValidatorId(1) }], 3);
+    let Handoff { header, certificate } = network.receipt().handoffs.remove(0);
+    let execution = Execution {
+        proposal: proposal.id(),
+        headers: vec![header],
+        fates: vec![Fate::Included, Fate::Duplicate { first: Height(1) }],
+        outcomes: vec![Outcome::Opened(AccountId(4))],
+        batches_used: 1,
+        trees: Vec::new(),
+        starts: Vec::new(),
+    };
+    let steps = vec![Step { proposal, batches: vec![batch], execution: Arc::new(execution) }];
+    let good = Commit { epoch: EpochNumber(1), steps, certificate };
+    fuzz(&good, |commit| {
+        commit.handoff().is_some() && commit.finality(Height(1)).is_some() && *commit == good
+    });
+}
+
+#[test]
+fn a_proposal_beyond_a_limit_does_not_decode() {
+    let decodes = |count, bytes: usize, memo_bytes| {
+        let batch =
+            BatchRef { id: BatchId { digest: Digest::ZERO, bytes: bytes as u32 }, source: ValidatorId(0) };
+        borsh::from_slice::<Proposal>(&encode(&proposal(vec![batch; count], memo_bytes))).is_ok()
+    };
+    let largest_batches = PROPOSAL_BYTES_MAX / BATCH_BYTES_MAX;
+    assert!(decodes(PROPOSAL_BATCHES_MAX, 1, MEMO_BYTES_MAX) && decodes(largest_batches, BATCH_BYTES_MAX, 0));
+    assert!(!decodes(PROPOSAL_BATCHES_MAX + 1, 1, 0) && !decodes(1, 1, MEMO_BYTES_MAX + 1));
+    assert!(!decodes(largest_batches + 1, BATCH_BYTES_MAX, 0) && !decodes(1, BATCH_BYTES_MAX + 1, 0));
+}

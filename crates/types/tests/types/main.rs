@@ -1,0 +1,7 @@
+//! What the proofs refuse, and what the decoders survive.
+
+mod batches;
+mod certificates;
+mod decoders;
+mod merkle;
+mod network;
