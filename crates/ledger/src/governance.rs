@@ -9,20 +9,38 @@ use crate::register::Stamp;
 
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
-/// After a validator's rejoin or new key takes effect, its next is [`Outcome::TooSoon`] for this long.
+/// After a validator's rejoin takes effect, its next is [`Outcome::TooSoon`] for this long. So too for keys.
 pub const VALIDATOR_REST_MIN: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-struct Seat {
-    rejoin_nonce: Option<u128>,
-    next_key: Option<PublicKey>,
+/// Something that one validator may want of the next epoch.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Request<T> {
+    waiting: Option<T>,
     rests_until: Timestamp,
 }
 
-impl Seat {
-    fn is_waiting(&self) -> bool {
-        self.rejoin_nonce.is_some() || self.next_key.is_some()
+impl<T> Request<T> {
+    const NONE: Self = Self { waiting: None, rests_until: Timestamp(0) };
+
+    /// Takes the place of the one that is waiting.
+    fn make(&mut self, value: T, now: Timestamp) -> Outcome {
+        if now < self.rests_until {
+            return Outcome::TooSoon;
+        }
+        self.waiting = Some(value);
+        Outcome::Settled
     }
+
+    fn grant(&mut self, now: Timestamp) -> Option<T> {
+        self.waiting.take().inspect(|_| self.rests_until = now + VALIDATOR_REST_MIN)
+    }
+}
+
+/// The two rest apart, or the thief of a validator's key could rejoin so often that it is never replaced.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Seat {
+    rejoin: Request<u128>,
+    key: Request<PublicKey>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -38,7 +56,7 @@ pub struct Governance {
 impl Governance {
     pub fn new(genesis: &Header) -> Self {
         let epoch = Epoch::after(genesis).expect("the genesis names the first epoch").config;
-        let seats = vec![Seat::default(); epoch.validators.len()];
+        let seats = vec![Seat { rejoin: Request::NONE, key: Request::NONE }; epoch.validators.len()];
         Self { epoch, epoch_began: genesis.time, motions: 0, pending_switch: None, seats }
     }
 
@@ -46,27 +64,17 @@ impl Governance {
         &self.epoch.validators
     }
 
-    /// Takes the place of the validator's waiting rejoin, which is that of an earlier start.
     pub fn rejoin(&mut self, rejoin: &Rejoin, now: Timestamp) -> Outcome {
-        self.amend_seat(rejoin.validator, now, |seat| seat.rejoin_nonce = Some(rejoin.nonce))
+        self.seats[rejoin.validator.index()].rejoin.make(rejoin.nonce, now)
     }
 
     pub fn rekey(&mut self, member: ValidatorId, key: PublicKey, now: Timestamp) -> Outcome {
         let taken =
-            self.validators().contains(&key) || self.seats.iter().any(|seat| seat.next_key == Some(key));
+            self.validators().contains(&key) || self.seats.iter().any(|seat| seat.key.waiting == Some(key));
         if taken || key.is_weak() {
             return Outcome::WeakKey;
         }
-        self.amend_seat(member, now, |seat| seat.next_key = Some(key))
-    }
-
-    fn amend_seat(&mut self, validator: ValidatorId, now: Timestamp, change: impl Fn(&mut Seat)) -> Outcome {
-        let seat = &mut self.seats[validator.index()];
-        if now < seat.rests_until {
-            return Outcome::TooSoon;
-        }
-        change(seat);
-        Outcome::Settled
+        self.seats[member.index()].key.make(key, now)
     }
 
     /// Applies a motion that a quorum has approved, in the block at `height`.
@@ -90,7 +98,7 @@ impl Governance {
 
     /// Whether a rejoin or a new key waits for the epoch to end.
     pub fn is_ending(&self) -> bool {
-        self.seats.iter().any(Seat::is_waiting)
+        self.seats.iter().any(|seat| seat.rejoin.waiting.is_some() || seat.key.waiting.is_some())
     }
 
     /// A switch may cut a proposal short. Rejoins and new keys can wait for its last block.
@@ -116,11 +124,10 @@ impl Governance {
         self.epoch.first_leader = ValidatorId(proposer.0 % committee.size() as u16);
         self.epoch.rejoined.clear();
         self.epoch_began = last_block.time;
-        let rested = Seat { rests_until: last_block.time + VALIDATOR_REST_MIN, ..Seat::default() };
-        for (validator, seat) in committee.validators().zip(&mut self.seats).filter(|(_, s)| s.is_waiting()) {
-            let Seat { rejoin_nonce, next_key, .. } = std::mem::replace(seat, rested.clone());
-            self.epoch.rejoined.extend(rejoin_nonce.map(|nonce| Rejoin { validator, nonce }));
-            if let Some(key) = next_key {
+        for (validator, seat) in committee.validators().zip(&mut self.seats) {
+            let nonce = seat.rejoin.grant(last_block.time);
+            self.epoch.rejoined.extend(nonce.map(|nonce| Rejoin { validator, nonce }));
+            if let Some(key) = seat.key.grant(last_block.time) {
                 self.epoch.validators[validator.index()] = key;
             }
         }

@@ -139,3 +139,12 @@ fn a_replaced_validator_key_can_no_longer_rejoin() {
     assert_eq!(chain.fate(&rejoin), Fate::Unauthorised);
     assert_eq!(chain.fate(&Submission { key: key(7), ..rejoin }), Fate::Included);
 }
+
+#[test]
+fn rejoining_with_a_stolen_key_does_not_put_off_its_replacement() {
+    let mut chain = Chain::new(4);
+    chain.wait(EPOCH_SPAN_MIN);
+    let (rejoin, rekey) = (chain.rejoin(1, 10), chain.order(1, MemberOrder::RekeyValidator { key: key(7) }));
+    assert!(next_epoch(&chain.settle(&[rejoin])).is_some());
+    assert_eq!(chain.outcome(&rekey), Outcome::Settled);
+}

@@ -58,7 +58,7 @@ pub struct Model {
     names: Memory,
     rejoins: HashMap<ValidatorId, u128>,
     new_keys: HashMap<ValidatorId, PublicKey>,
-    rests_until: HashMap<ValidatorId, u64>,
+    rests_until: HashMap<(ValidatorId, &'static str), u64>,
     unapproved: Vec<ValidatorId>,
 }
 
@@ -156,8 +156,9 @@ impl Model {
             header.motions += 1;
         }
         if self.ended {
-            self.rests_until
-                .extend(self.rejoins.keys().chain(self.new_keys.keys()).map(|v| (*v, now + 5 * SECOND)));
+            let granted =
+                self.rejoins.keys().map(|v| (*v, "rejoin")).chain(self.new_keys.keys().map(|v| (*v, "key")));
+            self.rests_until.extend(granted.map(|request| (request, now + 5 * SECOND)));
             self.epoch.rejoined =
                 self.rejoins.drain().map(|(validator, nonce)| Rejoin { validator, nonce }).collect();
             self.epoch.rejoined.sort_by_key(|rejoin| rejoin.validator);
@@ -227,7 +228,7 @@ impl Model {
         match &content.action {
             Action::Transfers(transfers) => transfers.iter().map(|transfer| self.pay(transfer)).collect(),
             Action::Member { order, .. } => vec![self.obey(member, order).err().unwrap_or(Outcome::Settled)],
-            Action::Rejoin(_) if self.is_resting(member) => vec![Outcome::TooSoon],
+            Action::Rejoin(_) if self.is_resting(member, "rejoin") => vec![Outcome::TooSoon],
             Action::Rejoin(rejoin) => {
                 self.rejoins.insert(member, rejoin.nonce);
                 vec![Outcome::Settled]
@@ -235,8 +236,8 @@ impl Model {
         }
     }
 
-    fn is_resting(&self, member: ValidatorId) -> bool {
-        self.rests_until.get(&member).is_some_and(|until| self.header.time.0 < *until)
+    fn is_resting(&self, member: ValidatorId, from: &'static str) -> bool {
+        self.rests_until.get(&(member, from)).is_some_and(|until| self.header.time.0 < *until)
     }
 
     fn pay(&mut self, transfer: &Transfer) -> Outcome {
@@ -277,7 +278,7 @@ impl Model {
             {
                 return Err(Outcome::WeakKey);
             }
-            RekeyValidator { .. } if self.is_resting(member) => return Err(Outcome::TooSoon),
+            RekeyValidator { .. } if self.is_resting(member, "key") => return Err(Outcome::TooSoon),
             RekeyValidator { key } => drop(self.new_keys.insert(member, key)),
             Switch(ref approved) => self.consider(member, approved)?,
         }

@@ -65,10 +65,10 @@ fn the_state_root_and_the_pieces_keep_their_format() {
     let (chain, pieces) = busy_chain();
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
-        "f6411d7564432aa27cc062fa73a09e496d36eb63934ce681baceb20e74dde3e8"
+        "d7647b4ff752f31d92661a521d1ffd16dee3a37fd3d0ec9092f2497c8936528c"
     );
     assert_eq!(
         blake3::hash(&pieces.concat()).to_string(),
-        "61a72258e171480a60e5a4dd3aaf012cc30fa2353c86e3cc93479efccad5c492"
+        "135731215c8c8ff22644864d2c187a6802c5882a9038e78da3174321122de6ac"
     );
 }
