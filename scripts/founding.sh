@@ -54,6 +54,16 @@ await() {
 }
 all_vote='.voters == 4 and all(.validators[]; .answered and .state == "voting")'
 
+# Every member's client trusts every validator, and every validator admits every member's client.
+exchange_certificates() {
+  cat ./*/api.pem >validators.pem
+  cat ./*/client/client.pem >clients.pem
+  for member in "${members[@]}"; do
+    cp validators.pem "$member/client/api-ca.pem"
+    cp clients.pem "$member/clients.pem"
+  done
+}
+
 free_ports() {
   local base
   while base=$((20000 + RANDOM % 12000)); do
@@ -92,13 +102,8 @@ for member in "${members[@]}"; do
 done
 
 step "The members admit each other's clients, and start their validators on Raft"
-cat ./*/api.pem >validators.pem
-cat ./*/client/client.pem >clients.pem
-for member in "${members[@]}"; do
-  cp validators.pem "$member/client/api-ca.pem"
-  cp clients.pem "$member/clients.pem"
-  start "$member"
-done
+exchange_certificates
+for member in "${members[@]}"; do start "$member"; done
 await "$all_vote and .protocol == \"raft\""
 mkdir stranger
 cp draft/{genesis.json,network.toml} stranger/
@@ -148,7 +153,19 @@ client birch account rekey "$customer" --public-key "$(at birch keygen --out nex
 refusal=$(client birch transfer --from "$customer" --to 2 --amount 1 --key customer.key --name old --json | jq -r .error || true)
 expect "a payment under the old key" "$refusal" unauthorised
 
-step "With birch's validator down, no block is final without the new disk and the new key"
+step "Alder loses its whole machine, and sets up another from its key and the signed genesis"
+crash alder
+rm -r alder/{config.toml,genesis.json,mark,data,api.key,api.pem,clients.pem,client}
+at alder init --net founding --dir . --replace 0 --tls >/dev/null
+exchange_certificates
+for member in birch cedar damson; do
+  crash "$member"
+  start "$member"
+done
+start alder
+await "$all_vote and .epoch >= 5"
+
+step "With birch's validator down, no block is final without all three that were repaired"
 crash birch
 client birch transfer --from "$customer" --to 2 --amount 300 --key next.key --name new
 start birch

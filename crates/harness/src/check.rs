@@ -9,20 +9,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use switchyard_client::{Cause, Client, Confirmation, Error, Proofs};
+use switchyard_client::{Client, Confirmation, Error, Proofs};
 use switchyard_types::*;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::nearby::Nearby;
 use crate::replay::{Holding, Replay};
 
 const EXAMPLES_MAX: usize = 10;
-/// How many balances every validator is asked for. One of them is asked for all.
+/// How many balances every validator is asked for. The rest are shared out among a few.
 const SAMPLE_ACCOUNTS: usize = 1_000;
 /// A validator that takes longer is left out of the comparison.
 const COMPARISON_PATIENCE: Duration = Duration::from_secs(3);
-/// Each goes to the validator that then answers first.
-const ATTEMPTS_MAX: usize = 4;
+const CLOSING_PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
@@ -85,13 +86,13 @@ pub struct Checker {
 impl Checker {
     /// Reads every account as it stands now. Call it before anything is sent.
     pub async fn open(client: &Client, test: TestNetwork) -> Result<Self, Error> {
-        let near = nearest(client).await?;
-        let height = latest_height(&near).await?;
+        let near = Nearby::find(client).await?;
+        let height = near.height;
         let (header, accounts) = if height == Height(0) {
             let opening = Holding { balance: test.opening_balance, frozen: false };
             (client.network().genesis.header(), vec![opening; test.accounts as usize])
         } else {
-            (near.block(height).await?.block.header, read_all(&near, test.accounts, height).await?)
+            (client.block(height).await?.block.header, holdings(near.all_accounts(test.accounts).await?))
         };
         let mut findings = Findings::default();
         let money: u128 = accounts.iter().map(|account| u128::from(account.balance)).sum();
@@ -112,43 +113,46 @@ impl Checker {
             let client = self.client.clone();
             // `finish` takes up whatever is missed here, and reports a failure that lasts.
             let _ = self.replay_to(&client, Height(u64::MAX)).await;
-            tokio::time::sleep(COMPARISON_PATIENCE).await;
+            sleep(RETRY_PAUSE).await;
         }
     }
 
+    /// Keeps trying for a while, since validators may be failing or restarting.
     pub async fn finish(mut self, cited: Cited) -> Findings {
-        for _ in 0..ATTEMPTS_MAX {
-            self.findings.unchecked = match self.close(&cited).await {
-                Ok(()) => None,
-                Err(error @ Error::Wrong { .. }) => {
-                    self.findings.wrong(error.to_string());
-                    Some(error.to_string())
-                }
-                Err(error) => Some(format!("the answers could not be checked: {error}")),
-            };
-            if self.findings.unchecked.is_none() {
+        let mut give_up_at = None;
+        while let Err(error) = self.close(&cited, give_up_at.is_some()).await {
+            if let Error::Wrong { detail } = &error {
+                self.findings.wrong(detail.clone());
+            }
+            if *give_up_at.get_or_insert(Instant::now() + CLOSING_PATIENCE) < Instant::now() {
+                self.findings.unchecked = Some(format!("the answers could not be checked: {error}"));
                 break;
             }
+            sleep(RETRY_PAUSE).await;
         }
         self.findings.merge(cited.findings);
         self.findings
     }
 
-    async fn close(&mut self, cited: &Cited) -> Result<(), Error> {
-        let near = nearest(&self.client).await?;
-        // The second pass catches up with what others sent during the first, so that the balances are recent.
-        for _ in 0..2 {
-            let latest = latest_height(&near).await?;
-            if latest < cited.newest() {
-                self.findings
-                    .wrong(format!("a read at height {latest} followed a receipt at {}", cited.newest()));
-            }
-            self.replay_to(&near, latest.max(cited.newest())).await?;
+    /// Takes the blocks from the nearest validator, or `again` from whichever holds them.
+    async fn close(&mut self, cited: &Cited, again: bool) -> Result<(), Error> {
+        let first = Nearby::find(&self.client).await?;
+        let source = if again { self.client.clone() } else { first.nearest().clone() };
+        self.replay_to(&source, first.height).await?;
+        // Others may have gone on sending meanwhile, and only recent balances are quick to read.
+        let mut near = Nearby::find(&self.client).await?;
+        if near.height < cited.newest() {
+            self.findings.wrong(format!(
+                "a read at height {} followed a receipt at {}",
+                near.height,
+                cited.newest()
+            ));
         }
-        let height = self.replay.newest.height;
+        self.replay_to(&source, near.height.max(cited.newest())).await?;
+        near.height = self.replay.newest.height;
         let touched = (0..).map(AccountId).zip(&self.replay.touched).filter(|(_, touched)| **touched);
         let touched: Vec<_> = touched.map(|(account, _)| account).collect();
-        self.compare_balances(&touched, &read(&near, &touched, height).await?);
+        self.compare_balances(&touched, &holdings(near.accounts(&touched).await?));
         self.compare_validators(&touched[..touched.len().min(SAMPLE_ACCOUNTS)]).await;
         for (height, _) in cited.blocks.iter().filter(|(height, hash)| self.hashes.get(height) != Some(hash))
         {
@@ -187,7 +191,8 @@ impl Checker {
             let (client, sample) = (self.client.only(validator), sample.to_vec());
             timeout(COMPARISON_PATIENCE, async move {
                 let header = client.block(height).await?.block.header;
-                Ok::<_, Error>((validator, header, read(&client, &sample, height).await?))
+                let read = client.accounts(&sample, Some(height), Proofs::Skipped).await?;
+                Ok::<_, Error>((validator, header, holdings(read.accounts)))
             })
         };
         let asked: JoinSet<_> = self.client.network().committee().validators().map(ask).collect();
@@ -208,40 +213,6 @@ impl Checker {
     }
 }
 
-/// A client that asks only the validator that is first to answer a read of the latest state.
-pub async fn nearest(client: &Client) -> Result<Client, Error> {
-    let ask = |validator| {
-        let client = client.only(validator);
-        async move { latest_height(&client).await.map(|_| client) }
-    };
-    let mut asked: JoinSet<_> = client.network().committee().validators().map(ask).collect();
-    loop {
-        let answer =
-            asked.join_next().await.expect("a network has a validator").expect("a read does not panic");
-        if answer.is_ok() || asked.is_empty() {
-            return answer;
-        }
-    }
-}
-
-pub async fn latest_height(client: &Client) -> Result<Height, Error> {
-    Ok(client.accounts(&[], None, Proofs::Checked).await?.height)
-}
-
-async fn read(client: &Client, accounts: &[AccountId], height: Height) -> Result<Vec<Holding>, Error> {
-    let reading = client.accounts(accounts, Some(height), Proofs::Skipped).await?;
-    let holding = |account: &Account| Holding { balance: account.balance, frozen: account.frozen };
-    Ok(reading.accounts.iter().map(holding).collect())
-}
-
-/// The `founded` accounts of the genesis, and those opened since.
-async fn read_all(client: &Client, founded: u32, height: Height) -> Result<Vec<Holding>, Error> {
-    let mut accounts = read(client, &(0..founded).map(AccountId).collect::<Vec<_>>(), height).await?;
-    loop {
-        match read(client, &[AccountId(accounts.len() as u32)], height).await {
-            Ok(opened) => accounts.extend(opened),
-            Err(error) if error.is_refusal(Cause::NotFound) => return Ok(accounts),
-            Err(error) => return Err(error),
-        }
-    }
+fn holdings(accounts: Vec<Account>) -> Vec<Holding> {
+    accounts.into_iter().map(|Account { balance, frozen, .. }| Holding { balance, frozen }).collect()
 }

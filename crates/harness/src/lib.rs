@@ -8,6 +8,7 @@ pub mod bench;
 pub mod check;
 pub mod extras;
 pub mod load;
+mod nearby;
 pub mod ports;
 pub mod processes;
 mod replay;

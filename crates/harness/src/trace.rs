@@ -5,11 +5,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use switchyard_client::{Client, Error, FileError, Proofs};
+use switchyard_client::{Client, Error, FileError};
 use switchyard_types::*;
 
-use crate::check::{latest_height, nearest};
 use crate::load::{Answer, Verdict};
+use crate::nearby::Nearby;
 use crate::schedule::{Planned, SLICE, Schedule};
 
 const TRACE_DURATION_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -78,19 +78,18 @@ impl Trace {
         client: &Client,
         shared: bool,
     ) -> Result<Vec<(AccountId, u64)>, Error> {
-        let near = nearest(client).await?;
-        let mut height = latest_height(&near).await?;
+        let mut near = Nearby::find(client).await?;
         for _ in 0..if shared { QUIET_WAITS_MAX } else { 0 } {
             tokio::time::sleep(QUIET).await;
-            if std::mem::replace(&mut height, latest_height(&near).await?) == height {
+            if std::mem::replace(&mut near, Nearby::find(client).await?).height == near.height {
                 break;
             }
         }
         let founded = client.network().genesis.test.ok_or(Error::NotTestNetwork)?.accounts;
         let named: BTreeSet<_> = self.rows.iter().flat_map(|row| [row.from, row.to]).collect();
         let accounts: Vec<_> = named.range(..AccountId(founded)).copied().collect();
-        let read = near.accounts(&accounts, Some(height), Proofs::Skipped).await?;
-        Ok(accounts.into_iter().zip(read.accounts.iter().map(|account| account.balance)).collect())
+        let read = near.accounts(&accounts).await?;
+        Ok(accounts.into_iter().zip(read.iter().map(|account| account.balance)).collect())
     }
 
     /// This machine's rows a second.

@@ -180,3 +180,6 @@ fn member_shares(members: usize, dominant_share: Option<f64>) -> Vec<f64> {
     let first = dominant_share.filter(|_| members > 1).unwrap_or(1.0 / (1.0 + others));
     std::iter::once(first).chain((2..=members).map(|rank| (1.0 - first) / others / rank as f64)).collect()
 }
+
+#[cfg(test)]
+mod tests;

@@ -27,8 +27,8 @@ const LOAD_DURATION: Duration = Duration::from_secs(12);
 const KILL_AT: Duration = Duration::from_secs(3);
 const SWITCH_AT: Duration = Duration::from_secs(6);
 const RESTART_AT: Duration = Duration::from_secs(9);
-/// Far enough ahead for the switch to be ordered before its height.
-const SWITCH_BLOCKS_AHEAD: u64 = 200;
+/// The switch is this far ahead, plus a second's worth of blocks, so that it is ordered before its height.
+const SWITCH_BLOCKS_AHEAD_MIN: u64 = 20;
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -131,11 +131,9 @@ impl Demo {
 
         sleep_until(start + SWITCH_AT).await;
         let (newest, (protocol, model)) = (self.client.latest_header().await?, self.protocols[1]);
-        let switch = Switch {
-            protocol: protocol.into(),
-            model,
-            height: Height(newest.height.0 + SWITCH_BLOCKS_AHEAD),
-        };
+        let blocks_ahead = SWITCH_BLOCKS_AHEAD_MIN + newest.height.0 / SWITCH_AT.as_secs();
+        let switch =
+            Switch { protocol: protocol.into(), model, height: Height(newest.height.0 + blocks_ahead) };
         say(format!("The members approve a switch to {protocol} at height {}.", switch.height));
         self.client.schedule_switch(switch.clone(), &newest).await?;
         let Ok(Some(epoch)) = timeout(PATIENCE, self.client.await_switch(&switch)).await.unwrap_or(Ok(None))

@@ -4,5 +4,6 @@ mod audit;
 mod bench;
 mod fixture;
 mod founding;
+mod runbooks;
 mod status;
 mod testnet;

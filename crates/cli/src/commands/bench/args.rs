@@ -26,14 +26,6 @@ pub struct Args {
     pub action: Option<Action>,
     #[command(flatten)]
     pub net: Option<NetOptions>,
-    #[command(flatten)]
-    pub workload: WorkloadOptions,
-    #[command(flatten)]
-    pub trace: TraceOptions,
-    #[command(flatten)]
-    pub sharing: SharingOptions,
-    #[command(flatten)]
-    pub files: ResultFiles,
     /// Send to every validator in turn, or to those listed, instead of to that of the payer's member
     #[arg(long, value_name = "LIST", num_args = 0..=1, value_parser = list, conflicts_with = "validator")]
     pub spread: Option<Option<ValidatorSet>>,
@@ -43,6 +35,14 @@ pub struct Args {
     /// Threads that send transfers and check receipts [default: to suit the rate]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    pub workload: WorkloadOptions,
+    #[command(flatten)]
+    pub trace: TraceOptions,
+    #[command(flatten)]
+    pub sharing: SharingOptions,
+    #[command(flatten)]
+    pub files: ResultFiles,
 }
 
 #[derive(clap::Subcommand)]

@@ -76,6 +76,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 
     let holding = match accounts.len() {
         0 => "no accounts".into(),
+        1 => format!("account {first_account}"),
         count => format!("accounts {first_account} to {}", first_account + count - 1),
     };
     let json = json!({ "member": member, "first_account": first_account, "accounts": accounts.len() });

@@ -1,0 +1,65 @@
+//! The procedures of docs/runbooks.md that `scripts/founding.sh` does not go through.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+use switchyard_types::ValidatorId;
+
+use crate::fixture::*;
+
+fn all_vote(status: &Value) -> bool {
+    let votes = |row: &Value| row["answered"] == true && row["state"] == "voting";
+    status["voters"] == 4 && status["validators"].as_array().unwrap().iter().all(votes)
+}
+
+#[test]
+fn a_restored_backup_without_its_mark_catches_up_and_is_readmitted() {
+    let Net { processes, folder } = &mut Net::start(10);
+    let (restored, data, backup) = (ValidatorId(3), folder.path("validator-3/data"), folder.path("backup"));
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    processes.kill(restored);
+    assert!(Command::new("cp").arg("-r").args([&data, &backup]).status().unwrap().success());
+    processes.start(restored).unwrap();
+    folder.await_status(all_vote);
+    folder.run("transfer --from 0 --to 1 --amount 2").done();
+
+    processes.kill(restored);
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&backup, &data).unwrap();
+    std::fs::remove_file(folder.path("validator-3/mark")).unwrap();
+    processes.start(restored).unwrap();
+    folder.await_status(|status| all_vote(status) && number(&status["epoch"]) > 1);
+    assert_eq!(folder.run("balance 1 --validator 3").done()["balance"], 13);
+}
+
+#[test]
+fn validators_restart_one_by_one_under_load_and_every_transfer_settles() {
+    let Net { processes, folder } = &mut Net::start(1 << 40);
+    let bench = folder.spawn("bench --rate 200 --seconds 6");
+    folder.await_status(|status| number(&status["height"]) > 0);
+    for validator in (0..4).map(ValidatorId) {
+        processes.kill(validator);
+        processes.start(validator).unwrap();
+        folder.await_status(all_vote);
+    }
+    let result = Ran::of(bench).done();
+    assert_eq!(result["settled"], result["sent"]);
+}
+
+#[test]
+fn under_raft_a_restart_with_no_margin_waits_until_its_disk_is_vouched_for() {
+    let Net { processes, folder } = &mut Net::start(10);
+    folder.run("switch now --to raft --in-blocks 2").done();
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    let restarted = ValidatorId(1);
+    processes.kill(ValidatorId(0));
+    processes.kill(restarted);
+    processes.start(restarted).unwrap();
+    let waiting =
+        folder.await_status(|status| status["validators"][1]["detail"] == "2 of the 3 reports that it needs");
+    assert_eq!((&waiting["state"], &waiting["missing"]), (&json!("stalled"), &json!([0, 1])));
+
+    processes.kill(restarted);
+    processes.start_with(restarted, &["--vouch"]).unwrap();
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+}
