@@ -22,9 +22,12 @@ impl Allowance {
     }
 
     pub fn take(self: &Arc<Self>, bytes: usize) -> Option<Held> {
+        self.add(bytes).then(|| Held { allowance: self.clone(), bytes })
+    }
+
+    fn add(&self, bytes: usize) -> bool {
         let add = |held| Some(held + bytes).filter(|&sum| sum <= self.bytes_max);
-        self.held.fetch_update(Relaxed, Relaxed, add).ok()?;
-        Some(Held { allowance: self.clone(), bytes })
+        self.held.fetch_update(Relaxed, Relaxed, add).is_ok()
     }
 
     /// Counts bytes that exist already, even past the limit.
@@ -39,6 +42,15 @@ impl Allowance {
 
     pub fn is_spent(&self) -> bool {
         self.held_bytes() >= self.bytes_max
+    }
+}
+
+impl Held {
+    /// Whether there was room.
+    pub fn grow(&mut self, bytes: usize) -> bool {
+        let grown = self.allowance.add(bytes);
+        self.bytes += if grown { bytes } else { 0 };
+        grown
     }
 }
 

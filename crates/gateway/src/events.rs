@@ -19,7 +19,6 @@ pub enum Event {
     Committed { commit: Arc<Commit>, at: Instant },
     Dropped { batch: BatchId, reason: DropReason, sent: bool },
     ReadSettled { token: u64, height: Option<Height> },
-    Installed { epochs: EpochChain, tip: Height },
     Serving(bool),
     Stop,
 }
@@ -54,7 +53,6 @@ impl Events {
                 Event::Committed { commit, at } => self.committed(&commit, at),
                 Event::Dropped { batch, reason, sent } => self.dropped(batch, reason, sent),
                 Event::ReadSettled { token, height } => questions.settle(token, height),
-                Event::Installed { epochs, tip } => self.context.view.jump(tip, epochs.handoffs()),
                 Event::Serving(serving) => self.health.set(serving).await,
                 Event::Stop => return,
             }

@@ -115,11 +115,6 @@ impl Gateway {
         self.tell(Event::ReadSettled { token, height });
     }
 
-    /// The chain has jumped to a snapshot.
-    pub fn installed(&self, epochs: EpochChain, tip: Header) {
-        self.tell(Event::Installed { epochs, tip: tip.height });
-    }
-
     /// Call it with the engine's `intake()` after every flush.
     pub fn set_intake(&self, intake: Result<usize, DropReason>) {
         let room = match intake {

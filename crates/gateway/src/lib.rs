@@ -14,6 +14,8 @@ mod context;
 mod events;
 mod handle;
 mod limits;
+mod meter;
+mod outlet;
 mod read;
 mod server;
 mod service;

@@ -14,8 +14,8 @@ pub fn batch_interval_default(committee: Committee) -> Duration {
 pub const CONNECTIONS_MAX: usize = 512;
 pub const CONNECTION_CALLS_MAX: u32 = 4096;
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
-/// A connection's reads are refused while it has left this much of their replies unread.
-pub const CONNECTION_UNREAD_BYTES_MAX: usize = 4 << 20;
+/// A connection's partly received requests and unread replies, other than on streams.
+pub const CONNECTION_BYTES_MAX: usize = 4 << 20;
 /// After a failure to accept, such as for want of file descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
@@ -38,12 +38,14 @@ pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(250);
 pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Streams with a larger backlog leave this much of the engine's room to the others.
 pub const ROOM_RESERVED_BYTES: usize = 32 << 10;
-/// The engine ends every batch sooner, unless a snapshot has skipped its commit.
+/// The engine ends every batch sooner. This frees the room of one that it never does.
 pub const PENDING_TIME_MAX: Duration = Duration::from_secs(90);
 
 /// Retries whose block is known, and those for which a whole window must be searched.
 pub const RETRY_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
 pub const SEARCH_BYTES_MAX: usize = CLIENT_BYTES_MAX / 32;
+/// How long a thread works on retries before it rests.
+pub const RETRY_SHIFT: Duration = Duration::from_millis(5);
 
 pub const READS_PER_SECOND_MAX: u32 = 20_000;
 pub const STATUS_READS_PER_SECOND_MAX: u32 = 500;

@@ -13,7 +13,7 @@ use tonic_health::server::{HealthReporter, health_reporter};
 use crate::context::Context;
 use crate::limits::*;
 use crate::service::Service;
-use crate::{StartError, Tls, connection};
+use crate::{StartError, Tls, connection, meter};
 
 pub struct Health(HealthReporter);
 
@@ -44,7 +44,7 @@ pub fn prepare(
     };
     let (reporter, health_service) = health_reporter();
     let routes = routes(context).add_service(health_service).prepare();
-    let service = tower::service_fn(move |request| connection::meter_reads(routes.clone(), request));
+    let service = tower::service_fn(move |request| meter::serve(routes.clone(), request));
     listener.set_nonblocking(true)?;
     let serve = async move {
         let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");

@@ -6,8 +6,8 @@ use switchyard_api::validator_server::Validator;
 use switchyard_api::*;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::connection::Replies;
 use crate::context::Context;
+use crate::outlet::Replies;
 use crate::{read, submit};
 
 pub struct Service(pub Arc<Context>);

@@ -36,15 +36,8 @@ pub struct View {
 
 impl View {
     pub fn new(height: Height, handoffs: &[Handoff]) -> Self {
-        let view =
-            Self { height: watch::Sender::new(height), handoffs: Mutex::default(), recent: Mutex::default() };
-        view.jump(height, handoffs);
-        view
-    }
-
-    pub fn jump(&self, height: Height, handoffs: &[Handoff]) {
-        *self.handoffs.lock() = handoffs.iter().map(|handoff| encode(handoff).into()).collect();
-        self.height.send_replace(height);
+        let handoffs = Mutex::new(handoffs.iter().map(|handoff| encode(handoff).into()).collect());
+        Self { height: watch::Sender::new(height), handoffs, recent: Mutex::default() }
     }
 
     pub fn advance(&self, finality: Arc<EncodedFinality>, handoff: Option<Handoff>) {

@@ -11,7 +11,6 @@ use super::turns::Source;
 use crate::context::Context;
 use crate::limits::ACCOUNTS_PER_LOCK_MAX;
 use crate::stored::{self, behind};
-use crate::view::EncodedFinality;
 
 /// This many accounts count as one read.
 const ACCOUNTS_PER_TURN: usize = 16;
@@ -105,9 +104,6 @@ async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refus
     if let Some(finality) = context.view.recent_finality(height) {
         return Ok(finality.bytes.clone());
     }
-    let from_disk = move |context: &Context| {
-        let commit = context.sources.reader.history().commit(height).map_err(stored::refusal)?;
-        Ok(EncodedFinality::of(&commit).expect("the commit holds this height").bytes.clone())
-    };
-    context.read(Source::Disk, from_disk).await
+    let from_disk = move |context: &Context| context.sources.reader.finality(height).map_err(stored::refusal);
+    Ok(encode(&context.read(Source::Disk, from_disk).await?).into())
 }

@@ -11,8 +11,8 @@ use switchyard_types::*;
 
 use super::chain::block_reply;
 use super::turns::Source;
-use crate::connection::{Outlet, Replies};
 use crate::context::Context;
+use crate::outlet::{Outlet, Replies};
 use crate::stored::{self, StoredBlock};
 
 pub fn blocks(context: &Arc<Context>, span: Span) -> Result<Replies<BlockReply>, Refusal> {

@@ -11,9 +11,9 @@ use switchyard_api::{Cause, Movement, Movements, MovementsRequest, Refusal};
 use switchyard_types::*;
 
 use super::follow::each_block;
-use crate::connection::Replies;
 use crate::context::Context;
 use crate::limits::PROGRESS_INTERVAL;
+use crate::outlet::Replies;
 use crate::stored::{StoredBlock, behind};
 
 /// Accounts whose member is looked up under one hold of the ledger's lock.

@@ -13,9 +13,9 @@ use tonic::{Status, Streaming};
 use super::door::StreamId;
 use super::ticket::{Reply, Ticket};
 use super::{BEHIND, BUSY};
-use crate::connection::{Outlet, Replies};
 use crate::context::Context;
 use crate::limits::*;
+use crate::outlet::{Outlet, Replies};
 
 pub async fn one(context: &Context, submission: Bytes) -> Result<ReceiptReply, Refusal> {
     let (replies, mut received) = mpsc::unbounded_channel();

@@ -2,7 +2,7 @@
 //! shares nothing with settlement but the disk.
 
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use switchyard_api::{Cause, Refusal};
@@ -78,20 +78,30 @@ struct Finder {
 
 impl Finder {
     /// Jobs are taken in order of height, so the more that wait, the more of them share each read.
+    /// It rests for as long as it works, so that no storm takes more than half a core.
     fn run(mut self, received: mpsc::Receiver<Job>, resolve: Resolve) {
+        let mut worked = Duration::ZERO;
         while let Ok(first) = received.recv() {
             let mut jobs: Vec<_> = [first].into_iter().chain(received.try_iter()).collect();
             jobs.sort_by_key(|job| job.height);
             let deadline = Instant::now() + LAG_WAIT_MAX;
             for Job { ticket, height, _held } in jobs.into_iter().filter(|job| !job.ticket.is_abandoned()) {
-                while self.context.sources.reader.history().tip().height < height && Instant::now() < deadline
-                {
-                    thread::sleep(LAG_POLL_INTERVAL);
-                }
+                self.await_history(height, deadline);
+                let start = Instant::now();
                 let result = resolve(&mut self, &ticket.decode().content, height);
                 ticket.answer(result);
+                worked += start.elapsed();
+                if worked >= RETRY_SHIFT {
+                    thread::sleep(std::mem::take(&mut worked));
+                }
             }
             self.commit.clear();
+        }
+    }
+
+    fn await_history(&self, height: Height, deadline: Instant) {
+        while self.context.sources.reader.history().tip().height < height && Instant::now() < deadline {
+            thread::sleep(LAG_POLL_INTERVAL);
         }
     }
 

@@ -1,7 +1,7 @@
 //! What is refused at the door, and that it harms nobody else.
 
 use bytes::Bytes;
-use http_body_util::Full;
+use http_body_util::{BodyExt, Full};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use switchyard_api::*;
 use switchyard_engine::DropReason;
@@ -98,6 +98,21 @@ async fn replies_that_are_left_unread_make_only_that_connection_busy() {
     };
     assert_eq!(cause::<()>(Err(status)), Cause::Busy);
     validator.api().get_block(BlockRequest { height: 1 }).await.unwrap();
+}
+
+#[tokio::test]
+async fn requests_that_are_never_finished_make_only_that_connection_busy() {
+    let validator = Validator::new();
+    let (channel, mut calls) = (validator.channel(), tokio::task::JoinSet::new());
+    let most_of_a_message = Bytes::from([&[0, 0, 3, 0, 0], &[0; 0x2_ff00][..]].concat());
+    for _ in 0..30 {
+        let frames = Full::new(most_of_a_message.clone()).with_trailers(std::future::pending());
+        let request = http::Request::post("/switchyard.v1.Validator/Submit").body(Body::new(frames));
+        calls.spawn(channel.clone().oneshot(request.unwrap()));
+    }
+    let response = calls.join_next().await.unwrap().unwrap().unwrap();
+    assert_eq!(cause::<()>(Err(Status::from_header_map(response.headers()).unwrap())), Cause::Busy);
+    validator.api().get_block(BlockRequest { height: 0 }).await.unwrap();
 }
 
 #[test]
