@@ -10,52 +10,78 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
-const SHARED_CORES: f64 = 1.0 / 3.0;
-const RESERVE_CORES: f64 = 0.2;
+const SHARED_DILUTION: u32 = 3;
+const RESERVE_DILUTION: u32 = 5;
 const SAVINGS_MAX: Duration = Duration::from_millis(10);
 /// An empty reserve waits for this much, so that it is not spent in tiny wake-ups.
 const RESERVE_REFILL: Duration = Duration::from_micros(500);
 
 /// Processor time that accrues at a fixed rate.
 pub(crate) struct Allowance {
-    cores: f64,
+    /// The allowance is one part in this many of a core.
+    dilution: u32,
     /// When all that has been spent will have accrued.
     even_at: Instant,
 }
 
 impl Allowance {
     pub fn of_peer(now: Instant, committee: Committee) -> Self {
-        Self::full(now, SHARED_CORES / (committee.size() - 1).max(1) as f64)
+        Self::full(now, SHARED_DILUTION * (committee.size() as u32 - 1).max(1))
     }
 
     pub fn reserve(now: Instant) -> Self {
-        Self::full(now, RESERVE_CORES)
+        Self::full(now, RESERVE_DILUTION)
     }
 
-    fn full(now: Instant, cores: f64) -> Self {
-        Self { cores, even_at: now }
+    fn full(now: Instant, dilution: u32) -> Self {
+        Self { dilution, even_at: now }
     }
 
     pub fn is_spent(&self, now: Instant) -> bool {
-        self.even_at > now + SAVINGS_MAX.div_f64(self.cores)
+        self.owes(now, SAVINGS_MAX)
+    }
+
+    fn owes(&self, now: Instant, more_than: Duration) -> bool {
+        self.even_at > now && self.even_at > now + more_than * self.dilution
     }
 
     pub fn spend(&mut self, now: Instant, cost: Duration) {
-        self.even_at = self.even_at.max(now) + cost.div_f64(self.cores);
+        self.even_at = self.even_at.max(now) + cost * self.dilution;
     }
 
     /// When it is worth trying again.
     pub fn usable_at(&self, now: Instant) -> Instant {
-        if self.is_spent(now) {
-            self.even_at - (SAVINGS_MAX - RESERVE_REFILL).div_f64(self.cores)
+        if self.is_spent(now) { self.even_at - (SAVINGS_MAX - RESERVE_REFILL) * self.dilution } else { now }
+    }
+}
+
+/// Times one turn.
+pub(crate) enum Stopwatch {
+    /// Nearly free, but counts the time for which other threads had the core.
+    Clock(Instant),
+    /// Exact, for two system calls.
+    Processor(Duration),
+}
+
+impl Stopwatch {
+    /// Only a peer with nearly all its savings is timed by the clock, so a busy machine cannot exhaust them.
+    pub fn start(now: Instant, allowance: &Allowance) -> Self {
+        if allowance.owes(now, SAVINGS_MAX / 4) {
+            Self::Processor(thread_time())
         } else {
-            now
+            Self::Clock(Instant::now())
+        }
+    }
+
+    pub fn stop(self) -> Duration {
+        match self {
+            Self::Clock(start) => start.elapsed().min(SAVINGS_MAX / 4),
+            Self::Processor(start) => thread_time().saturating_sub(start),
         }
     }
 }
 
-/// The processor time of this thread. Unlike the clock, it does not blame a peer for a busy machine.
-pub(crate) fn thread_time() -> Duration {
+fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 

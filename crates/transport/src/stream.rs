@@ -1,9 +1,10 @@
 //! One lane to one peer: a socket, its TLS session, and the frames on their way in and out.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
+use socket2::SockRef;
 use switchyard_engine::wire::Lane;
 
 use crate::inbox::Inbox;
@@ -133,7 +134,7 @@ impl Stream {
             self.unwritten_bytes = scratch.len();
         }
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.socket) {
+            match self.tls.write_tls(&mut Sender(SockRef::from(&self.socket))) {
                 Ok(_) => self.blocked_since = None,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.blocked_since.get_or_insert(now);
@@ -166,5 +167,25 @@ impl Stream {
             Some(since) if now - since > BLOCKED_MAX => Err(LinkError::Deaf),
             _ => Ok(()),
         }
+    }
+}
+
+/// Writes with `send` and `sendmsg`, which skip the file layer that `writev` goes through.
+struct Sender<'a>(SockRef<'a>);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.send(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [record] => self.write(record),
+            _ => self.0.send_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

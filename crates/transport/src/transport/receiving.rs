@@ -7,7 +7,7 @@ use switchyard_types::{Committee, ValidatorId};
 
 use super::{BULK_SLICE, Event, LANES, Links};
 use crate::LinkError;
-use crate::fairness::{Allowance, Line, thread_time};
+use crate::fairness::{Allowance, Line, Stopwatch};
 use crate::stream::TURN_BYTES;
 
 /// A peer's turn ends with the first frame past this.
@@ -94,7 +94,8 @@ impl Receiving {
         let Some(link) = &mut open[peer.index()] else { return Duration::ZERO };
         let stream = &mut link.lanes[lane as usize];
         let read = stream.read(now, &mut self.scratch);
-        let (start, mut cost) = (thread_time(), READ_COST);
+        let stopwatch = Stopwatch::start(now, &self.allowances[peer.index()][lane as usize]);
+        let mut cost = READ_COST;
         let more: Result<bool, LinkError> = read.and_then(|bytes| {
             counters.bytes_received += bytes.len() as u64;
             stream.decrypt(bytes)?;
@@ -116,6 +117,6 @@ impl Receiving {
             Ok(false) => {}
             Err(error) => links.close(peer, &error),
         }
-        cost + thread_time().saturating_sub(start)
+        cost + stopwatch.stop()
     }
 }
