@@ -43,10 +43,6 @@ pub struct PeerOverview {
 }
 
 impl Overview {
-    pub fn is_voting(&self) -> bool {
-        self.phase.phase == "voting"
-    }
-
     fn check_ready(&self) -> Result<(), Setback> {
         let Self { voters, quorum, network_time, .. } = *self;
         if self.phase.phase == "recovering" {
@@ -94,9 +90,7 @@ impl Client {
         let hasty = &self.with_timeout(CONNECT_WAIT_MAX);
         let connect =
             |validator| async move { hasty.status(validator).await.map(|_| self.link(validator).open()) };
-        let wanted =
-            self.network().committee().validators().filter(|v| self.only.is_none_or(|only| only == *v));
-        join_all(wanted.map(connect)).await.iter().flatten().count()
+        join_all(self.validators().map(connect)).await.iter().flatten().count()
     }
 
     /// Waits for a validator that says it can have submissions ordered now, and returns it. Once a

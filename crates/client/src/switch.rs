@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_types::*;
+use tokio::time::{Instant, sleep};
 
-use crate::{Client, Confirmation, Error};
+use crate::{Client, Confirmation, Error, PeerOverview};
 
 /// A validator that takes longer to give its status counts as down.
 const SURVEY_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A status is a snapshot, and may not yet show validators that have just started.
+const STATUS_LAG_MAX: Duration = Duration::from_secs(1);
 
 /// Who could take part in a switch now. It rests on what validators say, so it can only warn.
 #[derive(Clone, Debug)]
@@ -26,40 +29,35 @@ impl Support {
 }
 
 impl Client {
-    /// Asks every validator about its peers. One is able if most of the views that cover it say so.
+    /// Asks every validator about its peers. One is able if most of those that answer say so.
     pub async fn support(&self, switch: &Switch, newest: &Header) -> Result<Support, Error> {
         let committee = self.network().committee();
         let current = match &newest.next_epoch {
             Some(next) => next.model,
             None => self.epoch(newest.epoch).await?.config.model,
         };
-        let hasty = self.with_timeout(SURVEY_WAIT_MAX.min(self.timeout));
-        let asked =
-            committee.validators().filter(|validator| self.only.is_none_or(|only| only == *validator));
-        let views = join_all(asked.map(|validator| hasty.overview(validator))).await;
-        let is_able = |validator: &ValidatorId| {
-            let verdicts = views
-                .iter()
-                .flatten()
-                .filter_map(|view| view.peers.iter().find(|peer| peer.validator == *validator));
-            let (yes, no): (Vec<_>, Vec<_>) = verdicts
-                .partition(|peer| peer.live && peer.voting && peer.protocols.contains(&switch.protocol));
-            yes.len() > no.len()
-        };
-        let able = committee.validators().filter(is_able).collect();
-        Ok(Support { able, needed: committee.quorum(current.max(switch.model)) })
+        let needed = committee.quorum(current.max(switch.model));
+        let began = Instant::now();
+        loop {
+            let support = Support { able: self.able_to_run(&switch.protocol).await, needed };
+            if support.is_enough() || began.elapsed() > STATUS_LAG_MAX {
+                return Ok(support);
+            }
+            sleep(STATUS_LAG_MAX / 5).await;
+        }
     }
 
-    /// Submits a motion in the name of `member`, whose operator key `key` is.
-    pub async fn submit_motion(
-        &self,
-        motion: ApprovedMotion,
-        member: ValidatorId,
-        key: &SecretKey,
-        prefer: Option<ValidatorId>,
-    ) -> Result<Confirmation, Error> {
-        let action = Action::Member { member, order: MemberOrder::Switch(Box::new(motion)) };
-        self.submit(&self.sign(key, None, action), prefer).await
+    async fn able_to_run(&self, protocol: &str) -> ValidatorSet {
+        let hasty = self.with_timeout(SURVEY_WAIT_MAX.min(self.timeout));
+        let views = join_all(self.validators().map(|validator| hasty.overview(validator))).await;
+        let views: Vec<_> = views.into_iter().flatten().collect();
+        let is_able = |validator: &ValidatorId| {
+            let says_so = |peer: &PeerOverview| {
+                peer.validator == *validator && peer.live && peer.voting && peer.protocols.iter().any(|known| known == protocol)
+            };
+            2 * views.iter().filter(|view| view.peers.iter().any(says_so)).count() > views.len()
+        };
+        self.network().committee().validators().filter(is_able).collect()
     }
 
     /// Test networks only: approves the switch for every member and has it ordered. `newest` is a recent
@@ -71,8 +69,8 @@ impl Client {
         let approve = |member| (member, motion.approve(self.network_id(), &operator(member)));
         let approvals = self.network().committee().validators().map(approve).collect();
         let member = self.ready(None).await?;
-        let confirmation =
-            self.submit_motion(ApprovedMotion { motion, approvals }, member, &operator(member), None).await?;
+        let order = MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals }));
+        let confirmation = self.submit(&self.sign(&operator(member), None, Action::Member { member, order }), None).await?;
         match confirmation.outcomes()[0] {
             outcome if outcome.is_success() => Ok(confirmation),
             outcome => Err(Error::Rejected { outcome }),

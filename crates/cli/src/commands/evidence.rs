@@ -60,9 +60,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 
 async fn export(net: &NetOptions, path: &Path) -> Result<Report, Failure> {
     let client = net.connect()?.with_timeout(net.timeout.min(STATUS_WAIT_MAX));
-    let asked =
-        client.network().committee().validators().filter(|v| net.validator.is_none_or(|only| only == *v));
-    let (views, errors): (Vec<_>, Vec<_>) = join_all(asked.map(|validator| client.overview(validator)))
+    let (views, errors): (Vec<_>, Vec<_>) = join_all(client.validators().map(|validator| client.overview(validator)))
         .await
         .into_iter()
         .partition(Result::is_ok);

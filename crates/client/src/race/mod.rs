@@ -72,7 +72,10 @@ impl Client {
                         attempt.credit(race.health);
                         match judge(answer) {
                             Verdict::Done(result) => return Ok(race.won_by(attempt, result)),
-                            Verdict::Needs(more) => race.widen(more),
+                            Verdict::Needs(more) => {
+                                race.tally.answers += 1;
+                                race.widen(more);
+                            }
                         }
                     }
                     Err(setback) => race.absorb(attempt.validator, setback)?,

@@ -15,6 +15,8 @@ pub(super) struct Tally {
     /// Each validator's latest, the newest last.
     setbacks: Vec<(ValidatorId, Setback)>,
     sent: bool,
+    /// Good answers that did not settle the matter alone.
+    pub answers: usize,
 }
 
 /// Whether every honest validator would give this refusal, and asking again would not help.
@@ -28,7 +30,7 @@ fn is_final(cause: Cause) -> bool {
 
 impl Tally {
     pub fn new(committee: Committee, sole_source: bool) -> Self {
-        Self { witnesses: committee.liars_max() + 1, sole_source, setbacks: Vec::new(), sent: false }
+        Self { witnesses: committee.liars_max() + 1, sole_source, setbacks: Vec::new(), sent: false, answers: 0 }
     }
 
     /// Fails once a refusal stands. For one that does not yet, returns how many validators to ask next:
@@ -75,11 +77,16 @@ impl Tally {
             |(validator, setback): &(ValidatorId, Setback)| format!("validator {validator} {setback}");
         let spoken =
             self.setbacks.iter().rfind(|(_, setback)| !matches!(setback, Setback::Unreachable { .. }));
-        let detail = spoken
+        let mut detail = spoken
             .map(describe)
             .or(silent.map(|validator| format!("validator {validator} has not answered")))
             .or(self.setbacks.last().map(describe))
             .unwrap_or_else(|| "the validators' answers differ".into());
+        let heard = self.answers + self.refusers().count();
+        if heard > 0 {
+            let witnesses = self.witnesses;
+            detail += &format!("; {heard} answered, and it takes the word of {witnesses}");
+        }
         if kind == Kind::Submit {
             let last = spoken.and_then(|(_, setback)| setback.cause());
             let left = self.sent || silent.is_some();

@@ -1,0 +1,43 @@
+use switchyard_types::ValidatorId;
+
+use crate::fixture::Net;
+use crate::{OPENING, balance, new_key};
+
+#[test]
+fn a_member_opens_freezes_and_rekeys_its_own_accounts_only() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let (old, new) = (new_key(folder, "old.key"), new_key(folder, "new.key"));
+    for _ in 0..2 {
+        let opened = folder.run(&format!("account open --member 2 --public-key {old} --name shop")).done();
+        assert_eq!(opened["account"], 100);
+    }
+    folder.run("transfer --from 1 --to 100 --amount 50").done();
+    let pay = |key: &str| folder.run(&format!("transfer --from 100 --to 1 --amount 10 --key {key}"));
+
+    assert_eq!(folder.run("account freeze 100 --member 3").json["status"], "not_held");
+    folder.run("account freeze 100 --member 2").done();
+    assert_eq!(pay("old.key").json["status"], "frozen");
+    folder.run("account unfreeze 100 --member 2").done();
+    pay("old.key").done();
+
+    folder.run(&format!("account rekey 100 --member 2 --public-key {new}")).done();
+    assert_eq!(pay("old.key").json["error"], "unauthorised");
+    pay("new.key").done();
+    assert_eq!(balance(folder, 100), 30);
+    folder.run("account freeze 100 --key new.key").fails(2, "no member's operator key");
+}
+
+#[test]
+fn a_validator_votes_under_its_new_key() {
+    let Net { folder, processes } = &mut Net::start(OPENING);
+    let key = new_key(folder, "new.key");
+    folder.run(&format!("validator rekey --member 3 --public-key {key}")).done();
+    folder.await_status(|status| status["epoch"] == 2);
+    processes.kill(ValidatorId(3));
+    std::fs::rename(folder.path("new.key"), folder.path("validator-3/validator.key")).unwrap();
+    processes.start(ValidatorId(3)).unwrap();
+    folder.await_status(|status| status["voters"] == 4);
+    processes.kill(ValidatorId(2));
+    folder.run("transfer --from 1 --to 2 --amount 5 --receipt receipt.json").done();
+    folder.run("verify --genesis genesis.json receipt.json").done();
+}

@@ -1,0 +1,71 @@
+use switchyard_types::ValidatorId;
+
+use crate::fixture::{Folder, Net, Ran, number};
+use crate::{OPENING, balance, new_key};
+
+fn write_file(folder: &Folder, lines: impl IntoIterator<Item = (u32, u32, u64)>) {
+    let rows: String =
+        lines.into_iter().map(|(from, to, amount)| format!("{from},{to},{amount}\n")).collect();
+    folder.write("pay.csv", &format!("from,to,amount\n{rows}"));
+}
+
+#[test]
+fn a_payers_lines_apply_in_order_across_parts() {
+    let Net { folder, processes: _running } = &Net::start(5_000);
+    write_file(folder, (0..9_000).map(|_| (1, 2, 1)));
+    let Ran { exit, json } = folder.run("submit pay.csv --name wages");
+    assert_eq!((exit, number(&json["settled"]), number(&json["refused"])), (1, 5_000, 4_000));
+    for (place, line) in json["lines"].as_array().unwrap().iter().enumerate() {
+        assert_eq!(line["line"], place + 2);
+        assert_eq!(line["status"], if place < 5_000 { "settled" } else { "insufficient_funds" });
+    }
+}
+
+#[test]
+fn a_job_killed_midway_and_run_again_elsewhere_pays_each_line_once() {
+    const LINES: u32 = 300_000;
+    let Net { folder, processes } = &mut Net::start(OPENING);
+    write_file(folder, (0..LINES).map(|line| (if line % 10 == 0 { 10 + line / 10 % 50 } else { 1 }, 2, 1)));
+    for _ in 0..3 {
+        let (before, mut job) =
+            (balance(folder, 2), folder.spawn("submit pay.csv --name wages --results cut.csv"));
+        while balance(folder, 2) == before && job.try_wait().unwrap().is_none() {}
+        job.kill().unwrap();
+        job.wait().unwrap();
+    }
+    let rivals = [2, 3]
+        .map(|v| folder.spawn(&format!("submit pay.csv --name wages --results {v}.csv --validator {v}")));
+    processes.kill(ValidatorId(1));
+    for rival in rivals {
+        assert_eq!(Ran::of(rival).done()["settled"], LINES);
+    }
+    assert!(folder.read("2.csv") == folder.read("3.csv"), "the runs report different receipts");
+    assert_eq!(balance(folder, 2), OPENING + u64::from(LINES));
+}
+
+#[test]
+fn a_changed_file_under_an_old_name_pays_nothing() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    write_file(folder, [(1, 2, 10), (3, 2, 10)]);
+    folder.run("submit pay.csv --name wages").done();
+    folder.write("saved-again.csv", "\u{feff}Amount;To;From\r\n10;2;1\r\n\r\n10;2;3\r\n");
+    assert_eq!(folder.run("submit saved-again.csv --name wages").done()["repeats"], 2);
+    write_file(folder, [(4, 2, 10), (1, 2, 10), (3, 2, 10)]);
+    folder.run("submit pay.csv --name wages").fails(1, "other contents");
+    assert_eq!(balance(folder, 2), OPENING + 20);
+}
+
+#[test]
+fn a_bad_line_or_a_missing_key_stops_the_whole_file() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write("bad.csv", "from,to,amount\n1,2,10\n1,2,10.50\n");
+    folder.run("submit bad.csv").fails(2, "line 3: amount");
+    for account in [1, 3] {
+        let key = new_key(folder, &format!("{account}.key"));
+        folder.run(&format!("account rekey {account} --public-key {key}")).done();
+    }
+    write_file(folder, [(1, 2, 10), (3, 2, 10)]);
+    folder.run("submit pay.csv --key 1.key").fails(1, "account 3");
+    assert_eq!(balance(folder, 2), OPENING);
+    assert_eq!(folder.run("submit pay.csv --key 1.key --key 3.key").done()["settled"], 2);
+}

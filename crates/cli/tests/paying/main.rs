@@ -1,0 +1,24 @@
+//! The commands of those who pay and govern, on real processes.
+
+mod accounts;
+mod evidence;
+mod files;
+#[allow(dead_code, reason = "the operators' tests use the rest")]
+#[path = "../operating/fixture.rs"]
+mod fixture;
+mod statements;
+mod switching;
+mod transfers;
+
+use fixture::{Folder, number};
+
+const OPENING: u64 = 1_000_000;
+
+fn balance(folder: &Folder, account: u32) -> u64 {
+    number(&folder.run(&format!("balance {account}")).done()["balance"])
+}
+
+/// Writes a new key file, and returns its public key.
+fn new_key(folder: &Folder, file: &str) -> String {
+    switchyard_client::key_file::generate(&folder.path(file)).unwrap().public_key().to_string()
+}

@@ -1,0 +1,54 @@
+use crate::fixture::{Net, number};
+use crate::{OPENING, new_key};
+
+/// The columns at `wanted` of every row below the header.
+fn columns(csv: &str, wanted: &[usize]) -> Vec<String> {
+    let row = |row: csv::Result<csv::StringRecord>| {
+        let row = row.unwrap();
+        wanted.iter().map(|column| &row[*column]).collect::<Vec<_>>().join(" ")
+    };
+    csv::Reader::from_reader(csv.as_bytes()).records().map(row).collect()
+}
+
+#[test]
+fn a_statement_runs_from_its_opening_balance_to_its_closing_one() {
+    let Net { folder, processes: _running } = &Net::start(1_000);
+    let time = |line: &str| folder.run(line).json["time"].as_str().unwrap().to_owned();
+    time("transfer --from 2 --to 1 --amount 100");
+    let since = time("transfer --from 1 --to 2 --amount 30 --reference =1+1");
+    time("transfer --from 1 --to 2 --amount 5000");
+    time("transfer --from 2 --to 3 --amount 9");
+    time(&format!("account open --member 1 --public-key {}", new_key(folder, "new.key")));
+    time("transfer --from 1 --to 100 --amount 7");
+    let until = time("transfer --from 2 --to 1 --amount 1");
+
+    let statement = |holder| {
+        let json =
+            folder.run(&format!("statement {holder} --since {since} --until {until} --out out.csv")).done();
+        assert_eq!(json["complete"], true);
+        columns(&folder.read("out.csv"), &[0, 7, 9, 10])
+    };
+    let of_account =
+        ["opening   1100", "debit 30 '=1+1 1070", "refused 5000  1070", "debit 7  1063", "closing   1063"];
+    assert_eq!(statement("--account 1"), of_account);
+    assert_eq!(statement("--account 100"), ["opening   0", "credit 7  7", "closing   7"]);
+    assert_eq!(statement("--member 1")[3..], ["debit 7  25063", "credit 7  25070", "closing   25070"]);
+}
+
+#[test]
+fn a_member_follows_its_credits_from_a_height() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.run(&format!("account open --member 1 --public-key {}", new_key(folder, "new.key"))).done();
+    let pay = |to, amount| {
+        number(&folder.run(&format!("transfer --from 2 --to {to} --amount {amount}")).json["height"])
+    };
+    pay(1, 10);
+    let first = pay(5, 11);
+    pay(3, 12);
+    pay(1, OPENING);
+    let last = pay(100, 13);
+    let feed = folder.run(&format!("credits --member 1 --from-height {first} --until-height {last}")).done();
+    let amounts: Vec<_> =
+        feed["credits"].as_array().unwrap().iter().map(|credit| number(&credit["amount"])).collect();
+    assert_eq!((amounts, number(&feed["next_height"])), (vec![11, 13], last + 1));
+}
