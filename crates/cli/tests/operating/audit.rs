@@ -24,16 +24,15 @@ fn a_chain_is_valid_across_switches_and_a_dead_validator_is_not_compared() {
 /// The validators take their accounts' keys from a file. The audit derives them from the genesis.
 #[test]
 fn validators_that_agree_on_a_wrong_state_fail_the_audit() {
-    let Net { processes, folder } = &mut Net::start(10);
-    processes.kill_all();
-    let mut keys = std::fs::read(folder.path("account-keys.bin")).unwrap();
+    let mut net = Net::start(10);
+    net.processes.kill_all();
+    let mut keys = std::fs::read(net.folder.path("account-keys.bin")).unwrap();
     keys.copy_within(..32, 32 * 50);
-    std::fs::write(folder.path("account-keys.bin"), keys).unwrap();
-    processes.start_all().unwrap();
-    folder.await_status(|status| status["voters"] == 4);
-    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    std::fs::write(net.folder.path("account-keys.bin"), keys).unwrap();
+    net.start_all();
+    net.folder.run("transfer --from 0 --to 1 --amount 1").done();
 
-    let Ran { exit, json } = folder.run("audit");
+    let Ran { exit, json } = net.folder.run("audit");
     assert_eq!((exit, &json["valid"]), (1, &json!(false)));
     assert!(json["problems"][0].as_str().unwrap().contains("other blocks, outcomes or roots"), "{json}");
 }

@@ -3,6 +3,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use switchyard_client::{Client, Network, Options};
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
@@ -97,10 +98,20 @@ impl Net {
         let (folder, mut spec) = (Folder::new(), Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap());
         spec.test.opening_balance = opening_balance;
         let network = spec.write(&folder.path("")).unwrap();
-        let mut processes = Processes::new(BINARY.as_ref(), &folder.path(""), network.committee());
-        processes.start_all().unwrap();
-        folder.await_status(|status| status["voters"] == 4);
-        Self { processes, folder }
+        let processes = Processes::new(BINARY.as_ref(), &folder.path(""), network.committee());
+        let mut net = Self { processes, folder };
+        net.start_all();
+        net
+    }
+
+    /// Returns when `testnet` would say that the network is ready.
+    pub fn start_all(&mut self) {
+        let network = Network::load(&self.folder.path("")).unwrap();
+        self.processes.start_all().unwrap();
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let client = Client::new(network, Options::default()).unwrap();
+            self.processes.wait_ready(&client, PATIENCE).await.unwrap();
+        });
     }
 }
 
