@@ -5,19 +5,36 @@
 //! that it extends, never on how much a validator has seen certified. Nobody can bench another at will,
 //! but a leader far from the others benches itself, because its rounds are the slow ones.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_protocol::*;
 
-/// One validator leaves the bench in this many proposals, so those still at fault cost a round only rarely,
-/// and never two in a row.
+/// One validator leaves the bench in this many proposals, so those still at fault cost a round only rarely.
 const PAROLE_PROPOSALS: u64 = 256;
+/// One proposal in this many has no understudy. Otherwise two liars that can trip whoever follows them
+/// could lead for ever.
+const UNAIDED_PROPOSALS: u64 = 4;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Why a validator sits out, from the least to the most pressing reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum Reason {
+    Remote { round_trip_ms: u16 },
+    Failed,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Memo {
     /// Leads the next round unless benched.
     next: ValidatorId,
+    leader: ValidatorId,
+    /// The leader before, which has just shown that it works. It takes over if the next round fails, so that
+    /// faulty leaders seldom come two in a row.
+    understudy: ValidatorId,
     /// Longest sitting first.
-    bench: Vec<ValidatorId>,
+    bench: Vec<(ValidatorId, Reason)>,
+    /// The leader's round trip to a quorum, if it offers to sit out. All else follows from the parent.
+    remote_ms: Option<u16>,
 }
 
 /// The leaders that may extend one proposal.
@@ -30,8 +47,10 @@ pub struct Rota {
 
 impl Rota {
     /// `parent` has a quorum, so honest voters have checked its memo. The origin's is empty.
-    pub fn after(committee: Committee, first_leader: ValidatorId, parent: &Anchor) -> Self {
-        let memo = borsh::from_slice(&parent.memo).unwrap_or(Memo { next: first_leader, bench: Vec::new() });
+    pub fn after(committee: Committee, first: ValidatorId, parent: &Anchor) -> Self {
+        let fresh =
+            Memo { next: first, leader: first, understudy: first, bench: Vec::new(), remote_ms: None };
+        let memo = borsh::from_slice(&parent.memo).unwrap_or(fresh);
         Self { committee, round: parent.round, sequence: parent.sequence, memo }
     }
 
@@ -41,43 +60,74 @@ impl Rota {
         self.turns().nth(self.failed_before(round)).unwrap_or(plain)
     }
 
-    /// The memo of `round`'s proposal. A leader that `steps_aside` benches itself if there is room.
-    pub fn memo(&self, round: Round, steps_aside: bool) -> Vec<u8> {
+    /// Whether `proposal` is by its round's leader, with a memo that follows from the parent's.
+    pub fn allows(&self, proposal: &Proposal) -> bool {
+        let Ok(Memo { remote_ms, .. }) = borsh::from_slice(&proposal.memo) else { return false };
+        proposal.proposer == self.leader(proposal.round)
+            && proposal.memo == self.next_memo(proposal.round, remote_ms)
+    }
+
+    /// The memo of `round`'s proposal. A `remote` leader gives its round trip.
+    pub fn memo(&self, round: Round, remote: Option<Duration>) -> Vec<u8> {
+        self.next_memo(round, remote.map(|round_trip| round_trip.as_millis().try_into().unwrap_or(u16::MAX)))
+    }
+
+    fn next_memo(&self, round: Round, remote_ms: Option<u16>) -> Vec<u8> {
         let leader = self.leader(round);
         let is_parole = self.sequence.next().0.is_multiple_of(PAROLE_PROPOSALS);
         let still_benched = self.memo.bench.iter().copied().skip(usize::from(is_parole));
-        let failed = self.turns().take(self.failed_before(round));
-        let mut bench: Vec<_> = still_benched.chain(failed).filter(|benched| *benched != leader).collect();
+        let failed = self.turns().take(self.failed_before(round)).map(|failed| (failed, Reason::Failed));
+        let mut bench: Vec<_> =
+            still_benched.chain(failed).filter(|(benched, _)| *benched != leader).collect();
+        bench.extend(remote_ms.map(|round_trip_ms| (leader, Reason::Remote { round_trip_ms })));
         // More than can lie stay off the bench.
-        let seats = self.committee.size() / 2;
-        bench.drain(..bench.len().saturating_sub(seats));
-        if steps_aside && bench.len() < seats {
-            bench.push(leader);
+        while bench.len() > self.committee.size() / 2 {
+            let least_pressing = (0..bench.len()).min_by_key(|seat| bench[*seat].1);
+            bench.remove(least_pressing.expect("the bench is full"));
         }
-        encode(&Memo { next: self.successor(leader), bench })
+        let stood_in = self.failed_before(round) == 1 && self.understudy() == Some(leader);
+        let next = if stood_in { self.memo.next } else { self.successor(leader) };
+        encode(&Memo { next, leader, understudy: self.memo.leader, bench, remote_ms })
     }
 
     fn failed_before(&self, round: Round) -> usize {
         round.0.saturating_sub(self.round.next().0).try_into().unwrap_or(usize::MAX)
     }
 
+    /// Everyone off the bench, once each.
     fn turns(&self) -> impl Iterator<Item = ValidatorId> {
-        let bench: ValidatorSet = self.memo.bench.iter().copied().collect();
-        std::iter::successors(Some(self.memo.next), |validator| Some(self.successor(*validator)))
-            .take(self.committee.size())
+        let understudy = self.understudy();
+        let mut others = self.in_rotation().filter(move |validator| Some(*validator) != understudy);
+        others.next().into_iter().chain(understudy).chain(others)
+    }
+
+    fn understudy(&self) -> Option<ValidatorId> {
+        let is_free = self.in_rotation().skip(1).any(|validator| validator == self.memo.understudy);
+        (is_free && !self.sequence.0.is_multiple_of(UNAIDED_PROPOSALS)).then_some(self.memo.understudy)
+    }
+
+    fn in_rotation(&self) -> impl Iterator<Item = ValidatorId> {
+        let bench: ValidatorSet = self.memo.bench.iter().map(|(benched, _)| *benched).collect();
+        let (size, stride) = (self.committee.size(), stride(self.committee));
+        let first = self.memo.next.index();
+        (0..size)
+            .map(move |turn| ValidatorId(((first + turn * stride) % size) as u16))
             .filter(move |validator| !bench.contains(*validator))
     }
 
-    /// Strides about three eighths of the way round, so that neighbours, which tend to fail together, lead
-    /// far apart. The stride shares no factor with the size, so it reaches everyone.
     fn successor(&self, validator: ValidatorId) -> ValidatorId {
-        let size = self.committee.size();
-        let mut stride = size * 3 / 8;
-        while common_divisor(stride, size) != 1 {
-            stride += 1;
-        }
-        ValidatorId(((validator.index() + stride) % size) as u16)
+        ValidatorId(((validator.index() + stride(self.committee)) % self.committee.size()) as u16)
     }
+}
+
+/// About three eighths of the way round, so that neighbours, which tend to fail together, lead far apart.
+/// It shares no factor with the size, so it reaches everyone.
+fn stride(committee: Committee) -> usize {
+    let mut stride = committee.size() * 3 / 8;
+    while common_divisor(stride, committee.size()) != 1 {
+        stride += 1;
+    }
+    stride
 }
 
 fn common_divisor(a: usize, b: usize) -> usize {

@@ -25,7 +25,8 @@ impl Replica {
         let parent = self.highest();
         let Some(timeouts) = self.reason_to_extend(parent, host) else { return };
         let Some(rota) = self.rota_after(parent.id, host) else { return };
-        let memo = rota.memo(self.round, host.standing(self.me) != Standing::Central);
+        let remote = (host.standing(self.me) != Standing::Central).then(|| host.round_trip());
+        let memo = rota.memo(self.round, remote);
         let Some(proposal) = host.propose(parent.id, self.round, memo) else { return };
         let note = Note {
             votes: timeouts,
@@ -106,12 +107,7 @@ impl Replica {
         }
         let mut parents = backed.iter().copied().chain([self.locked(), Place::of_anchor(&self.anchor)]);
         parents.any(|parent| rules::extends(proposal, parent, *floor))
-            && self.rota_after(proposal.parent, host).is_some_and(|rota| {
-                proposal.proposer == rota.leader(self.round)
-                    && [false, true]
-                        .iter()
-                        .any(|steps_aside| proposal.memo == rota.memo(self.round, *steps_aside))
-            })
+            && self.rota_after(proposal.parent, host).is_some_and(|rota| rota.allows(proposal))
     }
 
     pub fn on_quorum(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {

@@ -19,11 +19,21 @@ fn every_round_has_a_new_leader() {
 #[test]
 fn a_silent_leader_costs_one_round_and_then_sits_out() {
     let mut network = Network::new(PROTOCOL, 4);
-    network.cut_off(&[1]);
-    network.submit(7);
+    network.cut_off(&[2]);
+    network.submit(8);
     network.run(500);
-    assert_eq!(network.proposers(), [0, 2, 3, 0, 2, 3, 0]);
-    assert_eq!(rounds(&network), [1, 3, 4, 5, 6, 7, 8]);
+    assert_eq!(network.proposers(), [0, 1, 0, 3, 0, 1, 3, 0]);
+    assert_eq!(rounds(&network), [1, 2, 4, 5, 6, 7, 8, 9]);
+}
+
+#[test]
+fn a_proven_leader_comes_between_two_silent_ones() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.cut_off(&[4, 6]);
+    network.submit(5);
+    network.run(1000);
+    assert_eq!(network.proposers(), [0, 2, 0, 2, 1]);
+    assert_eq!(rounds(&network), [1, 2, 4, 6, 7]);
 }
 
 #[test]
@@ -61,8 +71,9 @@ fn a_leader_cannot_bench_another_or_take_its_turn() {
     network.submit(1);
     let genuine = network.sent.iter().find_map(Packet::note).unwrap().clone();
     let content = ProposalContent::clone(&genuine.proposals[0]);
-    let benching =
-        ProposalContent { memo: encode(&(ValidatorId(1), vec![ValidatorId(2)])), ..content.clone() };
+    // The memo ends with an empty bench, and no offer to sit on it.
+    let bench = encode(&(vec![(ValidatorId(2), 1u8)], None::<u16>));
+    let benching = ProposalContent { memo: [&content.memo[..6], &bench].concat(), ..content.clone() };
     let usurping = ProposalContent { proposer: ValidatorId(2), ..content };
     for forged in [benching, usurping].map(Proposal::new) {
         let event = Event::Note(forged.proposer, Note { proposals: vec![forged], ..genuine.clone() });
@@ -80,16 +91,17 @@ fn a_proposal_after_a_failed_round_must_prove_its_parent() {
     network.run(400);
     let genuine =
         network.sent.iter().filter_map(Packet::note).find(|note| note.votes.len() == 3).unwrap().clone();
+    let leader = genuine.proposals[0].proposer;
     let without_timeouts = Note { votes: vec![], ..genuine.clone() };
     let one_signer = Note { votes: vec![genuine.votes[0].clone(); 3], ..genuine.clone() };
     for forged in [without_timeouts, one_signer] {
-        assert!(network.step(3, Event::Note(ValidatorId(2), forged)).is_err());
+        assert!(network.step(3, Event::Note(leader, forged)).is_err());
     }
 
     let content = ProposalContent::clone(&genuine.proposals[0]);
     let rival =
         Proposal::new(ProposalContent { parent: network.world.epoch.id, sequence: Sequence(1), ..content });
     let below_the_claims = Note { proposals: vec![rival.clone()], quorums: vec![], ..genuine };
-    network.step(3, Event::Note(ValidatorId(2), below_the_claims)).unwrap();
+    network.step(3, Event::Note(leader, below_the_claims)).unwrap();
     assert!(!network.world.cores[3].ready.contains(&rival.id()));
 }
