@@ -105,7 +105,10 @@ impl Client {
     /// Those that this client may ask.
     pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         let only = self.only;
-        self.network().committee().validators().filter(move |validator| only.is_none_or(|only| only == *validator))
+        self.network()
+            .committee()
+            .validators()
+            .filter(move |validator| only.is_none_or(|only| only == *validator))
     }
 
     /// The highest block that this client has seen proved.

@@ -53,7 +53,10 @@ impl Client {
         let views: Vec<_> = views.into_iter().flatten().collect();
         let is_able = |validator: &ValidatorId| {
             let says_so = |peer: &PeerOverview| {
-                peer.validator == *validator && peer.live && peer.voting && peer.protocols.iter().any(|known| known == protocol)
+                peer.validator == *validator
+                    && peer.live
+                    && peer.voting
+                    && peer.protocols.iter().any(|known| known == protocol)
             };
             2 * views.iter().filter(|view| view.peers.iter().any(says_so)).count() > views.len()
         };
@@ -70,7 +73,8 @@ impl Client {
         let approvals = self.network().committee().validators().map(approve).collect();
         let member = self.ready(None).await?;
         let order = MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals }));
-        let confirmation = self.submit(&self.sign(&operator(member), None, Action::Member { member, order }), None).await?;
+        let confirmation =
+            self.submit(&self.sign(&operator(member), None, Action::Member { member, order }), None).await?;
         match confirmation.outcomes()[0] {
             outcome if outcome.is_success() => Ok(confirmation),
             outcome => Err(Error::Rejected { outcome }),

@@ -60,10 +60,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 
 async fn export(net: &NetOptions, path: &Path) -> Result<Report, Failure> {
     let client = net.connect()?.with_timeout(net.timeout.min(STATUS_WAIT_MAX));
-    let (views, errors): (Vec<_>, Vec<_>) = join_all(client.validators().map(|validator| client.overview(validator)))
-        .await
-        .into_iter()
-        .partition(Result::is_ok);
+    let (views, errors): (Vec<_>, Vec<_>) =
+        join_all(client.validators().map(|validator| client.overview(validator)))
+            .await
+            .into_iter()
+            .partition(Result::is_ok);
     if let (true, Some(Err(error))) = (views.is_empty(), errors.into_iter().next()) {
         return Err(error.into());
     }

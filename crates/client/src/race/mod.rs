@@ -145,6 +145,7 @@ where
         if first != preferred && self.health.take_probe(preferred, self.began) {
             let probe = Attempt { validator: preferred, started: self.began, at_suspect: true };
             probe.run_unwatched((self.ask)(preferred), self.health.clone());
+            self.tally.sent = true;
         }
         self.widen(plan.width);
     }

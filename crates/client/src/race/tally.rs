@@ -14,7 +14,8 @@ pub(super) struct Tally {
     sole_source: bool,
     /// Each validator's latest, the newest last.
     setbacks: Vec<(ValidatorId, Setback)>,
-    sent: bool,
+    /// A copy may have left this process.
+    pub sent: bool,
     /// Good answers that did not settle the matter alone.
     pub answers: usize,
 }
@@ -30,7 +31,13 @@ fn is_final(cause: Cause) -> bool {
 
 impl Tally {
     pub fn new(committee: Committee, sole_source: bool) -> Self {
-        Self { witnesses: committee.liars_max() + 1, sole_source, setbacks: Vec::new(), sent: false, answers: 0 }
+        Self {
+            witnesses: committee.liars_max() + 1,
+            sole_source,
+            setbacks: Vec::new(),
+            sent: false,
+            answers: 0,
+        }
     }
 
     /// Fails once a refusal stands. For one that does not yet, returns how many validators to ask next:
