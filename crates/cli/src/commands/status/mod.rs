@@ -90,7 +90,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         let reason = answers.values().find_map(|answer| answer.as_ref().err()).expect("one was asked");
         return Err(Failure::not_now("unavailable", format!("no validator answers: {reason}")));
     };
-    let status = Status::new(&client, viewer, &answers, checked_evidence(&client, &views).await);
+    let status =
+        Status::new(&client, corrected(viewer, &views), &answers, checked_evidence(&client, &views).await);
     Ok(Report::new(text::render(&status), status))
 }
 
@@ -102,6 +103,19 @@ fn typical<'a>(views: &[&'a View]) -> Option<&'a View> {
     let mut candidates: Vec<_> = views.iter().copied().filter(|view| standing(view) == best).collect();
     candidates.sort_by_key(|view| (view.engine.height, view.engine.waiting_us));
     Some(candidates[candidates.len() / 2])
+}
+
+/// A view lags by a moment, so a validator's own word that it does not vote comes first.
+fn corrected(viewer: &View, views: &[&View]) -> View {
+    let mut viewer = viewer.clone();
+    let abstains = |id| views.iter().any(|view| view.validator == id && view.engine.phase != Phase::Voting);
+    for peer in
+        viewer.engine.peers.iter_mut().filter(|peer| peer.live && peer.voting && abstains(peer.validator))
+    {
+        peer.voting = false;
+        viewer.engine.voters = viewer.engine.voters.saturating_sub(1);
+    }
+    viewer
 }
 
 /// One proof for each liar. An accusation that does not check out is dropped.
@@ -127,11 +141,11 @@ async fn checked_evidence(client: &Client, views: &[&View]) -> Vec<Equivocation>
 impl Status {
     fn new(
         client: &Client,
-        viewer: &View,
+        viewer: View,
         answers: &BTreeMap<ValidatorId, Result<View, Error>>,
         evidence: Vec<Equivocation>,
     ) -> Self {
-        let (genesis, View { validator, node, engine }) = (&client.network().genesis, viewer.clone());
+        let (genesis, View { validator, node, engine }) = (&client.network().genesis, viewer);
         let row = |(id, member): (ValidatorId, &Member)| {
             let seen = engine.peers.iter().find(|peer| peer.validator == id);
             Row::new(id, member, answers.get(&id), seen)
