@@ -178,10 +178,10 @@ impl History {
         }
         let (mut low, mut high) = (first, current.number);
         while low.number + 1 < high {
-            let number = low.number.midpoint(high);
-            match reader.summary(number)? {
-                summary if reached(&summary.reach) => high = number,
-                summary => low = Segment { number, summary },
+            let middle = low.number.midpoint(high);
+            match reader.segments(middle..high).next().transpose()? {
+                Some(segment) if !reached(&segment.summary.reach) => low = segment,
+                _ => high = middle,
             }
         }
         Ok(low)

@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use crate::format::*;
 use crate::frame::{Frame, Place, Span};
-use crate::segments::{damaged, segment_name};
+use crate::segments::{Segment, damaged, segment_name};
 use crate::{Disk, File, Preamble, StoreError};
 
 /// Covers the frame of a summary.
@@ -46,6 +46,15 @@ impl Reader {
         let start = Place { segment, offset: Preamble::BYTES as u32 };
         let span = Span { start, bytes: SUMMARY_BYTES_MAX as u32 };
         self.item(span, |item| if let Item::Summary(summary) = item { Some(summary) } else { None })
+    }
+
+    /// Passes over the segments whose summary is damaged, so that they hide no others.
+    pub fn segments(
+        &mut self,
+        numbers: impl Iterator<Item = u32>,
+    ) -> impl Iterator<Item = Result<Segment, StoreError>> {
+        let segments = numbers.map(|number| Ok(Segment { number, summary: self.summary(number)? }));
+        segments.filter(|segment| !matches!(segment, Err(StoreError::Damaged { .. })))
     }
 
     /// The index of a segment that has been closed, and whether a gap follows it.

@@ -90,8 +90,8 @@ impl Scan {
     fn start(&self, numbers: &[u32]) -> Result<u32, StoreError> {
         let (mut reader, base) = (Reader::new(&self.disks.data), Point::of(&self.base.tip));
         let mut needed = None;
-        for &number in numbers.iter().rev() {
-            let Some(summary) = sound(reader.summary(number))? else { continue };
+        for segment in reader.segments(numbers.iter().rev().copied()) {
+            let Segment { number, summary } = segment?;
             if summary.reach.point <= base {
                 needed.get_or_insert(summary.needs);
             }
@@ -161,18 +161,7 @@ fn frames(segment: &[u8], mut place: Place) -> impl Iterator<Item = Frame<'_>> {
 fn first_segment(reader: &mut Reader, numbers: &[u32], last: Segment) -> Result<Option<Segment>, StoreError> {
     let mut runs = numbers.chunk_by(|number, next| number + 1 == *next);
     let lowest = runs.find(|run| run.contains(&last.number)).map_or(last.number, |run| run[0]);
-    for number in lowest..=last.number {
-        if let Some(summary) = sound(reader.summary(number))?.filter(|summary| summary.needs >= lowest) {
-            return Ok(Some(Segment { number, summary }));
-        }
-    }
-    Ok(None)
-}
-
-/// Damage is for the scan to judge, but a disk that cannot be read is an error.
-fn sound<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
-    match result {
-        Err(StoreError::Damaged { .. }) => Ok(None),
-        other => other.map(Some),
-    }
+    let is_whole =
+        |segment: &Result<Segment, _>| segment.as_ref().map_or(true, |its| its.summary.needs >= lowest);
+    reader.segments(lowest..=last.number).find(is_whole).transpose()
 }

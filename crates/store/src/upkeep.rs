@@ -56,7 +56,8 @@ impl Upkeep {
     /// state and the handoffs at `base`. Evidence and the newest checkpoint are in every segment.
     pub fn prune(&mut self, base: Point) -> Result<(), StoreError> {
         let (shared, reader) = (&self.history.0, &mut Reader::new(&self.history.0.disk));
-        let (first, base) = (shared.view.lock().first, base.min(self.history.durable()));
+        let base = base.min(self.history.durable());
+        let first = shared.view.lock().first;
         // Short of `base`, not at it: a durable commit then lies in the segment, so its opening is durable.
         let kept = self.history.last_short_of(first, reader, |reach| reach.point >= base)?;
         if kept.number > first.number {
