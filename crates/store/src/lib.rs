@@ -8,6 +8,8 @@ mod disk;
 mod error;
 mod format;
 mod frame;
+#[cfg(test)]
+mod frame_tests;
 mod history;
 mod log;
 mod mark;

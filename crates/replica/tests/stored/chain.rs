@@ -1,0 +1,172 @@
+//! A seeded certified chain, as the turns in which an engine would hand it to a replica. It has fillers,
+//! abandoned forks, repeated batches, commits of several proposals, and many epochs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use switchyard_ledger::Ledger;
+use switchyard_store::{Base, tip_after};
+use switchyard_types::*;
+
+pub const PROTOCOLS: &[(&str, FaultModel)] = &[("pbft", FaultModel::Byzantine)];
+/// The accounts that pay and are paid.
+pub const PAYERS: u32 = 8;
+
+#[derive(Clone)]
+pub enum Turn {
+    /// Logged, executed and voted for.
+    Vote {
+        epoch: EpochNumber,
+        step: Step,
+        checkpoint: Checkpoint,
+    },
+    Commit(Arc<Commit>),
+}
+
+pub struct Chain {
+    pub genesis: Genesis,
+    pub accounts: Vec<Account>,
+    pub turns: Vec<Turn>,
+    pub commits: Vec<Arc<Commit>>,
+    /// The payers, and the first two accounts to be opened, at each height.
+    pub states: Vec<Vec<Option<Account>>>,
+    pub epochs: EpochChain,
+    pub tip: Tip,
+    test: TestNetwork,
+    ledger: Ledger,
+    random: ChaCha8Rng,
+    time: Timestamp,
+}
+
+impl Chain {
+    pub fn new(seed: u64, commits: usize) -> Self {
+        Self::with_accounts(seed, commits, PAYERS)
+    }
+
+    pub fn with_accounts(seed: u64, commits: usize, count: u32) -> Self {
+        let test = TestNetwork { seed, accounts: count, opening_balance: 1000 };
+        let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
+        let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();
+        let accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
+        let ledger = Ledger::new(&genesis, accounts.iter().copied(), PROTOCOLS);
+        let (Base { epochs, tip }, random) = (Base::genesis(&genesis), ChaCha8Rng::seed_from_u64(seed));
+        let (turns, states, time) = (Vec::new(), Vec::new(), genesis.time);
+        let mut chain = Self {
+            genesis,
+            accounts,
+            turns,
+            commits: Vec::new(),
+            states,
+            epochs,
+            tip,
+            test,
+            ledger,
+            random,
+            time,
+        };
+        chain.note_states();
+        (0..commits).for_each(|_| chain.grow());
+        chain
+    }
+
+    pub fn watched(&self) -> Vec<AccountId> {
+        (0..PAYERS).chain(self.test.accounts..self.test.accounts + 2).map(AccountId).collect()
+    }
+
+    pub fn blocks(&self) -> Vec<Block> {
+        self.commits.iter().flat_map(|commit| &commit.steps).flat_map(Step::blocks).collect()
+    }
+
+    pub fn evidence(&self, signer: u16, round: u64) -> Equivocation {
+        let slot = Slot { kind: 1, round: Round(round), sequence: Sequence(1) };
+        let vote =
+            |byte| self.sign(signer, Statement { slot, subject: Digest([byte; 32]), claim: Claim::None });
+        Equivocation { epoch: self.epochs.current().config.number, first: vote(1), second: vote(2) }
+    }
+
+    fn sign(&self, signer: u16, statement: Statement) -> Vote {
+        let key = self.test.key(TestKey::Validator(ValidatorId(signer)));
+        self.epochs.current().sign(ValidatorId(signer), &key, statement).into_inner()
+    }
+
+    fn grow(&mut self) {
+        let (mut parent, mut steps) = (self.tip.anchor.clone(), Vec::new());
+        for _ in 0..self.random.random_range(1..=3) {
+            let batches: Vec<_> = (0..self.random.random_range(0..3)).map(|_| self.batch()).collect();
+            if self.random.random_ratio(1, 6) {
+                self.vote(&parent, batches.iter().rev().cloned().collect());
+            }
+            let step = self.vote(&parent, batches);
+            parent = step.proposal.anchor();
+            steps.push(step);
+        }
+        let newest = steps.iter().flat_map(|step| &step.execution.headers).next_back();
+        let claim = self.epochs.current().claim_of(newest.unwrap_or(&self.tip.header));
+        let slot = Slot { kind: SEAL, round: Round(0), sequence: parent.sequence };
+        let statement = Statement { slot, subject: parent.id, claim };
+        let signatures = (0..3).map(|signer| (ValidatorId(signer), self.sign(signer, statement).signature));
+        let certificate = Quorum { statement, signatures: signatures.collect() };
+        let commit = Arc::new(Commit { epoch: self.epochs.current().config.number, steps, certificate });
+        self.ledger.commit(&commit);
+        self.note_states();
+        commit.handoff().iter().for_each(|handoff| self.epochs.extend(handoff).unwrap());
+        self.tip = tip_after(self.tip.clone(), &commit);
+        self.turns.push(Turn::Commit(commit.clone()));
+        self.commits.push(commit);
+    }
+
+    fn note_states(&mut self) {
+        for height in self.states.len() as u64..=self.ledger.certified().height.0 {
+            let read = |id| self.ledger.account_at(id, Height(height)).unwrap();
+            self.states.push(self.watched().into_iter().map(read).collect());
+        }
+    }
+
+    fn vote(&mut self, parent: &Anchor, batches: Vec<Batch>) -> Step {
+        self.time = self.time + Duration::from_millis(self.random.random_range(1..1000));
+        let source = ValidatorId(0);
+        let proposal = Proposal::new(ProposalContent {
+            parent: parent.id,
+            sequence: parent.sequence.next(),
+            round: Round(0),
+            proposer: source,
+            time: self.time,
+            memo: vec![7],
+            batches: batches.iter().map(|batch| BatchRef { id: batch.id(), source }).collect(),
+        });
+        // Only what is stored is kept, so that steps read back compare equal.
+        let execution = borsh::from_slice(&encode(&self.ledger.execute(&proposal, &batches))).unwrap();
+        let (epoch, serial) = (self.epochs.current().config.number, self.turns.len() as u64);
+        let checkpoint = Checkpoint { mark: Mark { epoch, serial }, state: proposal.id().0.to_vec() };
+        let step = Step { proposal, batches, execution };
+        self.turns.push(Turn::Vote { epoch, step: step.clone(), checkpoint });
+        step
+    }
+
+    fn batch(&mut self) -> Batch {
+        let submissions: Vec<_> = (0..self.random.random_range(1..4)).map(|_| self.submission()).collect();
+        Batch::of(&submissions).unwrap()
+    }
+
+    fn submission(&mut self) -> Submission {
+        let [from, to] = [(); 2].map(|()| AccountId(self.random.random_range(0..PAYERS)));
+        let member = ValidatorId(from.0 as u16 % 4);
+        let order = |order| (TestKey::Operator(member), Action::Member { member, order });
+        let (key, action) = match self.random.random_range(0..60) {
+            0 => (TestKey::Validator(member), Action::Rejoin(Rejoin { validator: member, nonce: 1 })),
+            1 => order(MemberOrder::OpenAccount { key: self.accounts[0].key }),
+            2 => order(MemberOrder::FreezeAccount { account: from, frozen: self.random.random_ratio(1, 4) }),
+            amount => {
+                let transfer = Transfer { from, to, amount, reference: String::new() };
+                (TestKey::Account(from), Action::Transfers(vec![transfer]))
+            }
+        };
+        let age = self.random.random_range(0..60_000_000) >> self.random.random_range(0..12);
+        let id = SubmissionId::new(Timestamp(self.time.0 + 3_000_000 - age), &self.random.random());
+        let is_named = matches!(action, Action::Transfers(_)) && self.random.random_ratio(1, 10);
+        let name = is_named.then(|| Name { label: id.to_string(), part: 0, job: [0; 16] });
+        Submission::sign(self.epochs.network(), &self.test.key(key), Content { id, name, action })
+    }
+}

@@ -1,0 +1,199 @@
+//! Catching up from peers' snapshots, some of the peers lying.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use switchyard_engine::wire::Message;
+use switchyard_replica::*;
+use switchyard_types::*;
+
+use crate::chain::Chain;
+use crate::machine::*;
+
+/// Enough accounts for several windows of pieces.
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_accounts(5, 120, 150_000));
+const SERVER: Settings = Settings { snapshot_period: Duration::from_secs(4), ..SETTINGS };
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+/// The first byte of an ask for a piece.
+const ASK_PIECE: u8 = 1;
+
+#[derive(Clone, Copy, Debug)]
+enum Manner {
+    Honest,
+    Silent,
+    /// Loses one reply in twenty.
+    Lossy,
+    /// Changes a byte of every reply.
+    Garbling,
+    /// Offers truly, and changes a byte of every piece.
+    Forging,
+    /// Offers truly, and sends no piece.
+    Withholding,
+    /// Sends one piece a second.
+    Trickling,
+}
+
+/// The readers of a peer with the newest snapshot and of one with an older snapshot.
+static READERS: LazyLock<[Reader; 2]> = LazyLock::new(|| {
+    [0, 40].map(|behind| Machine::new(&CHAIN, SERVER).run_to(CHAIN.turns.len() - behind).replica.reader)
+});
+
+struct Peers {
+    peers: Vec<(Manner, Reader)>,
+    random: ChaCha8Rng,
+    in_flight: Vec<(Time, ValidatorId, Vec<u8>)>,
+}
+
+impl Peers {
+    /// Those in `newer` hold a snapshot that those in `older` lack.
+    fn new(newer: &[Manner], older: &[Manner]) -> Self {
+        let with = |reader: &'static Reader| move |manner: &Manner| (*manner, reader.clone());
+        let peers = newer.iter().map(with(&READERS[0])).chain(older.iter().map(with(&READERS[1]))).collect();
+        Self { peers, random: ChaCha8Rng::seed_from_u64(0), in_flight: Vec::new() }
+    }
+
+    fn answer(&mut self, now: Time, peer: ValidatorId, frame: &[u8]) {
+        let Ok(Message::Request(request)) = Message::decode(frame) else { panic!("not a request") };
+        let (manner, reader) = &self.peers[peer.index()];
+        let Ok(Message::Snapshot(mut bytes)) = Message::decode(&reader.serve(&request)[0]) else {
+            panic!("no reply")
+        };
+        let is_piece =
+            matches!(request, switchyard_engine::wire::Request::Snapshot(ask) if ask[0] == ASK_PIECE);
+        let (mut due, spoilt) = (now + ROUND_TRIP, self.random.random_range(..bytes.len()));
+        match (manner, is_piece) {
+            (Manner::Silent, _) | (Manner::Withholding, true) => return,
+            (Manner::Lossy, _) if self.random.random_ratio(1, 20) => return,
+            (Manner::Garbling, _) | (Manner::Forging, true) => bytes[spoilt] ^= 1,
+            (Manner::Trickling, true) => {
+                let queued = self.in_flight.iter().filter(|(_, sender, _)| *sender == peer);
+                due = queued.map(|(due, ..)| *due).fold(now, Time::max) + Duration::from_secs(1);
+            }
+            _ => {}
+        }
+        self.in_flight.push((due, peer, bytes));
+    }
+
+    /// Whether the process holds a snapshot within so many simulated seconds.
+    fn serve(&mut self, process: &mut Process, seconds: u64) -> Result<bool, StoreError> {
+        let (end, peers) = (process.now + Duration::from_secs(seconds), Committee::new(self.peers.len()));
+        while process.now < end && !process.replica.chores.must_reopen() {
+            let (now, chores) = (process.now, &mut process.replica.chores);
+            if now.0 % 2_000_000 == 0 {
+                chores.download(now, DownloadInput::Wanted { peers: peers.validators().collect() })?;
+            }
+            for (_, peer, bytes) in self.in_flight.extract_if(.., |(due, ..)| *due <= now) {
+                chores.download(now, DownloadInput::Reply { peer, bytes })?;
+                assert!(chores.buffered_bytes() <= 4 << 20);
+            }
+            chores.take_frames().into_iter().for_each(|(peer, frame)| self.answer(now, peer, &frame));
+            process.do_chores()?;
+        }
+        Ok(process.replica.chores.must_reopen())
+    }
+}
+
+fn laggard() -> (Machine<'static>, Process<'static>) {
+    let mut machine = Machine::new(&CHAIN, NO_SNAPSHOTS);
+    let process = machine.run_to(30);
+    (machine, process)
+}
+
+#[test]
+fn a_laggard_jumps_ahead_and_keeps_its_checkpoint_and_its_old_history() {
+    let (mut machine, mut process) = laggard();
+    let (left_at, checkpoint) = (process.history().tip().height, machine.backup().recover().checkpoint);
+    assert!(Peers::new(&[Manner::Honest; 3], &[]).serve(&mut process, 2).unwrap());
+    machine.crash(None);
+    let recovered = machine.recover();
+    let landed_at = recovered.tip.header.height;
+    assert!(recovered.epochs.handoffs().len() > 1 && landed_at.0 > left_at.0 + 100);
+    assert_eq!((recovered.amnesia, recovered.checkpoint), (None, checkpoint));
+
+    let process = machine.run_to(usize::MAX);
+    assert_eq!(
+        (process.history().oldest(), process.history().tip()),
+        (landed_at.next(), CHAIN.tip.header.clone())
+    );
+    process.replica.reader.finality(landed_at).unwrap().check(&CHAIN.epochs).unwrap();
+    for Block { header: Header { height, .. }, entries } in CHAIN.blocks() {
+        let is_held = height <= left_at || height > landed_at;
+        assert_eq!(process.history().commit(height).is_ok(), is_held, "block {height}");
+        assert_eq!(process.check_accounts(height).is_ok(), is_held || height == landed_at, "block {height}");
+        for content in entries.into_iter().map(|entry| entry.submission.content) {
+            let expected = if is_held { Search::Found(height) } else { Search::Unsure };
+            assert_eq!(process.history().find(content.scope(), content.id).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_download_does_not_cure_amnesia() {
+    let (machine, _) = laggard();
+    machine.data.wipe();
+    assert!(Peers::new(&[Manner::Honest], &[]).serve(&mut machine.start().unwrap(), 5).unwrap());
+    let recovered = machine.recover();
+    assert!(recovered.amnesia.is_some() && recovered.tip.header.height > Height(100));
+}
+
+#[test]
+fn one_honest_source_is_enough_among_any_liars() {
+    use Manner::*;
+    for liar in [Silent, Garbling, Forging, Withholding, Trickling] {
+        let beside = Peers::new(&[liar, liar, liar, Honest], &[]);
+        let outbid = Peers::new(&[liar; 3], &[Honest]);
+        for mut peers in [beside, outbid] {
+            let (machine, mut process) = laggard();
+            assert!(peers.serve(&mut process, 15).unwrap(), "{liar:?}");
+            assert!(machine.recover().tip.header.height > Height(100));
+        }
+    }
+}
+
+#[test]
+fn lost_replies_and_a_slow_link_cost_only_time() {
+    for (manner, seconds) in [(Manner::Lossy, 60), (Manner::Trickling, 400)] {
+        assert!(Peers::new(&[manner], &[]).serve(&mut laggard().1, seconds).unwrap(), "{manner:?}");
+    }
+}
+
+#[test]
+fn liars_alone_install_nothing() {
+    let mut peers = Peers::new(&[Manner::Garbling, Manner::Forging], &[Manner::Garbling, Manner::Forging]);
+    let (machine, mut process) = laggard();
+    assert!(!peers.serve(&mut process, 600).unwrap());
+    assert_eq!(machine.files(".snapshot"), [""; 0]);
+}
+
+#[test]
+fn a_snapshot_that_is_not_ahead_is_left_alone() {
+    let (_machine, mut process) = Machine::at_tip(&CHAIN, NO_SNAPSHOTS);
+    assert!(!Peers::new(&[Manner::Honest], &[]).serve(&mut process, 10).unwrap());
+}
+
+#[test]
+fn a_crash_during_a_download_or_its_installation_loses_nothing() {
+    let (original, _) = laggard();
+    for changes in (0..130).step_by(3) {
+        let machine = original.backup();
+        let mut process = machine.start().unwrap();
+        machine.data.fail_after(Some(changes));
+        if Peers::new(&[Manner::Honest; 3], &[]).serve(&mut process, 5).is_ok() {
+            _ = machine.start();
+        }
+        machine.crash(Some(changes));
+        let recovered = machine.recover();
+        assert!(recovered.amnesia.is_none() && machine.is_whole(&recovered));
+    }
+}
+
+#[test]
+fn a_log_that_overtakes_a_downloaded_snapshot_keeps_its_whole_history() {
+    let (mut machine, mut process) = laggard();
+    assert!(Peers::new(&[], &[Manner::Honest]).serve(&mut process, 5).unwrap());
+    machine.follow(&mut process, usize::MAX).unwrap();
+    let process = machine.start().unwrap();
+    assert_eq!((process.history().oldest(), process.history().tip()), (Height(1), CHAIN.tip.header.clone()));
+}

@@ -1,0 +1,127 @@
+//! The formats on disk: a stored sample that every release must open, and decoders fed with garbage.
+
+use std::path::{Path, PathBuf};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use switchyard_engine::wire::Request;
+use switchyard_replica::*;
+use switchyard_store::{Disk, FORMAT_VERSION, RealDisk};
+use switchyard_types::*;
+
+use crate::chain::{Chain, PROTOCOLS};
+use crate::machine::*;
+
+fn sample(version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/{version}"))
+}
+
+fn contents(disk: &dyn Disk, name: &str) -> Vec<u8> {
+    let file = disk.open(name).unwrap().unwrap();
+    file.read(0, file.size().unwrap() as usize).unwrap()
+}
+
+fn copy(from: &dyn Disk, to: &dyn Disk) {
+    for name in from.list().unwrap().iter().filter(|name| *name != "spare") {
+        to.create(name).unwrap().write(0, &contents(from, name)).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "run once for each new format version"]
+fn write_the_sample() {
+    let chain = Chain::new(6, 24);
+    let mut machine = Machine::new(&chain, SETTINGS);
+    let mut process = machine.run_to(chain.turns.len() - 1);
+    process.replica.writer.append(&[Record::Evidence(chain.evidence(3, 0).into())], Some(0)).unwrap();
+    process.replica.writer.finish().unwrap();
+    copy(&machine.data, &RealDisk::new(&sample(FORMAT_VERSION).join("data")).unwrap());
+    copy(&machine.mark, &RealDisk::new(&sample(FORMAT_VERSION).join("keys")).unwrap());
+    assert!(machine.recover().amnesia.is_none());
+}
+
+#[test]
+fn the_sample_of_version_1_opens_from_its_snapshot_and_from_its_genesis() {
+    let Chain { genesis, accounts, .. } = Chain::new(6, 0);
+    for keeps_snapshots in [true, false] {
+        let (data, mark) = (MemoryDisk::new(), MemoryDisk::new());
+        copy(&RealDisk::new(&sample(1).join("data")).unwrap(), &data);
+        copy(&RealDisk::new(&sample(1).join("keys")).unwrap(), &mark);
+        let snapshots = data.list().unwrap().into_iter().filter(|name| name.ends_with(".snapshot"));
+        snapshots.filter(|_| !keeps_snapshots).for_each(|name| data.remove(&name).unwrap());
+        let opening = || {
+            assert!(!keeps_snapshots, "the snapshots were passed over");
+            accounts.iter().copied()
+        };
+        let Replica { recovered, reader, .. } =
+            open(&Disks::memory(&data, &mark), &genesis, opening, PROTOCOLS, SETTINGS).unwrap();
+        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia } = recovered;
+        assert_eq!(
+            tip.header.hash().to_string(),
+            "9eaf12c03ee114b456778dd8a374b4232140af11db27cb10e4ea85d14cff6422"
+        );
+        assert_eq!((epochs.handoffs().len(), uncertified.len(), evidence.len()), (1, 3, 1));
+        assert_eq!((amnesia, checkpoint.unwrap().mark.serial), (None, 85));
+        for height in (1..=tip.header.height.0).map(Height) {
+            reader.finality(height).unwrap().check(&epochs).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_file_of_an_unknown_version_is_refused() {
+    let chain = Chain::new(6, 24);
+    let (original, _) = Machine::at_tip(&chain, SETTINGS);
+    for name in
+        [original.files(".log").pop().unwrap(), original.files(".snapshot").pop().unwrap(), "mark".into()]
+    {
+        let machine = original.backup();
+        let file = if name == "mark" { &machine.mark } else { &machine.data }.open(&name).unwrap().unwrap();
+        let mut preamble = file.read(0, 44).unwrap();
+        preamble[8..12].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+        preamble.extend(crc32fast::hash(&preamble).to_le_bytes());
+        file.write(0, &preamble).unwrap();
+        let refusal = machine.start().err().unwrap().to_string();
+        assert!(refusal.contains(&format!("{name} has format version {}", FORMAT_VERSION + 1)), "{refusal}");
+    }
+}
+
+#[test]
+fn any_file_may_be_cut_short_or_overwritten_with_garbage() {
+    let (chain, mut random) = (Chain::new(6, 24), ChaCha8Rng::seed_from_u64(0));
+    let (original, _) = Machine::at_tip(&chain, SETTINGS);
+    for _ in 0..1500 {
+        let machine = original.backup();
+        let disk = if random.random_ratio(1, 10) { &machine.mark } else { &machine.data };
+        let names = disk.list().unwrap();
+        let file = disk.open(&names[random.random_range(..names.len())]).unwrap().unwrap();
+        let offset = random.random_range(..=file.size().unwrap()) >> random.random_range(0..8);
+        let garbage: Vec<u8> = (0..random.random_range(1..600)).map(|_| random.random()).collect();
+        if random.random() { file.truncate(offset) } else { file.write(offset, &garbage) }.unwrap();
+        let recovered = machine.recover();
+        assert!(recovered.amnesia.is_some() || machine.is_whole(&recovered));
+    }
+}
+
+#[test]
+fn garbage_from_a_peer_gets_at_most_one_bounded_reply() {
+    let (chain, mut random) = (Chain::new(6, 24), ChaCha8Rng::seed_from_u64(0));
+    let (machine, process) = Machine::at_tip(&chain, SETTINGS);
+    let held: u64 = machine.files(".snapshot")[0].trim_end_matches(".snapshot").parse().unwrap();
+    for _ in 0..20_000 {
+        let number = [0, 1, held, u64::MAX, random.random()][random.random_range(..5usize)];
+        let piece = random.random::<u32>() >> random.random_range(0..32);
+        let mut ask = encode(&(random.random_range(..3u8), number, piece));
+        ask.truncate(random.random_range(0..20));
+        let (epoch, sequence) = (EpochNumber(number), Sequence(piece.into()));
+        let batches = vec![BatchId { digest: Digest::ZERO, bytes: piece }; 3];
+        for request in [
+            Request::Snapshot(ask),
+            Request::Stretch { epoch, after: sequence },
+            Request::Batches { epoch, sequence, batches },
+        ] {
+            let frames = process.replica.reader.serve(&request);
+            assert!(frames.len() <= 1 && frames.iter().all(|frame| frame.len() < limits::BATCH_BYTES_MAX));
+        }
+    }
+}

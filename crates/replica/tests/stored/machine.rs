@@ -1,0 +1,172 @@
+//! One validator's disks, and a replica that follows a [`Chain`] on them.
+
+use std::time::Duration;
+
+use switchyard_engine::LedgerJob;
+use switchyard_replica::*;
+use switchyard_store::{Disk, Point};
+use switchyard_types::*;
+
+use crate::chain::{Chain, PROTOCOLS, Turn};
+
+pub const SETTINGS: Settings = Settings {
+    me: ValidatorId(0),
+    segment_bytes: 8 << 10,
+    snapshot_period: Duration::from_secs(8),
+    snapshot_every_transfers: 5,
+    retain: None,
+};
+pub const NO_SNAPSHOTS: Settings = Settings { snapshot_every_transfers: u64::MAX, ..SETTINGS };
+pub const PRUNING: Settings = Settings { retain: Some(Duration::from_secs(10)), ..SETTINGS };
+
+pub struct Machine<'a> {
+    pub chain: &'a Chain,
+    pub data: MemoryDisk,
+    pub mark: MemoryDisk,
+    pub settings: Settings,
+    /// The newest turn that a sync has confirmed.
+    pub confirmed: Option<usize>,
+}
+
+pub struct Process<'a> {
+    pub replica: Replica,
+    pub chain: &'a Chain,
+    pub next_turn: usize,
+    pub now: Time,
+}
+
+impl<'a> Machine<'a> {
+    pub fn new(chain: &'a Chain, settings: Settings) -> Self {
+        let machine =
+            Self { chain, data: MemoryDisk::new(), mark: MemoryDisk::new(), settings, confirmed: None };
+        set_up(&machine.disks(), &chain.genesis).unwrap();
+        machine
+    }
+
+    /// A machine that has followed the whole chain, and its process.
+    pub fn at_tip(chain: &'a Chain, settings: Settings) -> (Self, Process<'a>) {
+        let mut machine = Self::new(chain, settings);
+        let process = machine.run_to(chain.turns.len());
+        (machine, process)
+    }
+
+    pub fn disks(&self) -> Disks {
+        Disks::memory(&self.data, &self.mark)
+    }
+
+    pub fn backup(&self) -> Self {
+        Self { data: self.data.backup(), mark: self.mark.backup(), ..*self }
+    }
+
+    pub fn crash(&self, seed: Option<u64>) {
+        for disk in [&self.data, &self.mark] {
+            disk.fail_after(None);
+            disk.set_capacity(None);
+            disk.crash(seed);
+        }
+    }
+
+    pub fn files(&self, suffix: &str) -> Vec<String> {
+        self.data.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
+    }
+
+    pub fn spoil(&self, file: &str, offset: u64) {
+        let file = self.data.open(file).unwrap().unwrap();
+        file.write(offset, &[!file.read(offset, 1).unwrap()[0]]).unwrap();
+        file.sync().unwrap();
+    }
+
+    pub fn start(&self) -> Result<Process<'a>, ReplicaError> {
+        Process::start(&self.disks(), self.chain, self.settings)
+    }
+
+    pub fn recover(&self) -> Recovered {
+        self.start().unwrap().replica.recovered
+    }
+
+    /// Starts, follows the chain up to `turn`, and lets the chores catch up.
+    pub fn run_to(&mut self, turn: usize) -> Process<'a> {
+        let mut process = self.start().unwrap();
+        self.follow(&mut process, turn).unwrap();
+        (0..8).for_each(|_| process.do_chores().unwrap());
+        process
+    }
+
+    pub fn follow(&mut self, process: &mut Process, until: usize) -> Result<(), StoreError> {
+        while process.next_turn < until.min(self.chain.turns.len()) {
+            self.confirmed = process.take_turn()?.max(self.confirmed);
+            process.do_chores()?;
+        }
+        Ok(())
+    }
+
+    /// Whether `recovered` holds every commit, proposal and checkpoint that a sync has confirmed.
+    pub fn is_whole(&self, recovered: &Recovered) -> bool {
+        let (tip, mark) = (Point::of(&recovered.tip), recovered.checkpoint.as_ref().map(|its| its.mark));
+        self.chain.turns[..self.confirmed.map_or(0, |turn| turn + 1)].iter().all(|turn| match turn {
+            Turn::Commit(commit) => end_of(commit) <= tip,
+            Turn::Vote { epoch, step, checkpoint } => {
+                let is_settled = Point { epoch: *epoch, sequence: step.proposal.sequence } <= tip;
+                let is_held =
+                    || recovered.uncertified.contains(&(step.proposal.clone(), step.batches.clone()));
+                mark >= Some(checkpoint.mark) && (is_settled || is_held())
+            }
+        })
+    }
+}
+
+pub fn end_of(commit: &Commit) -> Point {
+    Point { epoch: commit.epoch, sequence: commit.certificate.statement.slot.sequence }
+}
+
+impl<'a> Process<'a> {
+    /// Checks that the start arrives at a tip of the chain, with that tip's state and epochs.
+    pub fn start(disks: &Disks, chain: &'a Chain, settings: Settings) -> Result<Self, ReplicaError> {
+        let replica = open(disks, &chain.genesis, || chain.accounts.iter().copied(), PROTOCOLS, settings)?;
+        let Recovered { tip, epochs, .. } = &replica.recovered;
+        let is_done = |turn: &Turn| matches!(turn, Turn::Commit(commit) if end_of(commit) <= Point::of(tip));
+        let next_turn = chain.turns.iter().rposition(is_done).map_or(0, |done| done + 1);
+        assert_eq!(epochs.current(), chain.epochs.get(Point::of(tip).epoch).unwrap());
+        assert_eq!(replica.reader.history().handoffs(), epochs.handoffs());
+        let height = tip.header.height;
+        let process = Self { replica, chain, next_turn, now: Time(0) };
+        process.check_accounts(height).unwrap();
+        Ok(process)
+    }
+
+    pub fn history(&self) -> &History {
+        self.replica.reader.history()
+    }
+
+    pub fn check_accounts(&self, height: Height) -> Result<(), ReadError> {
+        let accounts = self.replica.reader.accounts_at(&self.chain.watched(), height)?;
+        assert_eq!(accounts, self.chain.states[height.0 as usize], "at height {height}");
+        Ok(())
+    }
+
+    /// Returns the turn's number if it ended in a sync. Like an engine, it never lowers its checkpoint.
+    pub fn take_turn(&mut self) -> Result<Option<usize>, StoreError> {
+        let Replica { executor, writer, recovered, .. } = &mut self.replica;
+        match self.chain.turns[self.next_turn].clone() {
+            Turn::Vote { epoch, step: Step { proposal, batches, .. }, checkpoint } => {
+                let job = LedgerJob::Execute { proposal: proposal.clone(), batches: batches.clone() };
+                let execution = Record::Execution(executor.run(job).unwrap());
+                let newest = recovered.checkpoint.clone().filter(|old| old.mark > checkpoint.mark);
+                let checkpoint = Record::Checkpoint(newest.unwrap_or(checkpoint));
+                let records = [Record::Proposal { epoch, proposal, batches }, execution, checkpoint];
+                writer.append(&records, Some(self.next_turn as u64))?;
+            }
+            Turn::Commit(commit) => {
+                executor.run(LedgerJob::Commit(commit.clone()));
+                writer.append(&[Record::Commit(commit)], None)?;
+            }
+        }
+        self.next_turn += 1;
+        Ok(writer.finish()?.map(|ticket| ticket as usize))
+    }
+
+    pub fn do_chores(&mut self) -> Result<(), StoreError> {
+        self.now = self.replica.chores.run(self.now)?;
+        Ok(())
+    }
+}

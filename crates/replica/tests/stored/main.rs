@@ -1,0 +1,10 @@
+//! The replica and the store together, fed by a seeded chain with real blocks and certificates.
+
+mod chain;
+mod download;
+mod faults;
+mod formats;
+mod history;
+mod machine;
+mod restarts;
+mod snapshots;

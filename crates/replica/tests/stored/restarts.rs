@@ -1,0 +1,163 @@
+//! What a start makes of each kind of disk.
+
+use switchyard_replica::*;
+use switchyard_store::Disk;
+use switchyard_types::*;
+
+use crate::chain::{Chain, Turn};
+use crate::machine::*;
+
+fn amnesia(machine: &Machine) -> String {
+    machine.recover().amnesia.expect("the loss is noticed")
+}
+
+#[test]
+fn a_new_disk_is_intact_and_is_set_up_only_once() {
+    let chain = Chain::new(1, 0);
+    let machine = Machine::new(&chain, SETTINGS);
+    machine.crash(None);
+    let recovered = machine.recover();
+    assert_eq!((recovered.amnesia, recovered.checkpoint, recovered.tip), (None, None, chain.tip.clone()));
+    machine.data.wipe();
+    assert!(matches!(set_up(&machine.disks(), &chain.genesis), Err(StoreError::AlreadySetUp { .. })));
+    assert_eq!(amnesia(&machine), "the data folder holds no log");
+}
+
+#[test]
+fn a_restored_backup_is_short_of_the_mark() {
+    let chain = Chain::new(1, 30);
+    let mut machine = Machine::new(&chain, SETTINGS);
+    machine.run_to(40);
+    let backup = machine.data.backup();
+    machine.run_to(60);
+    machine.data = backup;
+    assert!(amnesia(&machine).contains("older than the mark"));
+
+    machine.run_to(50);
+    assert!(amnesia(&machine).contains("older than the mark"), "the mark is never lowered");
+    machine.run_to(70);
+    assert_eq!(machine.recover().amnesia, None);
+}
+
+#[test]
+fn a_lost_mark_is_reported_until_a_checkpoint_has_recorded_it() {
+    let chain = Chain::new(1, 30);
+    let mut machine = Machine::new(&chain, SETTINGS);
+    machine.run_to(40);
+    machine.mark.wipe();
+    assert!(amnesia(&machine).contains("mark file is missing"));
+    assert!(amnesia(&machine).contains("an earlier start"));
+    assert!(machine.is_whole(&machine.recover()));
+    machine.run_to(45);
+    assert_eq!(machine.recover().amnesia, None);
+}
+
+#[test]
+fn no_spoilt_byte_lowers_the_mark() {
+    let chain = Chain::new(1, 10);
+    let mut machine = Machine::new(&chain, NO_SNAPSHOTS);
+    let mut process = machine.run_to(20);
+    let old_data = machine.data.backup();
+    while process.take_turn().unwrap().is_none() {}
+    (0..8).for_each(|_| process.do_chores().unwrap());
+    for position in (0..100).chain(4096..4196) {
+        let copy = Machine { data: old_data.backup(), ..machine.backup() };
+        copy.mark.flip(position);
+        assert!(amnesia(&copy).contains("older than the mark"), "byte {position}");
+    }
+}
+
+#[test]
+fn damage_past_the_mark_is_told_from_a_torn_tail() {
+    let chain = Chain::new(1, 10);
+    let machine = Machine::new(&chain, Settings { segment_bytes: 1 << 20, ..SETTINGS });
+    let mut process = machine.start().unwrap();
+    for _ in &chain.turns {
+        process.take_turn().unwrap();
+    }
+    let file = machine.files(".log").pop().unwrap();
+    let size = machine.data.open(&file).unwrap().unwrap().size().unwrap();
+
+    let torn = machine.backup();
+    torn.spoil(&file, size - 1);
+    assert_eq!(torn.recover().amnesia, None);
+    machine.spoil(&file, size / 2);
+    let recovered = machine.recover();
+    assert!(recovered.amnesia.unwrap().contains(&format!("{file} is damaged")));
+    assert!(recovered.tip.header.height > Height(0), "the sound part is kept");
+}
+
+#[test]
+fn a_missing_segment_is_damage() {
+    let chain = Chain::new(1, 40);
+    let (machine, _) = Machine::at_tip(&chain, NO_SNAPSHOTS);
+    for file in machine.files(".log").iter().skip(1) {
+        let copy = machine.backup();
+        copy.data.remove(file).unwrap();
+        let recovered = copy.recover();
+        assert!(recovered.amnesia.is_some() || copy.is_whole(&recovered), "{file}");
+    }
+}
+
+#[test]
+fn another_networks_disk_is_refused_untouched() {
+    let (chain, other) = (Chain::new(1, 20), Chain::new(2, 0));
+    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+    let fresh = Machine::new(&other, SETTINGS);
+    for (data, mark) in [(&machine.data, &fresh.mark), (&fresh.data, &machine.mark)] {
+        let before = (data.list().unwrap(), data.used());
+        let refusal = Process::start(&Disks::memory(data, mark), &other, SETTINGS).err();
+        assert!(matches!(refusal, Some(ReplicaError::Store(StoreError::OtherNetwork { .. }))));
+        assert_eq!((data.list().unwrap(), data.used()), before);
+    }
+}
+
+#[test]
+fn after_a_failed_write_the_log_takes_no_more() {
+    let chain = Chain::new(1, 5);
+    let machine = Machine::new(&chain, SETTINGS);
+    let mut process = machine.start().unwrap();
+    machine.data.fail_after(Some(1));
+    assert!(matches!(process.take_turn(), Err(StoreError::Io { action: "sync", .. })));
+    machine.data.fail_after(None);
+    assert!(matches!(process.replica.writer.finish(), Err(StoreError::Stopped)));
+}
+
+#[test]
+fn a_body_is_written_once_however_many_proposals_name_it() {
+    let chain = Chain::new(1, 40);
+    let (machine, _) = Machine::at_tip(&chain, NO_SNAPSHOTS);
+    let read = |name: &String| machine.data.open(name).unwrap().unwrap().read(0, 1 << 20).unwrap();
+    let log: Vec<u8> = machine.files(".log").iter().flat_map(read).collect();
+    let votes = chain
+        .turns
+        .iter()
+        .filter_map(|turn| if let Turn::Vote { step, .. } = turn { Some(step) } else { None });
+    let batches: Vec<_> = votes.flat_map(|step| &step.batches).collect();
+    assert!(batches.iter().any(|batch| batches.iter().filter(|other| *other == batch).count() > 1));
+    for batch in batches {
+        assert_eq!(log.windows(batch.bytes().len()).filter(|bytes| bytes == batch.bytes()).count(), 1);
+    }
+}
+
+#[test]
+fn a_replay_that_gives_other_blocks_is_an_error() {
+    let (chain, mut tampered) = (Chain::new(1, 5), Chain::new(1, 5));
+    let (machine, _) = Machine::at_tip(&chain, NO_SNAPSHOTS);
+    tampered.accounts[0].balance += 1;
+    let refusal = Process::start(&machine.disks(), &tampered, SETTINGS).err();
+    assert!(matches!(refusal, Some(ReplicaError::Diverged { after: Height(0) })));
+}
+
+#[test]
+fn a_real_folder_serves_one_process_at_a_time() {
+    let (chain, folder) = (Chain::new(1, 40), tempfile::tempdir().unwrap());
+    let disks = || Disks::real(&folder.path().join("data"), folder.path());
+    set_up(&disks().unwrap(), &chain.genesis).unwrap();
+    let mut process = Process::start(&disks().unwrap(), &chain, PRUNING).unwrap();
+    Machine::new(&chain, PRUNING).follow(&mut process, usize::MAX).unwrap();
+    assert!(matches!(disks(), Err(StoreError::InUse { .. })));
+    drop(process);
+    let recovered = Process::start(&disks().unwrap(), &chain, PRUNING).unwrap().replica.recovered;
+    assert_eq!((recovered.amnesia, recovered.tip), (None, chain.tip.clone()));
+}

@@ -1,0 +1,90 @@
+//! Snapshots, pruning, and reads of old heights.
+
+use switchyard_engine::wire::{Message, Request};
+use switchyard_replica::*;
+use switchyard_store::Disk;
+use switchyard_types::*;
+
+use crate::chain::{Chain, PROTOCOLS};
+use crate::machine::*;
+
+#[test]
+fn a_start_replays_from_the_newest_snapshot_and_not_from_the_genesis() {
+    let chain = Chain::new(4, 60);
+    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+    let accounts = || -> std::iter::Empty<Account> { panic!("the genesis accounts were asked for") };
+    let replica = open(&machine.disks(), &chain.genesis, accounts, PROTOCOLS, SETTINGS).unwrap();
+    assert_eq!(replica.recovered.tip, chain.tip);
+    let oldest = replica.reader.ledger().read().oldest_readable();
+    assert_eq!(machine.files(".snapshot").pop().unwrap(), format!("{:020}.snapshot", oldest.0));
+}
+
+#[test]
+fn damaged_snapshots_cost_only_a_longer_replay() {
+    let chain = Chain::new(4, 60);
+    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+    while let Some(newest) = machine.files(".snapshot").pop() {
+        machine.spoil(&newest, 100);
+        let recovered = machine.recover();
+        assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
+        assert!(!machine.files(".snapshot").contains(&newest));
+    }
+}
+
+#[test]
+fn accounts_are_read_at_every_height_from_thinned_snapshots() {
+    let chain = Chain::new(4, 200);
+    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+    assert!((4..=10).contains(&machine.files(".snapshot").len()), "{:?}", machine.files(".snapshot"));
+    let (process, tip) = (machine.start().unwrap(), chain.tip.header.height);
+    (0..=tip.0).for_each(|height| process.check_accounts(Height(height)).unwrap());
+    assert!(matches!(process.check_accounts(tip.next()), Err(ReadError::Behind { newest }) if newest == tip));
+}
+
+#[test]
+fn pruning_levels_the_disk_and_keeps_handoffs_evidence_and_the_checkpoint() {
+    let chain = Chain::new(4, 400);
+    let mut machine = Machine::new(&chain, PRUNING);
+    let mut process = machine.start().unwrap();
+    let evidence: Vec<_> =
+        (0..9).map(|round| chain.evidence(3, round)).chain([chain.evidence(2, 0)]).collect();
+    let records: Vec<_> = evidence.iter().map(|evidence| Record::Evidence(evidence.clone().into())).collect();
+    process.replica.writer.append(&records, None).unwrap();
+    machine.follow(&mut process, usize::MAX).unwrap();
+    let unpruned = Machine::at_tip(&chain, NO_SNAPSHOTS).0.files(".log").len();
+    assert!(machine.files(".log").len() < unpruned / 3 && machine.files(".snapshot").len() <= 4);
+
+    machine.crash(None);
+    let process = machine.start().unwrap();
+    let Replica { recovered, reader, .. } = &process.replica;
+    assert!(recovered.amnesia.is_none() && machine.is_whole(recovered));
+    assert_eq!(recovered.evidence, [&evidence[..4], &evidence[9..]].concat());
+    let request = Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) };
+    assert_eq!(reader.serve(&request), [Message::Pruned.encode()]);
+
+    let Err(ReadError::Pruned { oldest }) = process.check_accounts(Height(1)) else { panic!("not pruned") };
+    (oldest.0..=recovered.tip.header.height.0)
+        .for_each(|height| process.check_accounts(Height(height)).unwrap());
+    let kept = recovered.tip.header.time - process.history().header(oldest).unwrap().time;
+    assert!(Some(kept) >= PRUNING.retain);
+}
+
+#[test]
+fn a_pruned_log_without_its_snapshots_starts_afresh_as_a_follower() {
+    let chain = Chain::new(4, 100);
+    let (mut machine, _) = Machine::at_tip(&chain, PRUNING);
+    machine.files(".snapshot").iter().for_each(|name| machine.data.remove(name).unwrap());
+    let recovered = machine.recover();
+    assert!(recovered.amnesia.unwrap().contains("no sound snapshot"));
+    assert_eq!(recovered.tip.header.height, Height(0));
+    assert_eq!(machine.run_to(usize::MAX).history().tip(), chain.tip.header);
+}
+
+#[test]
+fn validators_of_one_group_take_the_same_snapshots_and_others_do_not() {
+    let chain = Chain::new(4, 100);
+    let snapshots =
+        |me| Machine::at_tip(&chain, Settings { me: ValidatorId(me), ..SETTINGS }).0.files(".snapshot");
+    assert_eq!(snapshots(1), snapshots(5));
+    assert_ne!(snapshots(1), snapshots(3));
+}
