@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use switchyard_client::{Client, Options};
+use switchyard_client::{Client, Error, Options};
 use switchyard_harness::bench::{Bench, Plan, Progress};
 use switchyard_harness::processes::Processes;
 use switchyard_harness::summary::{Summary, Wait};
@@ -27,8 +27,6 @@ const LOAD_DURATION: Duration = Duration::from_secs(12);
 const KILL_AT: Duration = Duration::from_secs(3);
 const SWITCH_AT: Duration = Duration::from_secs(6);
 const RESTART_AT: Duration = Duration::from_secs(9);
-/// The switch is this far ahead, plus a second's worth of blocks, so that it is ordered before its height.
-const SWITCH_BLOCKS_AHEAD_MIN: u64 = 20;
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -37,7 +35,7 @@ const POLL: Duration = Duration::from_millis(20);
 pub struct Args {}
 
 #[derive(Serialize)]
-struct Outcome {
+struct Recap {
     validators: usize,
     killed: ValidatorId,
     protocols: [&'static str; 2],
@@ -60,13 +58,13 @@ pub async fn run(_: Args) -> Result<Report, Failure> {
     let folder = tempfile::Builder::new().prefix("switchyard-demo-").tempdir();
     let folder = folder.map_err(|error| Failure::file(&std::env::temp_dir(), error))?;
     // The demo is dropped before the folder, and kills its validators then.
-    let outcome = tokio::select! {
+    let recap = tokio::select! {
         biased;
         () = signals.received() => Err(Failure::refused("interrupted", "the demo was stopped, and has cleaned up")),
-        outcome = async { Demo::start(folder.path()).await?.perform().await } => outcome,
+        recap = async { Demo::start(folder.path()).await?.perform().await } => recap,
     }?;
-    let flawless = outcome.audit.valid && outcome.bench.checked && outcome.bench.problems.is_empty();
-    Ok(Report::new(outcome.text(), outcome).exit(if flawless { Exit::Done } else { Exit::Refused }))
+    let flawless = recap.audit.valid && recap.bench.checked && recap.bench.problems.is_empty();
+    Ok(Report::new(recap.text(), recap).exit(if flawless { Exit::Done } else { Exit::Refused }))
 }
 
 /// Validators and transfers a second that leave the machine room to spare.
@@ -98,7 +96,7 @@ impl Demo {
         Ok(Self { client, test: spec.test, processes, protocols: [all[0], *second] })
     }
 
-    async fn perform(mut self) -> Result<Outcome, Failure> {
+    async fn perform(mut self) -> Result<Recap, Failure> {
         let (committee, (_, rate)) = (self.client.network().committee(), size());
         let shape = Shape::reference(self.test.seed, rate, LOAD_DURATION);
         let workload = Workload::new(shape, committee, ACCOUNTS, committee.validators().collect());
@@ -110,7 +108,7 @@ impl Demo {
         let (tally, (killed, switch_height)) = tokio::try_join!(load, self.disturb(start))?;
         let receipt_signatures = self.check_a_receipt_offline().await?;
         say("Auditing: executing the whole chain again, and comparing the validators.");
-        Ok(Outcome {
+        Ok(Recap {
             validators: committee.size(),
             killed,
             protocols: self.protocols.map(|(name, _)| name),
@@ -130,12 +128,9 @@ impl Demo {
         say(format!("Validator {} leads now.", self.leader_other_than(Some(leader)).await?));
 
         sleep_until(start + SWITCH_AT).await;
-        let (newest, (protocol, model)) = (self.client.latest_header().await?, self.protocols[1]);
-        let blocks_ahead = SWITCH_BLOCKS_AHEAD_MIN + newest.height.0 / SWITCH_AT.as_secs();
-        let switch =
-            Switch { protocol: protocol.into(), model, height: Height(newest.height.0 + blocks_ahead) };
-        say(format!("The members approve a switch to {protocol} at height {}.", switch.height));
-        self.client.schedule_switch(switch.clone(), &newest).await?;
+        let switch = self.schedule_switch().await?;
+        let protocol = &switch.protocol;
+        say(format!("The members have approved a switch to {protocol} at height {}.", switch.height));
         let Ok(Some(epoch)) = timeout(PATIENCE, self.client.await_switch(&switch)).await.unwrap_or(Ok(None))
         else {
             return Err(Failure::refused("stalled", "the switch did not take effect"));
@@ -148,6 +143,21 @@ impl Demo {
         self.processes.wait_ready(&self.client, PATIENCE).await?;
         say(format!("Validator {leader} has caught up across the switch, and votes again."));
         Ok((leader, epoch.first_height))
+    }
+
+    /// A motion that the chain overtakes is refused and has no effect, so this aims further until one holds.
+    async fn schedule_switch(&self) -> Result<Switch, Error> {
+        let ((protocol, model), mut seconds_ahead) = (self.protocols[1], 1);
+        loop {
+            let newest = self.client.latest_header().await?;
+            let blocks_per_second = newest.height.0 / SWITCH_AT.as_secs() + 1;
+            let height = Height(newest.height.0 + blocks_per_second * seconds_ahead);
+            let switch = Switch { protocol: protocol.into(), model, height };
+            match self.client.schedule_switch(switch.clone(), &newest).await {
+                Err(Error::Rejected { outcome: Outcome::HeightPassed }) => seconds_ahead *= 4,
+                result => return result.map(|_| switch),
+            }
+        }
     }
 
     async fn leader_other_than(&self, dead: Option<ValidatorId>) -> Result<ValidatorId, Failure> {
@@ -194,7 +204,7 @@ async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant) {
     }
 }
 
-impl Outcome {
+impl Recap {
     fn text(&self) -> String {
         let Self { validators, protocols: [first, second], bench, audit, .. } = self;
         let Summary { sent, settled, wrong, longest_gap_ms, .. } = bench;
