@@ -8,7 +8,7 @@ use switchyard_types::*;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::pool::Pool;
-use crate::tree::{Node, Tree};
+use crate::tree::{Node, Tree, Want};
 use crate::wire::{FETCH_BYTES_MAX, Message, Position, Request};
 use crate::{Map, ms};
 
@@ -84,11 +84,18 @@ impl Fetcher {
         }
     }
 
-    /// Final proposals come by catch-up instead, since peers no longer have them in memory.
+    /// A proposal that an honest peer has committed comes by catch-up instead, as it has left their memory.
+    /// Being final is not enough: this validator may be the only one to hold the certificate.
     fn fetch_proposals(&mut self, context: &mut Fetching) -> bool {
-        let Fetching { now, tree, .. } = *context;
+        let Fetching { now, epoch, tree, .. } = *context;
         self.proposals.retain(|id, _| tree.wants.contains_key(id));
-        for (&proposal, _) in tree.wants.iter().filter(|(_, want)| !want.is_final).take(8) {
+        if tree.wants.is_empty() {
+            return false;
+        }
+        let committed = context.peers.network_position(now);
+        let is_in_memory =
+            |want: &Want| !want.is_final || (epoch, want.sequence) > (committed.epoch, committed.sequence);
+        for (&proposal, _) in tree.wants.iter().filter(|(_, want)| is_in_memory(want)).take(8) {
             let next = self.proposals.entry(proposal).or_insert(now + grace(context.peers) / 2);
             if now < *next {
                 continue;
@@ -103,7 +110,7 @@ impl Fetcher {
                 }
             }
         }
-        !tree.wants.is_empty()
+        true
     }
 
     /// False once no peer has room for another request.

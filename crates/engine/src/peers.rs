@@ -159,7 +159,7 @@ impl Peers {
         let enough = measured >= self.committee.quorum(FaultModel::Crash);
         let reach = ranked(live().filter_map(|peer| peer.distance), quorum).filter(|_| enough);
         self.clock_offset_us = self.network_offset_us();
-        self.network_height = self.claimed_height(now);
+        self.network_height = self.claimed(now, |position| position.height);
         self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
         let me = &mut self.peers[self.me.index()];
         (me.reach, me.voting) = (reach, voting);
@@ -282,11 +282,16 @@ impl Peers {
         self.network_height
     }
 
-    fn claimed_height(&self, now: Time) -> Height {
+    /// The position that enough live peers claim for one of them to be honest.
+    pub fn network_position(&self, now: Time) -> Position {
+        self.claimed(now, |position| position)
+    }
+
+    fn claimed<T: Ord + Copy + Default>(&self, now: Time, part: impl Fn(Position) -> T) -> T {
         let live = self.others().filter(|&v| self.is_live(now, v));
-        let mut heights: Vec<_> = live.map(|v| self[v].position.height).collect();
-        heights.sort_unstable();
-        heights.iter().rev().nth(self.committee.liars_max()).copied().unwrap_or_default()
+        let mut claims: Vec<_> = live.map(|v| part(self[v].position)).collect();
+        claims.sort_unstable();
+        claims.iter().rev().nth(self.committee.liars_max()).copied().unwrap_or_default()
     }
 
     pub fn status(&self, now: Time, validator: ValidatorId) -> PeerStatus {
