@@ -47,6 +47,7 @@ struct Totals {
     failed: AtomicU64,
     blocks: AtomicU64,
     epochs: AtomicU64,
+    downloads: AtomicU64,
     simulated_us: AtomicU64,
 }
 
@@ -68,11 +69,11 @@ fn main() -> ExitCode {
             scope.spawn(|| work(&args, &totals));
         }
     });
-    let [passed, failed, blocks, epochs, simulated_us] =
-        [totals.passed, totals.failed, totals.blocks, totals.epochs, totals.simulated_us]
+    let [passed, failed, blocks, epochs, downloads, simulated_us] =
+        [totals.passed, totals.failed, totals.blocks, totals.epochs, totals.downloads, totals.simulated_us]
             .map(AtomicU64::into_inner);
     println!(
-        "{passed} passed, {failed} failed in {:.1} s: {blocks} blocks, {epochs} epochs, {} s simulated",
+        "{passed} passed, {failed} failed in {:.1} s: {blocks} blocks, {epochs} epochs, {downloads} downloads, {} s simulated",
         began.elapsed().as_secs_f64(),
         simulated_us / 1_000_000,
     );
@@ -113,6 +114,7 @@ fn run_one(args: &Args, plan: &Plan, totals: &Totals) {
     totals.passed.fetch_add(1, Relaxed);
     totals.blocks.fetch_add(cluster.newest().height.0, Relaxed);
     totals.epochs.fetch_add(cluster.epoch().config.number.0, Relaxed);
+    totals.downloads.fetch_add(cluster.machines.iter().map(|machine| machine.downloads).sum(), Relaxed);
     totals.simulated_us.fetch_add(cluster.now().0, Relaxed);
 }
 

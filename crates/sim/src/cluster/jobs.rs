@@ -5,7 +5,9 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use switchyard_engine::budget::CAP_BYTES_DEFAULT;
-use switchyard_engine::{EngineStatus, Input, Output, Phase};
+use switchyard_engine::wire::Lane;
+use switchyard_engine::{EngineStatus, Input, Output, Phase, Recipient};
+use switchyard_replica::DownloadInput;
 use switchyard_types::*;
 
 use super::{Cluster, Job, MachineId};
@@ -20,7 +22,7 @@ impl Cluster {
     pub(super) fn run_job(&mut self, machine: MachineId, job: Job) {
         let hung_until = self.machines[machine].disk_hung_until;
         match job {
-            Job::Log | Job::Chores | Job::Serve { .. } if self.now() < hung_until => {
+            Job::Log | Job::Chores | Job::Download(_) | Job::Serve { .. } if self.now() < hung_until => {
                 self.schedule(machine, hung_until.min(self.now() + TICK / 10), job);
             }
             Job::Wake => self.run_engine(machine),
@@ -34,6 +36,7 @@ impl Cluster {
             Job::Ledger => self.run_ledger(machine),
             Job::Log => self.run_log(machine),
             Job::Chores => self.run_chores(machine),
+            Job::Download(input) => self.run_download(machine, input),
             Job::Check { job, batches } => {
                 let verdicts = Batch::check_all(&self.network_id, &batches);
                 self.give(machine, Input::Checked { job, verdicts });
@@ -107,7 +110,12 @@ impl Cluster {
                 );
             }
             Output::ReadSettled { token, height } => self.settle_reads(machine, token, height),
-            Output::WantSnapshot { .. } | Output::Snapshot { .. } => {}
+            Output::WantSnapshot { peers } => {
+                self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
+            }
+            Output::Snapshot { peer, bytes } => {
+                self.start_job(machine, Job::Download(DownloadInput::Reply { peer, bytes }))
+            }
             Output::Halt(halt) => {
                 if self.is_honest(machine) {
                     self.enforce(machine, Err(Violation::Halted { reason: halt.to_string() }));
@@ -175,8 +183,30 @@ impl Cluster {
                 let next =
                     process.true_time(next).max(now + WAKE_GAP_MIN) + self.dice.tail(self.setup.job_max);
                 self.schedule(machine, next, Job::Chores);
+                self.follow_up_download(machine);
             }
             Err(error) => self.disk_failed(machine, error.to_string()),
+        }
+    }
+
+    fn run_download(&mut self, machine: MachineId, input: DownloadInput) {
+        let now = self.now();
+        let process = self.process(machine);
+        match process.chores.download(process.clock(now), input) {
+            Ok(()) => self.follow_up_download(machine),
+            Err(error) => self.disk_failed(machine, error.to_string()),
+        }
+    }
+
+    fn follow_up_download(&mut self, machine: MachineId) {
+        for (peer, frame) in self.process(machine).chores.take_frames() {
+            self.send(machine, Recipient::One(peer), Lane::Votes, frame);
+        }
+        if self.process(machine).chores.must_reopen() {
+            self.log(Detail::Events, format_args!("{machine} has downloaded a snapshot"));
+            self.machines[machine].downloads += 1;
+            self.machines[machine].process = None;
+            self.restart(machine);
         }
     }
 

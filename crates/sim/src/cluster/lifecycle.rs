@@ -103,7 +103,7 @@ impl Cluster {
             segment_bytes: self.setup.segment_bytes,
             snapshot_every_transfers: self.setup.snapshot_every_transfers,
             retain: self.setup.retain,
-            snapshot_period: Duration::from_secs(1),
+            snapshot_period: self.setup.snapshot_period,
         };
         let accounts = || self.machines[machine].opening_accounts.iter().copied();
         switchyard_replica::open(&self.disks(machine), &self.genesis, accounts, &protocols, settings)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use switchyard_engine::wire::Request;
 use switchyard_engine::{Engine, Input, LedgerJob};
-use switchyard_replica::{Chores, Executor, MemoryDisk, Reader, Writer};
+use switchyard_replica::{Chores, DownloadInput, Executor, MemoryDisk, Reader, Writer};
 use switchyard_types::*;
 
 use crate::check::Saved;
@@ -31,6 +31,8 @@ pub struct Machine {
     pub ignores_locks: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,
+    /// How many snapshots it has taken from its peers.
+    pub downloads: u64,
     pub(super) process: Option<Process>,
     /// Counts its starts, so that a dead process's jobs die with it.
     pub(super) life: u64,
@@ -82,6 +84,7 @@ pub(super) enum Job {
     Ledger,
     Log,
     Chores,
+    Download(DownloadInput),
     Check {
         job: u64,
         batches: Vec<Batch>,
@@ -120,6 +123,7 @@ impl Machine {
             vouched: false,
             ignores_locks: false,
             failure: None,
+            downloads: 0,
             process: None,
             life: 0,
             saved: Saved::default(),

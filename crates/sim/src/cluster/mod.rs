@@ -38,6 +38,7 @@ pub struct Setup {
     /// The longest that a sync, an execution or a signature check takes.
     pub job_max: Duration,
     pub segment_bytes: u32,
+    pub snapshot_period: Duration,
     pub snapshot_every_transfers: u64,
     /// How long history is kept, if not for ever.
     pub retain: Option<Duration>,
@@ -52,6 +53,7 @@ impl Setup {
             delay_max: Duration::from_millis(20),
             job_max: Duration::from_millis(4),
             segment_bytes: 32 << 10,
+            snapshot_period: Duration::from_secs(1),
             snapshot_every_transfers: 25,
             retain: None,
         }

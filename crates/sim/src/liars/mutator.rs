@@ -47,6 +47,9 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
             3 => heartbeat.reach_us = pen.dice.pick(&[0, u32::MAX]),
             _ => mutate_position(pen.dice, &mut heartbeat.position),
         },
+        Message::Snapshot(bytes) | Message::Request(Request::Snapshot(bytes)) => {
+            mutate_bytes(pen.dice, bytes)
+        }
         Message::Report(report) => mutate_position(pen.dice, &mut report.position),
         Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
         Message::FetchProposal { after, .. } | Message::Request(Request::Stretch { after, .. }) => {

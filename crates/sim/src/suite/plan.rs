@@ -48,35 +48,23 @@ impl Plan {
         let (first, second) =
             (names[case % names.len()], (case / names.len()).checked_sub(1).map(|i| names[i]));
         let usual = dice.pick(&[4, 4, 4, 5, 5, 6, 7]);
-        let validators = validators.unwrap_or(if seed % FULL_SIZE_EVERY == FULL_SIZE_EVERY - 1 {
-            FULL_SIZE
-        } else {
-            usual
-        });
+        let drawn = if seed % FULL_SIZE_EVERY == FULL_SIZE_EVERY - 1 { FULL_SIZE } else { usual };
+        let validators = validators.unwrap_or(drawn);
         let muted_percent = dice.pick(&[0, 0, 0, 40, 70]);
-        let mut millis = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
         // Muted rounds end by timeout, so few fit in a second.
-        let turmoil = millis(if muted_percent > 0 { &[8_000, 16_000] } else { &[2_000, 4_000, 8_000] });
-        let setup = Setup {
-            seed,
-            delay_max: millis(&[2, 20, 20, 100]),
-            job_max: millis(&[1, 4, 40]),
-            ..Setup::new(first, validators)
-        };
-        let kinds = Fault::ALL.len();
+        let turmoil =
+            millis(&mut dice, if muted_percent > 0 { &[8_000, 16_000] } else { &[2_000, 4_000, 8_000] });
+        let kinds = dice.pick(&[1, 2, 3, 5, Fault::ALL.len()]);
         let mut plan = Self {
-            setup,
-            muted_percent,
-            turmoil,
-            fault_gap: millis(&[200, 600, 2_000]),
-            fault_span: millis(&[500, 2_000, 5_000]),
-            load_gap: turmoil / dice.pick(&[5, 20, 50]),
+            setup: Setup { seed, ..machines(&mut dice, Setup::new(first, validators)) },
             switch: second.map(|second| (second, dice.up_to(turmoil / 2))),
             liars: Vec::new(),
-            faults: {
-                let count = dice.pick(&[1, 2, 3, 5, kinds]);
-                dice.sample(Fault::ALL, count)
-            },
+            faults: dice.sample(Fault::ALL, kinds),
+            muted_percent,
+            turmoil,
+            fault_gap: millis(&mut dice, &[200, 600, 2_000]),
+            fault_span: millis(&mut dice, &[500, 2_000, 5_000]),
+            load_gap: turmoil / dice.pick(&[5, 20, 50]),
         };
         if plan.model() == FaultModel::Byzantine && dice.percent(60) {
             plan.liars = liars(&mut dice, Committee::new(validators));
@@ -113,6 +101,23 @@ impl fmt::Display for Plan {
             self.setup.validators,
             self.liars.len()
         )
+    }
+}
+
+fn millis(dice: &mut Dice, choices: &[u64]) -> Duration {
+    Duration::from_millis(dice.pick(choices))
+}
+
+/// Segments, snapshots and history are tiny, so that a short run fills, takes and prunes them.
+fn machines(dice: &mut Dice, setup: Setup) -> Setup {
+    Setup {
+        delay_max: millis(dice, &[2, 20, 20, 100]),
+        job_max: millis(dice, &[1, 4, 40]),
+        segment_bytes: dice.pick(&[4 << 10, 32 << 10]),
+        snapshot_period: millis(dice, &[200, 1_000]),
+        snapshot_every_transfers: dice.pick(&[1, 25]),
+        retain: dice.percent(40).then(|| millis(dice, &[0, 1_000])),
+        ..setup
     }
 }
 

@@ -4,6 +4,18 @@ use switchyard_engine::wire::{Message, Position};
 
 use crate::fixture::*;
 
+/// Machine 3 alone hears a quorum of seals, for a proposal that it has never seen.
+#[test]
+fn the_only_holder_of_a_certificate_fetches_its_proposal() {
+    on_byzantine_protocols(4, |cluster| {
+        let leader = cluster.leader().unwrap();
+        cluster.impose(Rule::one_way(&[leader], &[3], Effect::Lose).only(&[Topic::Proposal]));
+        cluster.impose(Rule::one_way(&[0, 1, 2], &[3], Effect::Lose).only(&[Topic::Vote, Topic::Note]));
+        cluster.impose(Rule::one_way(&[0, 1, 2], &[0, 1, 2], Effect::Lose).only(&[Topic::Seal]));
+        cluster.settle(1, &[3], millis(300));
+    });
+}
+
 #[test]
 fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
     on_byzantine_protocols(7, |cluster| {
@@ -74,4 +86,25 @@ fn validators_with_different_restarts_and_snapshots_compute_the_same_state() {
         cluster.set_load(None);
         all_settle(cluster, &[0, 1, 2, 3]);
     });
+}
+
+#[test]
+fn a_wiped_validator_gets_a_true_snapshot_among_liars_that_alter_theirs() {
+    for protocol in ["pbft", "hotstuff"] {
+        let setup = Setup { retain: Some(seconds(1)), segment_bytes: 4 << 10, ..Setup::new(protocol, 7) };
+        run(setup, |cluster| {
+            cluster.wipe_data(6);
+            cluster.set_load(Some(millis(50)));
+            cluster.run_for(seconds(4));
+            let lies = [0, 1].map(|liar| {
+                lie_with(cluster, liar, |pen, truth| {
+                    matches!(truth, Message::Snapshot(_)).then(|| vec![liars::mutate(pen, truth)])
+                })
+            });
+            cluster.restart(6);
+            cluster.expect_voting(&[6], seconds(15));
+            assert!(cluster.machines[6].downloads > 0 && lies.iter().any(|count| count.get() > 0));
+            cluster.settle(6, &cluster.honest(), SOON);
+        });
+    }
 }
