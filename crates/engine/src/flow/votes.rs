@@ -178,7 +178,8 @@ impl Core {
                 if self.epoch.own_votes.is_empty() {
                     self.postpone_vote_repeat();
                 }
-                if !self.epoch.own_votes.contains(&vote) {
+                let is_open = vote.statement.slot.sequence > self.epoch.tree.anchor.sequence;
+                if is_open && !self.epoch.own_votes.contains(&vote) {
                     self.epoch.own_votes.push_back(vote);
                 }
                 if self.epoch.own_votes.len() > OWN_VOTES_MAX {
