@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_engine::Input;
-use switchyard_types::limits::{BLOCK_TRANSFERS_MAX, ID_LATE_MAX};
+use switchyard_types::limits::*;
 use switchyard_types::*;
 
 use super::{ACCOUNTS, Cluster, Event, MachineId, OPENING_BALANCE, protocol};
@@ -79,12 +79,21 @@ impl Cluster {
 
     /// Signs transfers of which some overdraw, name no account or move nothing.
     pub fn payment(&mut self, transfers: usize) -> Submission {
+        self.payment_with_reference(transfers, "")
+    }
+
+    /// Nearly fills a batch.
+    pub fn largest_payment(&mut self) -> Submission {
+        self.payment_with_reference(SUBMISSION_TRANSFERS_MAX, &"r".repeat(REFERENCE_BYTES_MAX))
+    }
+
+    fn payment_with_reference(&mut self, transfers: usize, reference: &str) -> Submission {
         let from = self.dice.below(ACCOUNTS as usize);
         let transfer = |_| Transfer {
             from: AccountId(from as u32),
             to: AccountId(self.dice.below(ACCOUNTS as usize + 1) as u32),
             amount: self.dice.below(OPENING_BALANCE as usize / 2) as u64,
-            reference: String::new(),
+            reference: reference.into(),
         };
         let action = Action::Transfers((0..transfers).map(transfer).collect());
         self.sign(&self.clients.account_keys[from].clone(), action)

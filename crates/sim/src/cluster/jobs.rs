@@ -69,7 +69,12 @@ impl Cluster {
         }
         let (clock, mut outputs) = (process.clock(now), Vec::new());
         let stepped = panic::catch_unwind(AssertUnwindSafe(|| {
-            process.inbox.drain(..).for_each(|input| process.engine.handle(clock, input));
+            for input in process.inbox.drain(..) {
+                if let Input::Submit(batch) = &input {
+                    process.own_batches.insert(batch.id());
+                }
+                process.engine.handle(clock, input);
+            }
             process.engine.flush(clock, &mut outputs);
         }));
         match stepped {
@@ -104,6 +109,7 @@ impl Cluster {
             }
             Output::Committed(commit) => self.committed(machine, &commit),
             Output::Dropped { batch, reason, .. } => {
+                self.process(machine).own_batches.remove(&batch);
                 self.log(
                     Detail::Events,
                     format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)),
@@ -131,6 +137,11 @@ impl Cluster {
         let source = &self.machines[machine];
         let verdict = self.witness.saw_commit(source.validator, &source.saved, commit);
         self.enforce(machine, verdict);
+        for Step { batches, execution, .. } in &commit.steps {
+            for batch in &batches[..execution.batches_used as usize] {
+                self.process(machine).own_batches.remove(&batch.id());
+            }
+        }
         let Some(last) = commit.headers().next_back() else { return };
         self.process(machine).height = last.height;
         if let Some(next) = &last.next_epoch {
@@ -205,6 +216,8 @@ impl Cluster {
         if self.process(machine).chores.must_reopen() {
             self.log(Detail::Events, format_args!("{machine} has downloaded a snapshot"));
             self.machines[machine].downloads += 1;
+            // The node starts a new engine within the same process, so it knows that the disk is current.
+            self.machines[machine].vouched = self.process(machine).vouched || self.is_voting(machine);
             self.machines[machine].process = None;
             self.restart(machine);
         }

@@ -33,6 +33,8 @@ impl Cluster {
         self.machines[machine].failure = None;
         self.machines[machine].life += 1;
         self.machines[machine].process = Some(Process {
+            vouched: self.machines[machine].vouched,
+            own_batches: Default::default(),
             engine: Engine::new(Time(0), self.config(machine), recovered),
             executor,
             writer,

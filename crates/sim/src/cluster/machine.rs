@@ -1,6 +1,6 @@
 //! One machine, and the validator process that may be running on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use switchyard_engine::wire::Request;
@@ -56,6 +56,9 @@ pub(super) struct Process {
     pub chores: Chores,
     /// Its monotonic clock starts here.
     pub started: Time,
+    pub vouched: bool,
+    /// Submitted, and neither committed nor dropped yet.
+    pub own_batches: BTreeSet<BatchId>,
     pub paused_since: Option<Time>,
     pub inbox: Vec<Input>,
     /// The earliest [`Job::Wake`] on the agenda.

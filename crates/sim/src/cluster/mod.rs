@@ -195,6 +195,11 @@ impl Cluster {
         self.machines[machine].process.as_ref().is_some_and(|process| process.engine.intake().is_ok())
     }
 
+    /// Whether a batch submitted to the machine's running process is still neither committed nor dropped.
+    pub fn owes_answer(&self, machine: MachineId) -> bool {
+        self.machines[machine].process.as_ref().is_some_and(|process| !process.own_batches.is_empty())
+    }
+
     /// How far the machine's running process has committed.
     pub fn height(&self, machine: MachineId) -> Option<Height> {
         self.machines[machine].process.as_ref().map(|process| process.height)

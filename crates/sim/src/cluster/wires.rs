@@ -24,7 +24,7 @@ impl Cluster {
         if frame.len() > lane.frame_bytes_max() {
             self.enforce(machine, Err(Violation::OversizeFrame { bytes: frame.len() }));
         }
-        self.overheard.saw_sent(validator, &message);
+        self.overheard.saw_sent(self.agenda.now(), validator, &message);
         for peer in self.genesis.committee().validators() {
             let addressed = to == Recipient::One(peer) || to == Recipient::Others && peer != validator;
             if !addressed || self.process(machine).links[peer.index()] == 0 {

@@ -17,10 +17,15 @@ pub struct Overheard {
     pub leader: (EpochNumber, Round, ValidatorId),
     /// The highest last block of an epoch that any validator has saved, final or not.
     pub closing: Height,
+    /// When a vote or a seal was last sent.
+    pub last_vote: Time,
 }
 
 impl Overheard {
-    pub(crate) fn saw_sent(&mut self, sender: ValidatorId, message: &Message) {
+    pub(crate) fn saw_sent(&mut self, now: Time, sender: ValidatorId, message: &Message) {
+        if let Message::Vote { .. } = message {
+            self.last_vote = now;
+        }
         if let Message::Note { epoch, note, .. } = message
             && let Some(proposal) = note.proposals.first().filter(|proposal| proposal.proposer == sender)
             && (*epoch, proposal.round) > (self.leader.0, self.leader.1)

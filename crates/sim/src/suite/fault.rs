@@ -7,6 +7,9 @@ use crate::*;
 
 /// Long enough for the mark file to catch up with the log.
 const MARK_LAG_MAX: Duration = Duration::from_millis(600);
+const RUSH_GAP: Duration = Duration::from_millis(5);
+const RUSH_SPAN_MAX: Duration = Duration::from_millis(150);
+const GLUT_BATCHES: usize = 80;
 const SKEW_SMALL_US: usize = 300_000;
 const SKEWS_LARGE_US: [i64; 4] = [-3_600_000_000, -10_000_000, 10_000_000, 3_600_000_000];
 const MUFFLED: [&[Topic]; 8] = [
@@ -44,12 +47,17 @@ pub enum Fault {
     Restore,
     FlipByte,
     Skew,
+    /// Payments come fast enough to fill the pipeline.
+    Rush,
+    /// One validator is given more large batches than its buffers hold. Slow, so not among [`Self::ALL`].
+    Glut,
 }
 
 /// What is left to do of a fault.
 pub(super) enum Sequel {
     Lift(RuleId),
     Calm,
+    UsualLoad,
     Revive(MachineId),
     CutPower(MachineId),
     /// The machine stands still until its mark is written, and is then harmed. A disk that loses what its
@@ -65,7 +73,7 @@ pub(super) enum Sequel {
 pub(super) type Sequels = Vec<(Duration, Sequel)>;
 
 impl Fault {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Weather,
         Self::Isolate,
         Self::Partition,
@@ -83,6 +91,7 @@ impl Fault {
         Self::Restore,
         Self::FlipByte,
         Self::Skew,
+        Self::Rush,
     ];
 
     pub(super) fn strike(
@@ -102,6 +111,11 @@ impl Fault {
                 cluster.set_weather(weather);
                 return vec![(span, Sequel::Calm)];
             }
+            Self::Rush => {
+                cluster.set_load(Some(RUSH_GAP));
+                return vec![(span.min(RUSH_SPAN_MAX), Sequel::UsualLoad)];
+            }
+            Self::Glut => glut(cluster, victim),
             Self::Blackout => return blackout(cluster, span),
             Self::TornWrite => {
                 let operations = cluster.dice.below(8) as u64;
@@ -143,6 +157,7 @@ impl Sequel {
         match self {
             Self::Lift(rule) => cluster.lift(rule),
             Self::Calm => cluster.set_weather(Weather::default()),
+            Self::UsualLoad => cluster.set_load(Some(plan.load_gap)),
             Self::Revive(machine) => cluster.revive(machine),
             Self::CutPower(machine) => cluster.cut_power(machine),
             Self::Still(machine, backup) => {
@@ -188,6 +203,13 @@ fn blackout(cluster: &mut Cluster, span: Duration) -> Sequels {
         (cluster.dice.up_to(span), Sequel::Revive(machine))
     };
     everyone.into_iter().map(go_dark).collect()
+}
+
+fn glut(cluster: &mut Cluster, machine: MachineId) {
+    for _ in 0..GLUT_BATCHES {
+        let payment = cluster.largest_payment();
+        cluster.submit(machine, &payment);
+    }
 }
 
 fn wipe(cluster: &mut Cluster, machine: MachineId) {

@@ -16,6 +16,8 @@ use crate::*;
 
 /// How long a healed network has for each thing that is demanded of it.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Longer than any validator waits to repeat a vote.
+const REST: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Panics if a promise is broken. Returns the network as the run leaves it.
@@ -37,6 +39,7 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     cluster.everyone().into_iter().for_each(|machine| cluster.revive(machine));
     let honest = cluster.honest();
     demand_progress(&mut cluster, &honest);
+    demand_rest(&mut cluster, &honest);
     cluster.audit();
     cluster
 }
@@ -89,4 +92,14 @@ fn demand_switch(cluster: &mut Cluster, quorum: &[MachineId], operators: &mut Op
         operators.act(cluster, Some(quorum[0]));
         cluster.run_for(POLL);
     }
+}
+
+/// Every batch is answered, and once the liars are gone an idle network stops voting.
+fn demand_rest(cluster: &mut Cluster, honest: &[MachineId]) {
+    let answered = |cluster: &Cluster| !honest.iter().any(|&machine| cluster.owes_answer(machine));
+    cluster.expect("every batch is committed or dropped", PATIENCE, answered);
+    cluster.others(honest).into_iter().for_each(|liar| cluster.kill(liar));
+    cluster.expect("the network comes to rest", PATIENCE, |cluster| {
+        cluster.now() - cluster.overheard.last_vote > REST
+    });
 }

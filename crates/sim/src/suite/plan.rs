@@ -12,6 +12,7 @@ use crate::*;
 /// One seed in this many runs a network of the full size. It is prime, so those seeds cover every pair.
 const FULL_SIZE_EVERY: u64 = 499;
 const FULL_SIZE: usize = 49;
+const GLUT_PERCENT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -66,6 +67,10 @@ impl Plan {
             fault_span: millis(&mut dice, &[500, 2_000, 5_000]),
             load_gap: turmoil / dice.pick(&[5, 20, 50]),
         };
+        if dice.percent(GLUT_PERCENT) {
+            plan.faults.push(Fault::Glut);
+            plan.fault_gap = plan.fault_gap.max(turmoil / 8);
+        }
         if plan.model() == FaultModel::Byzantine && dice.percent(60) {
             plan.liars = liars(&mut dice, Committee::new(validators));
         }
