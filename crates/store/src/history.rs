@@ -18,8 +18,10 @@ pub(crate) struct Cursor {
     history: History,
     pub reader: Reader,
     entries: std::vec::IntoIter<IndexEntry>,
-    /// The segment to load next.
-    next: Option<u32>,
+    /// The segment that the entries are from.
+    segment: u32,
+    /// It was closed when they were loaded, so another follows.
+    is_closed: bool,
     /// Commits are missing between this segment and the next.
     gap_ahead: bool,
 }
@@ -152,15 +154,10 @@ impl History {
         first: Segment,
         reached: impl Fn(&Reach) -> bool,
     ) -> Result<Cursor, ReadError> {
-        let reader = Reader::new(&self.0.disk);
-        let mut cursor = Cursor {
-            history: self.clone(),
-            reader,
-            entries: Default::default(),
-            next: None,
-            gap_ahead: false,
-        };
-        let segment = self.explain(first.number, self.last_short_of(first, &mut cursor.reader, &reached))?;
+        let (history, reader, entries) = (self.clone(), Reader::new(&self.0.disk), Default::default());
+        let mut cursor =
+            Cursor { history, reader, entries, segment: first.number, is_closed: false, gap_ahead: false };
+        let segment = cursor.read(|reader| self.last_short_of(first, reader, &reached))?;
         cursor.load(segment.number, reached)?;
         Ok(cursor)
     }
@@ -186,14 +183,6 @@ impl History {
         }
         Ok(low)
     }
-
-    /// A read of `segment` that fails because it was pruned meanwhile has found no damage.
-    fn explain<T>(&self, segment: u32, result: Result<T, StoreError>) -> Result<T, ReadError> {
-        result.map_err(|error| {
-            let pruned = segment < self.0.view.lock().first.number;
-            if pruned { ReadError::Pruned { oldest: self.oldest() } } else { error.into() }
-        })
-    }
 }
 
 impl Cursor {
@@ -203,7 +192,7 @@ impl Cursor {
         let view = self.history.0.view.lock();
         let current = (view.current.number == segment).then(|| rest(&view.index));
         drop(view);
-        self.next = current.is_none().then_some(segment + 1);
+        (self.segment, self.is_closed) = (segment, current.is_none());
         let entries = if let Some(entries) = current {
             entries
         } else {
@@ -217,11 +206,11 @@ impl Cursor {
 
     /// A gap gives `Pruned` once, and the next call goes on after it.
     pub fn next(&mut self) -> Result<Option<IndexEntry>, ReadError> {
-        while let (0, Some(segment)) = (self.entries.len(), self.next) {
+        while self.entries.len() == 0 && self.is_closed {
             if std::mem::take(&mut self.gap_ahead) {
                 return Err(ReadError::Pruned { oldest: self.history.oldest() });
             }
-            self.load(segment, |_| true)?;
+            self.load(self.segment + 1, |_| true)?;
         }
         Ok(self.entries.next())
     }
@@ -241,10 +230,14 @@ impl Cursor {
         self.next()?.map(|entry| self.read(|reader| reader.stored_commit(entry.span))).transpose()
     }
 
+    /// A read that fails because the segment was pruned meanwhile has found no damage.
     pub fn read<T>(
         &mut self,
         read: impl FnOnce(&mut Reader) -> Result<T, StoreError>,
     ) -> Result<T, ReadError> {
-        self.history.explain(self.next.map_or(u32::MAX, |next| next - 1), read(&mut self.reader))
+        read(&mut self.reader).map_err(|error| {
+            let is_pruned = self.segment < self.history.0.view.lock().first.number;
+            if is_pruned { ReadError::Pruned { oldest: self.history.oldest() } } else { error.into() }
+        })
     }
 }

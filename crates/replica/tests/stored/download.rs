@@ -18,6 +18,8 @@ const SERVER: Settings = Settings { snapshot_period: Duration::from_secs(4), ..S
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The first byte of an ask for a piece.
 const ASK_PIECE: u8 = 1;
+/// The first byte of an offer.
+const REPLY_OFFER: u8 = 1;
 
 #[derive(Clone, Copy, Debug)]
 enum Manner {
@@ -27,6 +29,10 @@ enum Manner {
     Lossy,
     /// Changes a byte of every reply.
     Garbling,
+    /// Sends true pieces, and offers them under a certificate with a bad signature.
+    Uncertified,
+    /// Sends true pieces, and offers them with another proposal than the certified one.
+    Misplacing,
     /// Offers truly, and changes a byte of every piece.
     Forging,
     /// Offers truly, and sends no piece.
@@ -67,6 +73,12 @@ impl Peers {
             (Manner::Silent, _) | (Manner::Withholding, true) => return,
             (Manner::Lossy, _) if self.random.random_ratio(1, 20) => return,
             (Manner::Garbling, _) | (Manner::Forging, true) => bytes[spoilt] ^= 1,
+            (Manner::Uncertified, false) if bytes[0] == REPLY_OFFER => *bytes.last_mut().unwrap() ^= 1,
+            (Manner::Misplacing, false) if bytes[0] == REPLY_OFFER => {
+                let (kind, header, proposal, certificate): (u8, Header, ProposalContent, Certificate) =
+                    borsh::from_slice(&bytes).unwrap();
+                bytes = encode(&(kind, header, ProposalContent { round: Round(9), ..proposal }, certificate));
+            }
             (Manner::Trickling, true) => {
                 let queued = self.in_flight.iter().filter(|(_, sender, _)| *sender == peer);
                 due = queued.map(|(due, ..)| *due).fold(now, Time::max) + Duration::from_secs(1);
@@ -141,7 +153,7 @@ fn a_download_does_not_cure_amnesia() {
 #[test]
 fn one_honest_source_is_enough_among_any_liars() {
     use Manner::*;
-    for liar in [Silent, Garbling, Forging, Withholding, Trickling] {
+    for liar in [Silent, Garbling, Uncertified, Misplacing, Forging, Withholding, Trickling] {
         let beside = Peers::new(&[liar, liar, liar, Honest], &[]);
         let outbid = Peers::new(&[liar; 3], &[Honest]);
         for mut peers in [beside, outbid] {
@@ -161,10 +173,14 @@ fn lost_replies_and_a_slow_link_cost_only_time() {
 
 #[test]
 fn liars_alone_install_nothing() {
-    let mut peers = Peers::new(&[Manner::Garbling, Manner::Forging], &[Manner::Garbling, Manner::Forging]);
-    let (machine, mut process) = laggard();
-    assert!(!peers.serve(&mut process, 600).unwrap());
-    assert_eq!(machine.files(".snapshot"), [""; 0]);
+    use Manner::*;
+    let bad_pieces = Peers::new(&[Garbling, Forging], &[Garbling, Forging]);
+    let bad_offers = Peers::new(&[Uncertified, Misplacing], &[Uncertified, Misplacing]);
+    for mut peers in [bad_pieces, bad_offers] {
+        let (machine, mut process) = laggard();
+        assert!(!peers.serve(&mut process, 600).unwrap());
+        assert_eq!(machine.files(".snapshot"), [""; 0]);
+    }
 }
 
 #[test]

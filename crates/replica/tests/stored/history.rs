@@ -107,6 +107,16 @@ fn a_stretch_ends_at_the_first_certificate_past_its_limit() {
 }
 
 #[test]
+fn a_reader_that_pruning_overtakes_is_told_so() {
+    let chain = Chain::new(3, 100);
+    let mut machine = Machine::new(&chain, PRUNING);
+    let mut process = machine.run_to(8);
+    let mut commits = process.history().commits_from(Height(1));
+    machine.follow(&mut process, usize::MAX).unwrap();
+    assert!(matches!(commits.next(), Some(Err(ReadError::Pruned { .. }))));
+}
+
+#[test]
 fn a_reader_on_another_thread_follows_the_writer_through_pruning() {
     let chain = Chain::new(3, 200);
     let mut machine = Machine::new(&chain, PRUNING);
