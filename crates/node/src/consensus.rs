@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{Engine, Input, Output, Recipient};
 use switchyard_gateway::Gateway;
@@ -14,6 +13,7 @@ use crate::NodeError;
 use crate::clock::{Clock, wall_clock};
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::Recorder;
+use crate::relay::Relay;
 use crate::workers::Workers;
 
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,9 +26,10 @@ pub enum Ending {
     SnapshotInstalled,
 }
 
-pub struct Consensus<'a> {
+pub struct Consensus<'a, R> {
     pub clock: Clock,
     pub engine: Engine,
+    pub relay: &'a mut R,
     pub transport: Transport,
     pub gateway: Gateway,
     pub workers: &'a Workers,
@@ -36,7 +37,7 @@ pub struct Consensus<'a> {
     pub recorder: Recorder,
 }
 
-impl Consensus<'_> {
+impl<R: Relay> Consensus<'_, R> {
     /// It wakes at least for each snapshot of the monitor's, and so notices `signalled`.
     pub fn run(mut self, signalled: &AtomicBool) -> Result<Ending, NodeError> {
         let (mut letters, mut outputs) = (Vec::new(), Vec::new());
@@ -61,6 +62,7 @@ impl Consensus<'_> {
             }
             self.engine.flush(now, &mut outputs);
             outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
+            self.relay.turn(now, &self.engine, &mut self.transport);
             self.transport.flush();
             self.gateway.set_intake(self.engine.intake());
             self.record();
@@ -74,11 +76,14 @@ impl Consensus<'_> {
             std::thread::sleep(DISK_RETRY_INTERVAL);
             return Ok(());
         }
-        let latest = self.clock.time(self.recorder.deadline());
+        let latest = self.clock.time(self.recorder.deadline()).min(self.relay.deadline());
         let deadline = self.clock.instant(self.engine.deadline().min(latest));
         Ok(self.transport.poll(deadline, |event| {
             let input = match event {
-                Event::Frame { from, frame } => Input::Frame { from, frame: Bytes::copy_from_slice(frame) },
+                Event::Frame { from, frame } => match self.relay.receive(from, frame) {
+                    Some(frame) => Input::Frame { from, frame },
+                    None => return,
+                },
                 Event::Link { peer, up } => Input::Link { peer, up },
             };
             self.engine.handle(self.clock.now(), input);
@@ -94,7 +99,7 @@ impl Consensus<'_> {
 
     fn carry_out(&mut self, output: Output) -> Result<(), NodeError> {
         match output {
-            Output::Send { to, lane, frame } => self.transport.send(to, lane, &frame),
+            Output::Send { to, lane, frame } => self.relay.send(&mut self.transport, to, lane, &frame),
             Output::Check { job, batches } => self.workers.check(job, batches),
             Output::Ledger(job) => self.workers.run(job),
             Output::Write { records, ticket } => {

@@ -19,6 +19,7 @@ use crate::consensus::{Consensus, Ending};
 use crate::folder::{self, Tenancy};
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{self, Monitor, Recorder};
+use crate::relay::{Direct, Relay};
 use crate::workers::{Storage, Workers};
 use crate::{Config, NodeError};
 
@@ -28,12 +29,17 @@ const STOP_WAIT_MAX: Duration = Duration::from_secs(3);
 /// Runs a validator until SIGTERM, SIGINT or a failure. `vouched` is the operator's word that the disk is
 /// current. It logs to standard error.
 pub fn run(config_path: &Path, vouched: bool) -> Result<(), NodeError> {
-    let validator = Validator::load(Config::load(config_path)?, vouched)?;
+    run_with(Config::load(config_path)?, vouched, &mut Direct)
+}
+
+/// As [`run`], with `relay` between the engine and the links.
+pub fn run_with(config: Config, vouched: bool, relay: &mut impl Relay) -> Result<(), NodeError> {
+    let validator = Validator::load(config, vouched)?;
     let tenancy = Tenancy::claim(&validator.config)?;
     let _log = monitor::start_logging(validator.config.log_level);
     let result = std::thread::scope(|scope| {
         let consensus = std::thread::Builder::new().name("consensus".into());
-        let thread = consensus.spawn_scoped(scope, || validator.run(&tenancy.disks))?;
+        let thread = consensus.spawn_scoped(scope, || validator.run(&tenancy.disks, relay))?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     });
     if let Err(NodeError::Halted(Halt::Fork { epoch, certificates })) = &result {
@@ -79,7 +85,7 @@ impl Validator {
         })
     }
 
-    fn run(&self, disks: &Disks) -> Result<(), NodeError> {
+    fn run(&self, disks: &Disks, relay: &mut impl Relay) -> Result<(), NodeError> {
         let Self { config, genesis, .. } = self;
         let (network, version) = (genesis.id(), env!("CARGO_PKG_VERSION"));
         tracing::info!(validator = %config.validator, %network, name = genesis.name, version, "starting");
@@ -93,14 +99,14 @@ impl Validator {
         };
         let http_listener = listen("http", config.listen.http)?;
         let _server = monitor::serve(http_listener, premises.monitor.clone(), premises.signalled.clone())?;
-        while self.run_engine(&premises)? == Ending::SnapshotInstalled {
+        while self.run_engine(&premises, relay)? == Ending::SnapshotInstalled {
             tracing::info!("starting again from a snapshot of its peers'");
             premises.monitor.forget_snapshot();
         }
         Ok(())
     }
 
-    fn run_engine(&self, premises: &Premises) -> Result<Ending, NodeError> {
+    fn run_engine(&self, premises: &Premises, relay: &mut impl Relay) -> Result<Ending, NodeError> {
         let Premises { disks, peer_listener, api_listener, monitor, signalled } = premises;
         let Replica { recovered, executor, writer, reader, chores } = self.open_replica(disks)?;
         let transport = self.start_transport(peer_listener.try_clone()?, recovered.epochs.clone())?;
@@ -111,8 +117,9 @@ impl Validator {
         let workers = Workers::start(&self.genesis, verifiers, storage, mailbox.clone(), monitor.clone())?;
         let (clock, recorder) = (Clock::start(), Recorder::new(monitor.clone()));
         let engine = Engine::new(clock.now(), self.engine_config(), recovered);
-        let ending = Consensus { clock, engine, transport, gateway, workers: &workers, mailbox, recorder }
-            .run(signalled);
+        let ending =
+            Consensus { clock, engine, relay, transport, gateway, workers: &workers, mailbox, recorder }
+                .run(signalled);
         // No write of the old log's may be in flight when the disk is opened again.
         let patience =
             if matches!(ending, Ok(Ending::SnapshotInstalled)) { Duration::MAX } else { STOP_WAIT_MAX };

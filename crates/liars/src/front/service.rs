@@ -1,0 +1,94 @@
+//! Passes each call on, and spoils the answer.
+
+use std::sync::Arc;
+
+use switchyard_api::validator_server::Validator;
+use switchyard_api::*;
+use tokio_stream::StreamExt;
+use tonic::codegen::BoxStream;
+use tonic::transport::Channel;
+use tonic::{Request, Response, Status, Streaming};
+
+use super::cheat::Cheat;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub struct Front {
+    pub validator: ValidatorClient<Channel>,
+    pub cheat: Arc<Cheat>,
+}
+
+#[tonic::async_trait]
+impl Validator for Front {
+    type SubmitStreamStream = BoxStream<Answers>;
+    type FollowBlocksStream = BoxStream<BlockReply>;
+    type FollowCommitsStream = Streaming<CommitReply>;
+    type FollowMovementsStream = Streaming<Movements>;
+
+    async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
+        let truth = self.validator.clone().submit(request.into_inner()).await?.into_inner();
+        Ok(self.cheat.spoil_receipt(truth)?.into())
+    }
+
+    async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<BoxStream<Answers>> {
+        let submissions = request.into_inner().map_while(Result::ok);
+        let truth = self.validator.clone().submit_stream(submissions).await?.into_inner();
+        let cheat = self.cheat.clone();
+        let spoil = move |mut answers: Answers| {
+            answers.answers.iter_mut().for_each(|answer| cheat.spoil_answer(answer));
+            answers
+        };
+        Ok(Response::new(Box::pin(truth.map(move |answers| answers.map(&spoil)))))
+    }
+
+    /// A read of the latest state gets an older one with true proofs, or else wrong balances.
+    async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
+        let (mut request, mut validator) = (request.into_inner(), self.validator.clone());
+        let mut reply = validator.get_accounts(request.clone()).await?.into_inner();
+        if !self.cheat.lies_at(reply.height) {
+            return Ok(reply.into());
+        }
+        if request.height.is_none() && rand::random() {
+            request.height = Some(self.cheat.stale_height(reply.height));
+            return validator.get_accounts(request).await;
+        }
+        self.cheat.spoil_balances(&mut reply);
+        Ok(reply.into())
+    }
+
+    async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
+        let truth = self.validator.clone().get_block(request.into_inner()).await?;
+        Ok(truth.map(|block| self.cheat.spoil_block(block)))
+    }
+
+    async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
+        let truth = self.validator.clone().get_receipt(request.into_inner()).await?.into_inner();
+        Ok(self.cheat.spoil_receipt(truth)?.into())
+    }
+
+    async fn follow_blocks(&self, request: Request<Span>) -> Reply<BoxStream<BlockReply>> {
+        let truth = self.validator.clone().follow_blocks(request.into_inner()).await?.into_inner();
+        let cheat = self.cheat.clone();
+        Ok(Response::new(Box::pin(truth.map(move |block| Ok(cheat.spoil_block(block?))))))
+    }
+
+    async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
+        self.validator.clone().get_handoffs(request.into_inner()).await
+    }
+
+    async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
+        self.validator.clone().get_height_at(request.into_inner()).await
+    }
+
+    async fn get_status(&self, request: Request<StatusRequest>) -> Reply<StatusReply> {
+        self.validator.clone().get_status(request.into_inner()).await
+    }
+
+    async fn follow_commits(&self, request: Request<Span>) -> Reply<Streaming<CommitReply>> {
+        self.validator.clone().follow_commits(request.into_inner()).await
+    }
+
+    async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Streaming<Movements>> {
+        self.validator.clone().follow_movements(request.into_inner()).await
+    }
+}

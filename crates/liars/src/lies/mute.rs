@@ -1,0 +1,23 @@
+//! Looks healthy, and never proposes, votes or answers a request.
+
+use switchyard_engine::wire::Message;
+use switchyard_types::*;
+
+use super::Lie;
+use crate::pen::Pen;
+
+pub struct Mute;
+
+impl Lie for Mute {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
+        match &mut message {
+            Message::Heartbeat(heartbeat) => heartbeat.overdue.clear(),
+            Message::Batch(_)
+            | Message::Request(_)
+            | Message::FetchProposal { .. }
+            | Message::Hello { .. } => {}
+            _ => return,
+        }
+        pen.send(to, &message);
+    }
+}

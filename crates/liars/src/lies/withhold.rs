@@ -1,0 +1,28 @@
+//! Keeps its clients' batches from some validators, and answers no request for any batch.
+
+use switchyard_engine::wire::Message;
+use switchyard_types::*;
+
+use super::Lie;
+use crate::pen::Pen;
+
+#[derive(PartialEq)]
+pub enum Withhold {
+    /// So that the leader's proposals name what nobody else holds.
+    FromFollowers,
+    /// So that the leader looks like a censor.
+    FromLeader,
+}
+
+impl Lie for Withhold {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
+        let gets_it = |peer: &ValidatorId| {
+            !pen.cast.honest.contains(*peer) || (pen.leader == Some(*peer)) == (*self == Self::FromFollowers)
+        };
+        match message {
+            Message::Batch(_) => pen.send(&to.iter().copied().filter(gets_it).collect::<Vec<_>>(), &message),
+            Message::Fetched(_) => {}
+            _ => pen.send(to, &message),
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Where a program that embeds a validator can see its frames, or stand between it and its peers.
+
+use bytes::Bytes;
+use switchyard_engine::wire::Lane;
+use switchyard_engine::{Engine, Recipient};
+use switchyard_transport::Transport;
+use switchyard_types::{Time, ValidatorId};
+
+/// Runs on the consensus thread. By default it passes every frame on unchanged.
+pub trait Relay: Send {
+    /// What the engine gets of a peer's frame.
+    fn receive(&mut self, _from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
+        Some(Bytes::copy_from_slice(frame))
+    }
+
+    fn send(&mut self, transport: &mut Transport, to: Recipient, lane: Lane, frame: &Bytes) {
+        transport.send(to, lane, frame);
+    }
+
+    /// Follows each flush of the engine, and precedes the transport's.
+    fn turn(&mut self, _now: Time, _engine: &Engine, _transport: &mut Transport) {}
+
+    /// When it next wants a turn.
+    fn deadline(&self) -> Time {
+        Time(u64::MAX)
+    }
+}
+
+pub(crate) struct Direct;
+
+impl Relay for Direct {}
