@@ -182,7 +182,7 @@ impl Core {
         let EpochState { tree, sealed, seals_wanted, own_votes, .. } = &mut self.epoch;
         sealed.retain(|(id, _)| tree.get(*id).is_some());
         seals_wanted.retain(|id, _| tree.get(*id).is_some() || tree.wants.contains_key(id));
-        own_votes.retain(|vote| vote.statement.slot.sequence > tree.anchor.sequence);
+        own_votes.retain(|vote| tree.get(vote.statement.subject).is_some());
     }
 
     /// The highest block that this validator has sealed and that may be, or may become, certified.

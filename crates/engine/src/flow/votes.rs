@@ -178,7 +178,7 @@ impl Core {
                 if self.epoch.own_votes.is_empty() {
                     self.postpone_vote_repeat();
                 }
-                let is_open = vote.statement.slot.sequence > self.epoch.tree.anchor.sequence;
+                let is_open = self.epoch.tree.get(vote.statement.subject).is_some();
                 if is_open && !self.epoch.own_votes.contains(&vote) {
                     self.epoch.own_votes.push_back(vote);
                 }
