@@ -12,6 +12,9 @@ use clap::Parser;
 use switchyard_sim::suite::{self, Plan};
 use switchyard_sim::{Detail, Trace};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_EVERY: u64 = 5_000;
 
 /// Simulates a network under faults for each seed, and checks every promise.

@@ -14,7 +14,7 @@ use crate::{Detail, Violation};
 const TURN: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// Of the background load: submissions so large that two in one proposal make two blocks.
-const LARGE_PERCENT: u32 = 2;
+const LARGE_PERCENT: u32 = 1;
 
 /// A read of the latest state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +33,7 @@ pub(super) struct Clients {
     load: Option<(Duration, Time)>,
     /// Each with the time of its next try.
     retries: Vec<(Time, Submission)>,
+    bytes_signed: usize,
     reads: u64,
     answers: BTreeMap<Read, Answer>,
 }
@@ -41,7 +42,15 @@ impl Clients {
     pub fn new(keys: TestNetwork) -> Self {
         let account_keys =
             (0..ACCOUNTS).map(|account| keys.key(TestKey::Account(AccountId(account)))).collect();
-        Self { keys, account_keys, load: None, retries: Vec::new(), reads: 0, answers: BTreeMap::new() }
+        Self {
+            keys,
+            account_keys,
+            load: None,
+            retries: Vec::new(),
+            bytes_signed: 0,
+            reads: 0,
+            answers: BTreeMap::new(),
+        }
     }
 }
 
@@ -135,6 +144,10 @@ impl Cluster {
         self.clients.retries.push((self.now(), submission.clone()));
     }
 
+    pub(crate) fn bytes_signed(&self) -> usize {
+        self.clients.bytes_signed
+    }
+
     pub fn is_final(&self, submission: &Submission) -> bool {
         self.witness.books.height_of(submission).is_some()
     }
@@ -203,6 +216,8 @@ impl Cluster {
 
     fn sign(&mut self, key: &SecretKey, action: Action) -> Submission {
         let id = SubmissionId::new(self.true_wall_clock(), &self.dice.bytes());
-        Submission::sign(&self.network_id, key, Content { id, name: None, action })
+        let content = Content { id, name: None, action };
+        self.clients.bytes_signed += encode(&content).len();
+        Submission::sign(&self.network_id, key, content)
     }
 }

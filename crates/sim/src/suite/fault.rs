@@ -111,6 +111,7 @@ impl Fault {
                 cluster.set_weather(weather);
                 return vec![(span, Sequel::Calm)];
             }
+            Self::Rush | Self::Glut if cluster.bytes_signed() > self.bytes_max() => {}
             Self::Rush => {
                 cluster.set_load(Some(RUSH_GAP));
                 return vec![(span.min(RUSH_SPAN_MAX), Sequel::UsualLoad)];
@@ -134,6 +135,11 @@ impl Fault {
             Self::Skew => skew(cluster, plan, victim),
         }
         vec![(span, Sequel::Revive(victim))]
+    }
+
+    /// Load brings commits, at which more faults are aimed. This keeps that from feeding on itself.
+    fn bytes_max(self) -> usize {
+        if self == Self::Glut { 20 << 20 } else { 64 << 10 }
     }
 
     fn rule(self, cluster: &mut Cluster, victim: MachineId, span: Duration) -> Rule {

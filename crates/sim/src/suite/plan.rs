@@ -12,7 +12,7 @@ use crate::*;
 /// One seed in this many runs a network of the full size. It is prime, so those seeds cover every pair.
 const FULL_SIZE_EVERY: u64 = 499;
 const FULL_SIZE: usize = 49;
-const GLUT_PERCENT: u32 = 2;
+const GLUT_EVERY: usize = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -67,9 +67,8 @@ impl Plan {
             fault_span: millis(&mut dice, &[500, 2_000, 5_000]),
             load_gap: turmoil / dice.pick(&[5, 20, 50]),
         };
-        if dice.percent(GLUT_PERCENT) {
+        if dice.below(GLUT_EVERY) == 0 {
             plan.faults.push(Fault::Glut);
-            plan.fault_gap = plan.fault_gap.max(turmoil / 8);
         }
         if plan.model() == FaultModel::Byzantine && dice.percent(60) {
             plan.liars = liars(&mut dice, Committee::new(validators));
