@@ -1,0 +1,42 @@
+# HotStuff's bench travels in the proposals
+
+**Problem.** Every faulty leader's turn costs a timeout of about 400 ms on the reference network, and plain rotation pays
+it 16 times in 49 rounds. Validators must agree on whom to skip although they have seen different amounts certified.
+
+**Options.**
+
+1. Each validator skips whom it finds silent. That needs no agreement, but misses a liar that chats and never proposes.
+2. Reputation from certified proposals at a fixed lag. Validators with different anchors then disagree on the leader.
+3. Each leader names its successor. Liars would name each other for ever.
+4. A bench in each proposal's memo, derived from the parent's memo and the rounds that failed in between.
+
+The first three were ruled out on paper. With the fourth, the leader depends only on the proposal being extended.
+
+**The order.** In a model of the network's delays alone, p99 was 299 ms with leaders in order of their numbers, 312 ms
+with a stride of 18, 319 ms in one random order, and 335 to 346 ms with strides of 19, 20, 29 and 30. The first is lucky in
+how `wan5.toml` deals out regions, and lets 16 neighbours that censor lead in a row. So the stride is three eighths of
+the size, and remote leaders bench themselves to win the time back.
+
+**Two corrections**, measured in virtual time (`examples/wan.rs` in `crates/sim`; 49 validators, one run each):
+
+- The bench was first filled by whichever validators were not central and led first. Only New York counts as central, so
+  Chicago took seats that San Francisco should have had. Volunteers now state their round trip, and the furthest stay.
+- A stride of 18 visits multiples of three in runs. With every third validator mute, three timeouts came in a row. A round
+  after a failure now goes to a leader that has just succeeded.
+
+| p99, and longest gap between commits, in ms | Before | After |
+|---|---|---|
+| No fault | 318, 96 | 292, 91 |
+| Every third killed, from 5 s later | 402, 144 | 418, 219 |
+| Every third mute, the first 20 s | 1,440, 1,412 | 861, 915 |
+| The first 16 mute, the first 20 s | 678, 588 | 1,077, 1,105 |
+| Every third equivocates, the first 20 s | 1,668, 1,606 | 938, 946 |
+| Every third proposes 200 ms late | 677, 297 | 632, 291 |
+| The first 16 propose no batches | 350, 208 | 355, 221 |
+
+One placement got worse. A leader that has just succeeded may have just turned liar, and the stride was already ideal
+for 16 in a row.
+
+**Cost.** Up to 133 bytes a proposal. The bench starts empty in each epoch. A slow leader that stays inside the timeout is
+never benched. On paper, a liar can also trip its successor, by getting a quorum for data that the successor must then
+fetch; the leader after that has had the time, so the chain goes on. That attack has not been measured.
