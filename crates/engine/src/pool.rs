@@ -170,11 +170,15 @@ impl Pool {
         self.pins.remove(&id);
     }
 
-    /// Drops a committed batch, unless another proposal names it too. True if its source never sent it.
+    /// Drops a committed batch, once no other proposal names it. True if its source never sent it.
     pub fn commit(&mut self, id: BatchId) -> bool {
-        let withheld = self.held.get(&id).is_some_and(|held| held.source.is_none());
+        let withheld =
+            self.held.get(&id).is_some_and(|held| held.source.is_none()) && !self.was_committed(id);
         if self.pins.get(&id) == Some(&1) {
             self.remove(id);
+        } else if let Some(held) = self.held.get_mut(&id) {
+            // Or a fork that loses would hand it back to be ordered again.
+            held.source = None;
         }
         self.unpin(id);
         if self.committed.insert(id, withheld).is_none() {

@@ -30,7 +30,7 @@ struct Args {
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
     /// Gives every network this size, in place of the seed's choice.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=100))]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..=100))]
     validators: Option<u16>,
     /// Skips the seeds whose network does not start on this protocol.
     #[arg(long, value_parser = switchyard_modules::all().iter().map(|protocol| protocol.name).collect::<Vec<_>>())]
