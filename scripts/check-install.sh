@@ -7,10 +7,11 @@ cd "$(dirname "$0")/.."
 elsewhere=$(mktemp -d)
 trap 'rm -rf "$elsewhere"' EXIT
 mkdir "$elsewhere"/{archive,tmp}
-tar -xzf "$(scripts/release.sh)" -C "$elsewhere/archive" --strip-components 1
-# Sharing the build folder saves compiling the dependencies again.
+# Sharing the build folder saves compiling the dependencies again. The install takes the binary out of it,
+# so the release comes second and puts one back.
 cargo install --locked --git "file://$PWD" --rev "$(git rev-parse HEAD)" --root "$elsewhere/installed" \
   --target-dir "${CARGO_TARGET_DIR:-target}" switchyard
+tar -xzf "$(scripts/release.sh)" -C "$elsewhere/archive" --strip-components 1
 
 cd "$elsewhere"
 for binary in archive/switchyard installed/bin/switchyard; do

@@ -10,7 +10,7 @@ name=$("$binary" --version | tr ' ' -)-$(rustc --print host-tuple)
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 mkdir -p dist "$stage/$name"
-git archive HEAD -- LICENSE '*.md' docs wan5.toml '*.proto' ':!journal' | tar -x -C "$stage/$name"
+git archive HEAD -- LICENSE '*.md' docs deploy vectors clients wan5.toml '*.proto' ':!journal' | tar -x -C "$stage/$name"
 cp "$binary" "$stage/$name/"
 strip "$stage/$name/switchyard"
 tar -C "$stage" --owner=0 --group=0 --sort=name -czf "dist/$name.tar.gz" "$name"
