@@ -94,7 +94,10 @@ impl Watchdog {
                 |held: &Held| self.quarantined.contains(source) && !pool.is_pinned(held.batch.id());
             let is_late =
                 |held: &Held| quarantined(held) || now - held.arrived > deadlines.allowance(held, ms(60));
-            let late = pool.queue(source).filter(|held| held.checked && is_late(held)).enumerate();
+            // A leader fetches nothing that it has committed, so a repeat must not count against it.
+            let is_new = |held: &Held| !pool.was_committed(held.batch.id());
+            let late =
+                pool.queue(source).filter(|held| held.checked && is_late(held) && is_new(held)).enumerate();
             let due = late.filter(|(rank, held)| {
                 *rank < CLAIMS_REPEATED_PER_SOURCE || !held.claimers.contains(self.me)
             });

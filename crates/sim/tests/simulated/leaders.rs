@@ -143,3 +143,16 @@ fn a_batch_proposed_again_moves_money_once() {
         all_settle(cluster, &cluster.honest());
     });
 }
+
+#[test]
+fn a_committed_batch_shown_to_all_but_the_leader_does_not_depose_it() {
+    run(Setup::new("pbft", 7), |cluster| {
+        let payment = cluster.settle(1, &cluster.everyone(), SOON);
+        let (leader, round) = (cluster.leader().unwrap(), cluster.status(1).unwrap().round);
+        (0..6)
+            .filter(|&peer| peer != leader)
+            .for_each(|peer| cluster.inject(6, id(peer), &Message::Batch(batch_of(&payment))));
+        cluster.run_for(seconds(2));
+        assert_eq!(cluster.status(1).unwrap().round, round);
+    });
+}
