@@ -1,9 +1,9 @@
 //! Payers that retry until their submission is in a block, readers, and the operators who switch protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use switchyard_engine::Input;
+use switchyard_engine::{DropReason, Input};
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
@@ -34,6 +34,7 @@ pub(super) struct Clients {
     /// Each with the time of its next try.
     retries: Vec<(Time, Submission)>,
     bytes_signed: usize,
+    refused: BTreeSet<BatchId>,
     reads: u64,
     answers: BTreeMap<Read, Answer>,
 }
@@ -48,6 +49,7 @@ impl Clients {
             load: None,
             retries: Vec::new(),
             bytes_signed: 0,
+            refused: BTreeSet::new(),
             reads: 0,
             answers: BTreeMap::new(),
         }
@@ -68,22 +70,39 @@ impl Cluster {
         payment
     }
 
-    /// Expects one payment, submitted once to `machine`, to be committed on all of `everywhere`.
+    /// Expects one payment to `machine` to be committed on all of `everywhere`. It is offered again only
+    /// while it is refused at the door, so whatever is lost after that must be repaired by the validators.
     #[track_caller]
     pub fn settle(&mut self, machine: MachineId, everywhere: &[MachineId], limit: Duration) -> Submission {
         let end = self.now() + limit;
-        self.expect(&format!("{machine} takes submissions"), limit, |cluster| {
-            cluster.takes_submissions(machine)
-        });
-        let payment = self.pay(machine);
+        let transfers = 1 + self.dice.below(3);
+        let payment = self.payment(transfers);
+        let batch = Batch::of(std::slice::from_ref(&payment)).expect("the payment fits a batch").id();
         let committed =
             |cluster: &Self| everywhere.iter().all(|&machine| cluster.has_committed(machine, &payment));
-        self.expect(
-            &format!("{machine}'s payment is committed on {everywhere:?}"),
-            end - self.now(),
-            committed,
-        );
-        payment
+        loop {
+            self.expect(&format!("{machine} takes submissions"), end - self.now(), |cluster| {
+                cluster.takes_submissions(machine)
+            });
+            self.submit(machine, &payment);
+            let over = |cluster: &Self| committed(cluster) || cluster.clients.refused.contains(&batch);
+            self.expect(
+                &format!("{machine}'s payment is committed on {everywhere:?}"),
+                end - self.now(),
+                over,
+            );
+            if !self.clients.refused.remove(&batch) {
+                return payment;
+            }
+        }
+    }
+
+    pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
+        self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
+        self.process(machine).own_batches.remove(&batch);
+        if !sent {
+            self.clients.refused.insert(batch);
+        }
     }
 
     /// Signs transfers of which some overdraw, name no account or move nothing.

@@ -108,13 +108,7 @@ impl Cluster {
                 self.process(machine).writes.push((records, ticket));
             }
             Output::Committed(commit) => self.committed(machine, &commit),
-            Output::Dropped { batch, reason, .. } => {
-                self.process(machine).own_batches.remove(&batch);
-                self.log(
-                    Detail::Events,
-                    format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)),
-                );
-            }
+            Output::Dropped { batch, reason, sent } => self.dropped(machine, batch, reason, sent),
             Output::ReadSettled { token, height } => self.settle_reads(machine, token, height),
             Output::WantSnapshot { peers } => {
                 self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
