@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Engine, Input, Output, Recipient};
+use switchyard_engine::{Engine, Input, Output, Phase, Recipient};
 use switchyard_gateway::Gateway;
 use switchyard_transport::{Event, Transport};
 use switchyard_types::*;
@@ -20,10 +20,9 @@ const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Why the engine ended, if not for a failure.
-#[derive(PartialEq)]
 pub enum Ending {
     Signalled,
-    SnapshotInstalled,
+    SnapshotInstalled { was_voting: bool },
 }
 
 pub struct Consensus<'a, R> {
@@ -52,7 +51,10 @@ impl<R: Relay> Consensus<'_, R> {
                     Letter::Send(peer, frame) => {
                         self.transport.send(Recipient::One(peer), Lane::Votes, &frame)
                     }
-                    Letter::SnapshotInstalled => return Ok(Ending::SnapshotInstalled),
+                    Letter::SnapshotInstalled => {
+                        let was_voting = self.engine.status(now).phase == Phase::Voting;
+                        return Ok(Ending::SnapshotInstalled { was_voting });
+                    }
                     Letter::Failed(error) => return Err(error),
                 }
             }

@@ -99,14 +99,22 @@ impl Validator {
         };
         let http_listener = listen("http", config.listen.http)?;
         let _server = monitor::serve(http_listener, premises.monitor.clone(), premises.signalled.clone())?;
-        while self.run_engine(&premises, relay)? == Ending::SnapshotInstalled {
+        let mut vouched = self.vouched;
+        while let Ending::SnapshotInstalled { was_voting } = self.run_engine(&premises, vouched, relay)? {
+            // A process that was voting a moment ago knows that its disk is current.
+            vouched |= was_voting;
             tracing::info!("starting again from a snapshot of its peers'");
             premises.monitor.forget_snapshot();
         }
         Ok(())
     }
 
-    fn run_engine(&self, premises: &Premises, relay: &mut impl Relay) -> Result<Ending, NodeError> {
+    fn run_engine(
+        &self,
+        premises: &Premises,
+        vouched: bool,
+        relay: &mut impl Relay,
+    ) -> Result<Ending, NodeError> {
         let Premises { disks, peer_listener, api_listener, monitor, signalled } = premises;
         let Replica { recovered, executor, writer, reader, chores } = self.open_replica(disks)?;
         let transport = self.start_transport(peer_listener.try_clone()?, recovered.epochs.clone())?;
@@ -116,13 +124,16 @@ impl Validator {
             (Storage { executor, writer, reader, chores }, self.config.verifiers.get());
         let workers = Workers::start(&self.genesis, verifiers, storage, mailbox.clone(), monitor.clone())?;
         let (clock, recorder) = (Clock::start(), Recorder::new(monitor.clone()));
-        let engine = Engine::new(clock.now(), self.engine_config(), recovered);
+        let engine = Engine::new(clock.now(), self.engine_config(vouched), recovered);
         let ending =
             Consensus { clock, engine, relay, transport, gateway, workers: &workers, mailbox, recorder }
                 .run(signalled);
         // No write of the old log's may be in flight when the disk is opened again.
-        let patience =
-            if matches!(ending, Ok(Ending::SnapshotInstalled)) { Duration::MAX } else { STOP_WAIT_MAX };
+        let patience = if matches!(ending, Ok(Ending::SnapshotInstalled { .. })) {
+            Duration::MAX
+        } else {
+            STOP_WAIT_MAX
+        };
         if !workers.stop(patience) {
             tracing::warn!("stopping although the disk has not answered");
         }
@@ -177,7 +188,7 @@ impl Validator {
         Ok(Gateway::start(listener, config, sources)?)
     }
 
-    fn engine_config(&self) -> switchyard_engine::Config {
+    fn engine_config(&self, vouched: bool) -> switchyard_engine::Config {
         switchyard_engine::Config {
             me: self.config.validator,
             key: SecretKey::from_seed(&self.key_seed),
@@ -185,7 +196,7 @@ impl Validator {
             budget: self.budget,
             verifiers: self.config.verifiers.get(),
             nonce: rand::random(),
-            vouched: self.vouched,
+            vouched,
             wall_clock: wall_clock(),
         }
     }
