@@ -26,5 +26,5 @@ pub use governance::{EPOCH_SPAN_MIN, VALIDATOR_REST_MIN};
 pub use ledger::Ledger;
 pub use reads::{ReadError, Reading};
 pub use replay::{Overwritten, account_after, account_before, balance_before};
-pub use restore::{PieceError, Restorer, account_in_snapshot};
+pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot};
 pub use snapshot::{PIECE_BYTES_MAX, Snapshot};

@@ -123,6 +123,35 @@ impl Restorer {
     }
 }
 
+/// Checks pieces as a [`Restorer`] does, but keeps none, so a download does not hold a second ledger.
+pub struct PieceChecker(Restorer);
+
+impl PieceChecker {
+    pub fn new(genesis: &Genesis, tip: &Tip) -> Self {
+        Self(Restorer::new(genesis, tip, &[]))
+    }
+
+    pub fn next_piece(&self) -> u32 {
+        self.0.next_piece()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.0.is_complete()
+    }
+
+    pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
+        self.0.push(piece)?;
+        let Assembly { balances, holders, ids, names, .. } =
+            self.0.assembly.as_mut().expect("a piece was taken");
+        balances.clear();
+        holders.clear();
+        // The segment taken last checks the next one.
+        ids.truncate(1);
+        names.truncate(1);
+        Ok(())
+    }
+}
+
 /// One account from the validator's own stored snapshot. It reads three pieces, and checks no hash.
 pub fn account_in_snapshot<E: From<PieceError>>(
     id: AccountId,

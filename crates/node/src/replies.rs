@@ -6,7 +6,7 @@ use switchyard_types::{Committee, ValidatorId};
 
 /// The engine repeats its wish for a snapshot more often than this.
 const WISH_LIFETIME: Duration = Duration::from_secs(15);
-const REPLIES_PER_PEER_MAX: usize = 8;
+const REPLIES_PER_PEER_MAX: usize = 24;
 /// Past this, a peer has room for one reply only, so liars cannot shut out an honest source.
 const SHARED_BYTES_MAX: usize = 4 << 20;
 

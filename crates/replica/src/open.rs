@@ -66,7 +66,7 @@ pub fn open<Accounts: Iterator<Item = Account>>(
         history: history.clone(),
         catalog: catalog.clone(),
     };
-    let download = Download::new(&reader, protocols, recovered.epochs.clone());
+    let download = Download::new(&reader, recovered.epochs.clone());
     let chores = Chores { settings, history, catalog, upkeep, taker, download, mark_due: Time(0) };
     Ok(Replica { recovered, executor, writer: Writer::new(log), reader, chores })
 }

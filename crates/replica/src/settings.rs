@@ -21,7 +21,7 @@ impl Default for Settings {
         Self {
             me: ValidatorId(0),
             segment_bytes: SEGMENT_BYTES_DEFAULT,
-            snapshot_period: Duration::from_secs(60),
+            snapshot_period: Duration::from_secs(40),
             snapshot_every_transfers: 250_000,
             retain: None,
         }

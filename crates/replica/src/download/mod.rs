@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub(crate) use serve::answer;
 use survey::Survey;
-use switchyard_ledger::Restorer;
+use switchyard_ledger::PieceChecker;
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 use transfer::Transfer;
@@ -51,7 +51,7 @@ enum Phase {
 
 pub(crate) struct Download {
     genesis: Arc<Genesis>,
-    protocols: Vec<(String, FaultModel)>,
+
     catalog: Arc<Catalog>,
     history: History,
     epochs: EpochChain,
@@ -64,10 +64,10 @@ pub(crate) struct Download {
 }
 
 impl Download {
-    pub fn new(reader: &crate::Reader, protocols: &[(&str, FaultModel)], epochs: EpochChain) -> Self {
+    pub fn new(reader: &crate::Reader, epochs: EpochChain) -> Self {
         Self {
             genesis: reader.genesis.clone(),
-            protocols: protocols.iter().map(|&(name, model)| (name.into(), model)).collect(),
+
             catalog: reader.catalog.clone(),
             history: reader.history.clone(),
             epochs,
@@ -147,10 +147,9 @@ impl Download {
         let offerers =
             offers.iter().filter(|(_, its)| its.header.height == height).map(|(peer, _)| *peer).collect();
         tracing::info!(%height, "downloading a snapshot");
-        let protocols: Vec<_> = self.protocols.iter().map(|(name, model)| (name.as_str(), *model)).collect();
-        let restorer = Restorer::new(&self.genesis, &proof.tip(), &protocols);
+        let checker = PieceChecker::new(&self.genesis, &proof.tip());
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
-        let transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, restorer, writer);
+        let transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, checker, writer);
         Ok(Phase::Transfer(Box::new(transfer)))
     }
 

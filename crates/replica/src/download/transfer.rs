@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use switchyard_ledger::{PIECE_BYTES_MAX, Restorer};
+use switchyard_ledger::{PIECE_BYTES_MAX, PieceChecker};
 use switchyard_store::StoreError;
 use switchyard_types::*;
 
@@ -11,9 +11,13 @@ use super::Outbox;
 use super::wire::{Ask, Reply};
 use crate::snapshot::{SnapshotWriter, TipProof};
 
-/// Pieces are checked in order, so this many may wait unchecked.
-const WINDOW_PIECES: u32 = 32;
-const ASKS_PER_SOURCE_MAX: usize = 6;
+/// How far beyond the next piece to check others are asked for.
+const WINDOW_PIECES: u32 = 64;
+/// Pieces are checked in order, so those that come early wait.
+const WAITING_BYTES_MAX: usize = 4 << 20;
+/// A source's open asks rise by one with each prompt piece, and fall to the least with a late one.
+const ASKS_PER_SOURCE_MIN: usize = 4;
+const ASKS_PER_SOURCE_MAX: usize = 24;
 /// A transfer fails unless it gains this many pieces within each span of its patience.
 const PIECES_PER_PATIENCE_MIN: u32 = 24;
 /// A piece is asked of another source after this part of the patience.
@@ -23,11 +27,11 @@ pub(super) struct Transfer {
     pub proof: TipProof,
     pub offerers: ValidatorSet,
     pub writer: SnapshotWriter,
-    restorer: Restorer,
+    checker: PieceChecker,
     /// Those that have neither denied holding the snapshot nor sent a wrong piece.
     sources: ValidatorSet,
-    /// Those that offered it or have sent a piece, and have not let an ask expire since.
-    responsive: ValidatorSet,
+    /// How many asks each may have open. One that is not listed has the least, and is asked last.
+    allowances: BTreeMap<ValidatorId, usize>,
     asked: Vec<Asked>,
     waiting: BTreeMap<u32, (ValidatorId, Vec<u8>)>,
     patience: Duration,
@@ -46,7 +50,7 @@ impl Transfer {
         (now, patience): (Time, Duration),
         (proof, offerers): (TipProof, ValidatorSet),
         sources: ValidatorSet,
-        restorer: Restorer,
+        checker: PieceChecker,
         writer: SnapshotWriter,
     ) -> Self {
         let (asked, waiting, goal) = (Vec::new(), BTreeMap::new(), (PIECES_PER_PATIENCE_MIN, now + patience));
@@ -54,9 +58,9 @@ impl Transfer {
             proof,
             offerers,
             writer,
-            restorer,
+            checker,
             sources,
-            responsive: offerers,
+            allowances: offerers.iter().map(|peer| (peer, ASKS_PER_SOURCE_MIN)).collect(),
             asked,
             waiting,
             patience,
@@ -65,7 +69,7 @@ impl Transfer {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.restorer.is_complete()
+        self.checker.is_complete()
     }
 
     pub fn has_failed(&self, now: Time) -> bool {
@@ -77,7 +81,7 @@ impl Transfer {
     }
 
     fn window(&self) -> std::ops::Range<u32> {
-        self.restorer.next_piece()..self.restorer.next_piece() + WINDOW_PIECES
+        self.checker.next_piece()..self.checker.next_piece() + WINDOW_PIECES
     }
 
     pub fn take(&mut self, now: Time, peer: ValidatorId, reply: Reply) -> Result<(), StoreError> {
@@ -85,11 +89,10 @@ impl Transfer {
             _ if !self.sources.contains(peer) => {}
             Reply::Missing { height } if height == self.proof.header.height => self.give_up_on(peer),
             Reply::Piece { height, number, bytes } if height == self.proof.header.height => {
-                self.asked.retain(|asked| (asked.peer, asked.number) != (peer, number));
-                self.responsive.insert(peer);
+                self.settle(now, peer, number);
                 if bytes.len() > PIECE_BYTES_MAX {
                     self.give_up_on(peer);
-                } else if self.window().contains(&number) {
+                } else if self.window().contains(&number) && self.has_room_for(number) {
                     self.waiting.entry(number).or_insert((peer, bytes));
                     self.check_waiting(now)?;
                 }
@@ -99,11 +102,29 @@ impl Transfer {
         Ok(())
     }
 
+    fn hedge(&self) -> Duration {
+        self.patience / HEDGES_PER_PATIENCE
+    }
+
+    fn has_room_for(&self, number: u32) -> bool {
+        number == self.checker.next_piece() || self.buffered_bytes() + PIECE_BYTES_MAX <= WAITING_BYTES_MAX
+    }
+
+    fn settle(&mut self, now: Time, peer: ValidatorId, number: u32) {
+        let answered = self.asked.extract_if(.., |asked| (asked.peer, asked.number) == (peer, number)).last();
+        if answered.is_some_and(|asked| now - asked.at < self.hedge()) {
+            let allowance = self.allowances.entry(peer).or_insert(ASKS_PER_SOURCE_MIN);
+            *allowance = ASKS_PER_SOURCE_MAX.min(*allowance + 1);
+        } else {
+            self.allowances.remove(&peer);
+        }
+    }
+
     fn check_waiting(&mut self, now: Time) -> Result<(), StoreError> {
         while !self.is_complete()
-            && let Some((peer, bytes)) = self.waiting.remove(&self.restorer.next_piece())
+            && let Some((peer, bytes)) = self.waiting.remove(&self.checker.next_piece())
         {
-            match self.restorer.push(&bytes) {
+            match self.checker.push(&bytes) {
                 Ok(()) => self.writer.push(bytes)?,
                 Err(error) => {
                     tracing::warn!(%peer, %error, "a peer sent a wrong piece of a snapshot");
@@ -111,8 +132,8 @@ impl Transfer {
                 }
             }
         }
-        if self.restorer.next_piece() >= self.goal.0 {
-            self.goal = (self.restorer.next_piece() + PIECES_PER_PATIENCE_MIN, now + self.patience);
+        if self.checker.next_piece() >= self.goal.0 {
+            self.goal = (self.checker.next_piece() + PIECES_PER_PATIENCE_MIN, now + self.patience);
         }
         Ok(())
     }
@@ -126,18 +147,20 @@ impl Transfer {
     /// Asks for each piece of the window that is neither here nor on its way in good time.
     pub fn ask(&mut self, now: Time, outbox: &mut Outbox) {
         for expired in self.asked.extract_if(.., |asked| now - asked.at >= self.patience / 2) {
-            self.responsive.remove(expired.peer);
+            self.allowances.remove(&expired.peer);
         }
-        let hedge = self.patience / HEDGES_PER_PATIENCE;
+        let hedge = self.hedge();
         for number in self.window().filter(|number| !self.waiting.contains_key(number)) {
-            if self.asked.iter().any(|asked| asked.number == number && now - asked.at < hedge) {
+            let is_coming = self.asked.iter().any(|asked| asked.number == number && now - asked.at < hedge);
+            if is_coming || !self.has_room_for(number) {
                 continue;
             }
             let rank = |peer| {
                 let mut its = self.asked.iter().filter(|asked| asked.peer == peer);
-                let count = its.clone().count();
-                let is_free = count < ASKS_PER_SOURCE_MAX && its.all(|asked| now - asked.at < hedge);
-                is_free.then_some((!self.responsive.contains(peer), count, peer))
+                let (count, allowance) = (its.clone().count(), self.allowances.get(&peer).copied());
+                let is_free = count < allowance.unwrap_or(ASKS_PER_SOURCE_MIN)
+                    && its.all(|asked| now - asked.at < hedge);
+                is_free.then_some((allowance.is_none(), count, peer))
             };
             let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { return };
             self.asked.push(Asked { peer, number, at: now });
