@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use switchyard_types::*;
+use tokio::sync::Semaphore;
 
 use crate::chain::Chain;
 use crate::health::Health;
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
+use crate::submit::IN_FLIGHT_MAX;
 use crate::{Confirmation, Error, Network, channel};
 
 /// What the client takes to be normal until it has timed an answer.
@@ -46,6 +48,7 @@ pub(crate) struct Shared {
     pub links: Vec<Arc<Link>>,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
+    pub in_flight: Semaphore,
     reads: Arc<Health>,
     submissions: Arc<Health>,
 }
@@ -73,6 +76,7 @@ impl Client {
             links: committee.validators().zip(channel::open_all(&network)?).map(link).collect(),
             chain,
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
+            in_flight: Semaphore::new(IN_FLIGHT_MAX),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions: Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED)),
             network,

@@ -32,5 +32,6 @@ pub use history::FinalBlock;
 pub use movements::{Holder, Movement};
 pub use network::{Addresses, Credentials, Network, read_genesis};
 pub use status::{Overview, PeerOverview};
+pub use submit::IN_FLIGHT_MAX;
 pub use switch::Support;
 pub use switchyard_api::{Cause, StatusReply};

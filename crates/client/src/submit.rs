@@ -2,16 +2,24 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
+use tokio::sync::SemaphorePermit;
+use tokio::time::timeout;
 
 use crate::link::Ticket;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::{Client, Confirmation, Error, now};
 
+/// More than this only wait. Without a limit, a process that is offered more than it can check falls so far
+/// behind that every validator looks slow, and its copies then crowd out all useful work.
+pub const IN_FLIGHT_MAX: usize = 200_000;
+/// A submission that has waited this long for its turn is not sent.
+const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How much of a series travels ahead of its first unconfirmed part.
 const SERIES_BYTES_AHEAD: usize = 2 << 20;
 
@@ -47,6 +55,7 @@ impl Client {
         submission: &Submission,
         prefer: Option<ValidatorId>,
     ) -> Result<Confirmation, Error> {
+        let _place = self.admit().await?;
         let outgoing = Outgoing::new(submission)?;
         let prefer = self.first_choice(&outgoing.content, prefer)?;
         self.confirm(&outgoing, prefer, |validator| self.link(validator).send(outgoing.bytes.clone())).await
@@ -60,6 +69,7 @@ impl Client {
         prefer: Option<ValidatorId>,
         mut confirmed: impl FnMut(Confirmation),
     ) -> Result<(), Error> {
+        let _place = self.admit().await?;
         let parts: Vec<_> = parts.iter().map(Outgoing::new).collect::<Result<_, _>>()?;
         let Some(first) = parts.first() else { return Ok(()) };
         let mut prefer = self.first_choice(&first.content, prefer)?;
@@ -83,6 +93,13 @@ impl Client {
             confirmed(confirmation);
         }
         Ok(())
+    }
+
+    async fn admit(&self) -> Result<SemaphorePermit<'_>, Error> {
+        let admitted = timeout(ADMISSION_WAIT_MAX.min(self.timeout), self.shared.in_flight.acquire()).await;
+        admitted.ok().and_then(Result::ok).ok_or_else(|| Error::Unavailable {
+            detail: format!("busy: this client has {IN_FLIGHT_MAX} submissions in flight"),
+        })
     }
 
     fn first_choice(

@@ -245,7 +245,7 @@ where
     /// Rule 3.
     fn retry(&mut self, now: Instant) {
         while self.owed > 0 {
-            match self.pick_again().filter(|_| self.health.take_retry(now)) {
+            match self.health.take_retry(now).then(|| self.pick_again()).flatten() {
                 Some(next) => self.launch(next, now),
                 None => return self.pause(),
             }

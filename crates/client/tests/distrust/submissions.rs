@@ -1,8 +1,10 @@
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
-use switchyard_client::{Cause, Error};
+use switchyard_client::{Cause, Error, IN_FLIGHT_MAX};
 use switchyard_types::*;
+use tokio::task::unconstrained;
 
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
@@ -119,4 +121,17 @@ async fn parts_settle_in_order_when_their_validator_fails_midway() {
         assert!(heights.len() == 20 && heights.is_sorted(), "{conduct:?}: {heights:?}");
         assert_eq!(net.chain.lock().balance(0), TEST.opening_balance - 20);
     }
+}
+
+#[tokio::test]
+async fn a_client_that_is_full_sends_nothing_more_until_it_has_room() {
+    let net = Fakes::start(&[Frozen; VALIDATORS]);
+    let (patient, payment) = (net.client.with_timeout(Duration::from_secs(600)), net.payment(1, None));
+    let mut in_flight: Vec<_> =
+        (0..IN_FLIGHT_MAX).map(|_| Box::pin(unconstrained(patient.submit(&payment, None)))).collect();
+    assert!(in_flight.iter_mut().all(|submission| submission.now_or_never().is_none()));
+    assert!(matches!(net.hasty().submit(&payment, None).await, Err(Error::Unavailable { .. })));
+    drop(in_flight);
+    net.set(6, Honest);
+    net.client.submit(&payment, Some(ValidatorId(6))).await.unwrap();
 }
