@@ -1,0 +1,34 @@
+# Failing over quickly without making overload worse
+
+**Problem.** A frozen validator and an overloaded network look the same to one submission: no answer. The first calls
+for a copy to another validator within a few hundred milliseconds; under the second, copies double the load.
+
+**Options**, weighed on paper.
+
+1. A fixed timeout, then another validator. Any slowdown past the timeout copies every submission.
+2. HTTP/2 pings with a short deadline. They find a frozen process, but not a liar that answers pings and drops
+   submissions, and a busy machine that misses one loses a whole stream.
+3. Send a rationed number of copies, and let them show who is at fault. A copy that overtakes the original marks that
+   validator, and only then are its other submissions copied freely. Under overload the original still wins.
+
+**Choice.** The third. On 10 validators with `wan5.toml`, 5,000 transfers/s all sent to one of them, and a normal wait of
+186 ms (one run each):
+
+| That validator is | Slowest transfer | Unanswered |
+|---|---|---|
+| frozen (`SIGSTOP`) | 719 ms | 0 |
+| killed | 451 ms | 0 |
+
+A kill that came seconds after thawing the same validator gave 1,372 ms, with receipts already arriving in bursts before the
+kill. The machine was shared, and the cause is not known.
+
+**What failed.** Rationing was not enough when the client itself was the bottleneck. On two threads, offered 350,000
+submissions/s, it fell to 2,400 receipts/s and left 1.75 million unanswered. The likely path: with its own answers unread, every
+validator looks slow, and copies then go freely. With 131,072 allowed in flight the same run gave 110,000/s and none
+unanswered. The limit is 200,000, so that 300,000/s fits at a wait of 650 ms; that gave 64,000/s and none unanswered, on a
+machine with twice the load.
+
+**Cost.** A task, a timer and a few allocations for each submission: with `bench`'s own bookkeeping, 10 µs of processor time
+on one thread and 17 µs on thirteen, where one process carried 301,000/s to four validators at a p99 of 73 ms. The profile is
+flat, led by the allocator and the Merkle path. One table for each stream, with no tasks, would be cheaper and much harder to
+read. Each true refusal costs the network 17 copies.
