@@ -56,6 +56,7 @@ pub struct Peers {
     round_trip: Duration,
     best_reach: Option<Duration>,
     clock_offset_us: i64,
+    knows_time: bool,
     next_to_ask: usize,
 }
 
@@ -89,6 +90,7 @@ impl Peers {
             round_trip: ms(100),
             best_reach: None,
             clock_offset_us,
+            knows_time: false,
             next_to_ask: me.index(),
         }
     }
@@ -138,6 +140,9 @@ impl Peers {
         }
         let travel = peer.distance.unwrap_or_default() / 2;
         peer.clock_offset_us = Some(offset_us(heartbeat.wall_clock + travel, now));
+        if !self.knows_time {
+            self.estimate_time(now);
+        }
     }
 
     pub fn take_mark(&mut self, from: ValidatorId, mark: Option<SignedMark>) {
@@ -158,7 +163,7 @@ impl Peers {
         let measured = live().filter(|peer| peer.distance.is_some()).count();
         let enough = measured >= self.committee.quorum(FaultModel::Crash);
         let reach = ranked(live().filter_map(|peer| peer.distance), quorum).filter(|_| enough);
-        self.clock_offset_us = self.network_offset_us();
+        self.estimate_time(now);
         self.network_height = self.claimed(now, |position| position.height);
         self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
         let me = &mut self.peers[self.me.index()];
@@ -167,21 +172,22 @@ impl Peers {
         self.best_reach = fit.filter_map(|v| self[v].reach).min();
     }
 
-    fn clock_offsets_us(&self) -> impl Iterator<Item = i64> {
-        self.peers.iter().filter_map(|peer| peer.clock_offset_us)
+    /// Takes the median of the live validators' clocks, or a slower one while they are few: block time never
+    /// goes back, so a slow estimate passes but a fast one is for ever. A silent peer's last sample is left
+    /// out, since it may have been long on its way. Without a majority, the old estimate runs on.
+    fn estimate_time(&mut self, now: Time) {
+        let live = self.committee.validators().filter(|&v| self.is_live(now, v));
+        let mut offsets: Vec<_> = live.filter_map(|v| self[v].clock_offset_us).collect();
+        if offsets.len() >= self.committee.quorum(FaultModel::Crash) {
+            offsets.sort_unstable();
+            let rank = offsets.len().div_ceil(2).min(offsets.len() - self.committee.liars_max());
+            (self.clock_offset_us, self.knows_time) = (offsets[rank - 1], true);
+        }
     }
 
-    /// The median, or a slower clock while few are known. Block time never goes back, so a slow estimate
-    /// passes but a fast one is for ever.
-    fn network_offset_us(&self) -> i64 {
-        let known = self.clock_offsets_us().count();
-        let rank = known.div_ceil(2).min(known.saturating_sub(self.committee.liars_max())).max(1);
-        ranked(self.clock_offsets_us(), rank).expect("one clock is our own")
-    }
-
-    /// Whether enough clocks are known to outvote this machine's own.
+    /// Whether enough clocks have been heard to outvote this machine's own.
     pub fn knows_time(&self) -> bool {
-        self.clock_offsets_us().count() >= self.committee.quorum(FaultModel::Crash)
+        self.knows_time
     }
 
     pub fn round_trip(&self) -> Duration {
