@@ -122,6 +122,8 @@ pub struct Network {
     pub muted_percent: u32,
     /// For each step so far, the machines that never hear it.
     deaf: BTreeMap<(EpochNumber, Round, Option<u8>), Vec<MachineId>>,
+    /// When the last frame that a rule has delayed arrives.
+    pub delays_end: Time,
     dice: Dice,
     /// From each machine to the middle of the network.
     distances: Vec<Duration>,
@@ -137,6 +139,7 @@ impl Network {
         Self {
             weather: Weather::default(),
             muted_percent: 0,
+            delays_end: Time(0),
             deaf: BTreeMap::new(),
             distances: (0..machines).map(distance).collect(),
             dice,
@@ -190,6 +193,9 @@ impl Network {
             let last = &mut self.last_arrivals[(from * self.distances.len() + to) * 2 + lane as usize];
             arrival = arrival.max(*last);
             *last = arrival;
+        }
+        if !added.is_zero() {
+            self.delays_end = self.delays_end.max(arrival);
         }
         let repeated = self.dice.percent(self.weather.duplicate_percent);
         [Some(arrival), repeated.then(|| arrival + self.dice.tail(STRAGGLE_MAX))]

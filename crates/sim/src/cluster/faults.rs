@@ -50,6 +50,11 @@ impl Cluster {
         self.links_changed();
     }
 
+    /// Runs until the frames that rules have delayed are all in.
+    pub fn await_delayed_frames(&mut self) {
+        self.run_for(self.network.delays_end - self.now());
+    }
+
     /// The process dies, and the system keeps what it had written without a sync.
     pub fn kill(&mut self, machine: MachineId) {
         if self.machines[machine].process.take().is_some() {

@@ -27,7 +27,7 @@ pub struct Machine {
     pub disk_hung_until: Time,
     /// Its operator's word at the next start that the disk is current.
     pub vouched: bool,
-    /// If it is faulty, it takes no notice of the quorums that others show it when a round fails.
+    /// If it is faulty, it takes no notice of any quorum but a certificate, and so leads from too far back.
     pub ignores_locks: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,

@@ -105,22 +105,24 @@ impl Cluster {
             self.log(Detail::Everything, format_args!("{to} gets from {from}: {}", Brief(&message)));
         }
         if !self.is_honest(to)
-            && let Ok(mut message) = Message::decode(&frame)
+            && let Ok(message) = Message::decode(&frame)
         {
-            self.overlook(to, &mut message);
-            frame = message.encode();
+            let Some(heeded) = self.heed(to, message) else { return };
+            frame = heeded.encode();
         }
         self.give(to, Input::Frame { from, frame });
     }
 
     /// Takes out what a liar would rather not know. A twin would never vote if it heard of the other's mark.
-    fn overlook(&self, liar: MachineId, message: &mut Message) {
-        let ignores_locks = self.machines[liar].ignores_locks && self.may_lie(message);
-        match message {
+    fn heed(&self, liar: MachineId, mut message: Message) -> Option<Message> {
+        let ignores_locks = self.machines[liar].ignores_locks && self.may_lie(&message);
+        match &mut message {
             Message::Report(report) => report.your_mark = None,
-            Message::Note { note, .. } if ignores_locks && note.proposals.is_empty() => note.quorums.clear(),
+            Message::Note { note, .. } if ignores_locks => note.quorums.clear(),
+            Message::Vote { statement, .. } if ignores_locks && statement.slot.kind != SEAL => return None,
             _ => {}
         }
+        Some(message)
     }
 
     /// Every transport soon finds out what has changed.

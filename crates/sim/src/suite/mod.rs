@@ -99,6 +99,7 @@ fn demand_rest(cluster: &mut Cluster, honest: &[MachineId]) {
     let answered = |cluster: &Cluster| !honest.iter().any(|&machine| cluster.owes_answer(machine));
     cluster.expect("every batch is committed or dropped", PATIENCE, answered);
     cluster.others(honest).into_iter().for_each(|liar| cluster.kill(liar));
+    cluster.await_delayed_frames();
     cluster.expect("the network comes to rest", PATIENCE, |cluster| {
         cluster.now() - cluster.overheard.last_vote > REST
     });
