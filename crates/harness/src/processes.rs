@@ -88,12 +88,17 @@ impl Processes {
 
     /// `options` are those of the `node` command. Output is appended to the validator's `log`.
     pub fn start_with(&mut self, validator: ValidatorId, options: &[&str]) -> Result<(), ProcessError> {
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "--config"]).arg(self.folder(validator).join(CONFIG_FILE)).args(options);
+        self.start_as(validator, command)
+    }
+
+    /// Runs `command` in the validator's place.
+    pub fn start_as(&mut self, validator: ValidatorId, mut command: Command) -> Result<(), ProcessError> {
         assert!(self.pid(validator).is_none(), "validator {validator} is running already");
         let path = self.log_path(validator);
         let open = || OpenOptions::new().create(true).append(true).open(&path);
         let log = || open().map_err(|error| FileError::new(&path, error));
-        let mut command = Command::new(&self.binary);
-        command.args(["node", "--config"]).arg(self.folder(validator).join(CONFIG_FILE)).args(options);
         let child = command.stdin(Stdio::null()).stdout(log()?).stderr(log()?).spawn();
         self.children[validator.index()] = Some(child.map_err(|error| FileError::new(&self.binary, error))?);
         Ok(())

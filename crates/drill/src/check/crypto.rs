@@ -1,0 +1,81 @@
+//! The hashes and signatures of docs/formats.md, with another Ed25519 library than the validators use.
+
+use borsh::BorshSerialize;
+use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
+use switchyard_types::*;
+
+pub const SUBMISSION: u8 = 1;
+pub const STATEMENT: u8 = 2;
+pub const APPROVAL: u8 = 3;
+
+pub fn hash(label: &str, value: &impl BorshSerialize) -> Digest {
+    let (mut key, text) = ([0; 32], format!("switchyard 1 {label}"));
+    key[..text.len()].copy_from_slice(text.as_bytes());
+    Digest(blake3::keyed_hash(&key, &encode(value)).into())
+}
+
+pub fn entries_root(entries: &[Entry]) -> Digest {
+    let mut level: Vec<_> = entries.iter().map(|entry| hash("entry", entry)).collect();
+    while level.len() > 1 {
+        let join =
+            |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| hash("entry node", &(pair[0], right)));
+        level = level.chunks(2).map(join).collect();
+    }
+    level.pop().unwrap_or(Digest::ZERO)
+}
+
+pub fn quorum(validators: usize, model: FaultModel) -> usize {
+    match model {
+        FaultModel::Crash => validators / 2 + 1,
+        FaultModel::Byzantine => (validators + (validators - 1) / 3) / 2 + 1,
+    }
+}
+
+pub fn account_key(test: TestNetwork, account: AccountId) -> PublicKey {
+    let key = SigningKey::from(hash("test key", &(test.seed, 2u8, account)).0);
+    PublicKey(VerificationKeyBytes::from(&key).into())
+}
+
+/// Signatures for one purpose and scope, checked together.
+pub struct Signatures {
+    prefix: Vec<u8>,
+    verifier: batch::Verifier,
+}
+
+impl Signatures {
+    pub fn new(purpose: u8, scope: &Digest) -> Self {
+        Self {
+            prefix: [b"\x25SWY1".as_slice(), &[purpose], &scope.0].concat(),
+            verifier: batch::Verifier::new(),
+        }
+    }
+
+    pub fn add(&mut self, key: &PublicKey, message: &impl BorshSerialize, signature: &Signature) {
+        let signed = [self.prefix.clone(), encode(message)].concat();
+        self.verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &signed));
+    }
+
+    pub fn are_good(self) -> bool {
+        self.verifier.verify(rand::rng()).is_ok()
+    }
+
+    /// Checks that at least `needed` different holders of `keys` signed `message`, and nobody else.
+    pub fn check_quorum(
+        mut self,
+        message: &impl BorshSerialize,
+        signatures: &[(ValidatorId, Signature)],
+        keys: &[PublicKey],
+        needed: usize,
+    ) -> Result<(), String> {
+        if signatures.len() < needed {
+            return Err(format!("it has {} signatures and needs {needed}", signatures.len()));
+        }
+        if signatures.windows(2).any(|pair| pair[0].0 >= pair[1].0) {
+            return Err("its signers repeat or are out of order".into());
+        }
+        for (signer, signature) in signatures {
+            self.add(keys.get(signer.index()).ok_or("a signer is no member")?, message, signature);
+        }
+        if self.are_good() { Ok(()) } else { Err("a signature is wrong".into()) }
+    }
+}

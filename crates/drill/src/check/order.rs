@@ -1,0 +1,69 @@
+//! Real-time order. The chain gives every write and read a place, so this is all that linearizability asks:
+//! whatever was answered before a call began has an earlier place than that call.
+
+use foldhash::HashMap;
+use switchyard_types::*;
+
+use super::books::{Key, key_of};
+use super::{Case, Findings, Promise, at, reads};
+use crate::record::{Answer, Question, Record};
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let known = Known::of(case.record);
+    for (key, sent) in first_sent(case.record) {
+        let Some((height, _)) = case.books.entries.get(&key) else { continue };
+        let known = known.before(sent);
+        let describe = || {
+            format!("{} was first sent {}, when block {known} was known, and is in {height}", key.1, at(sent))
+        };
+        findings.require(Promise::RealTime, *height > known, describe);
+    }
+    for read in &case.record.reads {
+        let known = known.before(read.span.began);
+        let fresh = match (&read.question, &read.answer) {
+            (Question::Balances { height: None, .. }, Answer::Balances { height, .. }) => *height >= known,
+            (Question::Receipt { payer, id }, Answer::Refused(cause)) if cause == "not_found" => case
+                .books
+                .entries
+                .get(&(Scope::Account(*payer), *id))
+                .is_none_or(|(height, _)| *height > known),
+            _ => continue,
+        };
+        findings.require(Promise::RealTime, fresh, || {
+            format!("{}, when block {known} was known", reads::describe(read))
+        });
+    }
+}
+
+pub fn first_sent(record: &Record) -> HashMap<Key, Time> {
+    let mut first = HashMap::<Key, Time>::default();
+    for write in &record.writes {
+        let sent = first.entry(key_of(&write.submission)).or_insert(write.span.began);
+        *sent = write.span.began.min(*sent);
+    }
+    first
+}
+
+/// The highest block that any answer had shown to be final, by time.
+struct Known(Vec<(Time, Height)>);
+
+impl Known {
+    fn of(record: &Record) -> Self {
+        let shown = |(ended, answer): (Time, &Answer)| match answer {
+            Answer::Receipt(placement) => Some((ended, placement.height)),
+            Answer::Balances { height, .. } => Some((ended, *height)),
+            _ => None,
+        };
+        let writes = record.writes.iter().map(|write| (write.span.ended, &write.answer));
+        let reads = record.reads.iter().map(|read| (read.span.ended, &read.answer));
+        let blocks = record.blocks.iter().map(|sighting| (sighting.at, sighting.block.header.height));
+        let mut steps: Vec<_> = writes.chain(reads).filter_map(shown).chain(blocks).collect();
+        steps.sort_unstable();
+        steps.dedup_by(|later, earlier| later.1 <= earlier.1);
+        Self(steps)
+    }
+
+    fn before(&self, time: Time) -> Height {
+        self.0[..self.0.partition_point(|(at, _)| *at < time)].last().map_or(Height(0), |(_, height)| *height)
+    }
+}

@@ -1,0 +1,111 @@
+//! Commits while a quorum is well, and none while it is not.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use super::books::key_of;
+use super::order::first_sent;
+use super::{Case, Figures, Findings, Promise, at, reads};
+use crate::record::{Answer, Question, Route, Span, Write};
+
+/// How long validators have to notice that their quorum is gone.
+const NOTICE_MAX: Duration = Duration::from_secs(3);
+
+pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
+    findings.require(Promise::Complete, figures.receipts > 0, || "no transfer was acknowledged".into());
+    for gap in gaps(case) {
+        let describe = || format!("no receipt for {:.1?} {}", gap.length(), at(gap.began));
+        findings.require(
+            Promise::Progress,
+            case.timeline.counted(gap).as_millis() <= case.limits.gap_max_ms.into(),
+            describe,
+        );
+    }
+    for Write { submission, span, answer, .. } in
+        load(case).filter(|write| !case.timeline.is_overloaded(write.span))
+    {
+        let answered = matches!(answer, Answer::Receipt(_)) || !case.timeline.excused(*span).is_zero();
+        let in_time = case.timeline.counted(*span).as_millis() <= case.limits.wait_max_ms.into();
+        let describe = || {
+            format!(
+                "{}, due {}, got {answer:?} after {:.1?}",
+                submission.content.id,
+                at(span.began),
+                span.length()
+            )
+        };
+        findings.require(Promise::Progress, answered && in_time, describe);
+    }
+    if let Some(limit) = case.limits.p99_max_ms {
+        let p99 = figures.steady_p99_ms;
+        findings.require(Promise::Progress, p99.is_some_and(|p99| p99 <= limit as f64), || {
+            format!("the steady p99 is {p99:?} ms")
+        });
+    }
+    if let Some(limit) = case.limits.view_changes_max {
+        let changes = figures.view_changes;
+        findings
+            .require(Promise::Progress, changes <= limit, || format!("there were {changes} view changes"));
+    }
+    if let Some(overload) = &figures.overload {
+        let clean = overload.busy > 0 && overload.unanswered == 0;
+        findings.require(Promise::Progress, clean, || {
+            format!("an overload must be answered `busy`: {overload:?}")
+        });
+    }
+    case.timeline.stalls.iter().for_each(|stall| check_stall(case, *stall, findings));
+}
+
+/// The transfers of the open-loop load.
+pub fn load<'a>(case: &Case<'a>) -> impl Iterator<Item = &'a Write> + use<'a> {
+    case.record.writes.iter().filter(|write| write.route == Route::Client)
+}
+
+/// From each receipt to the next, while there was load. Retries do not count, as they need no new block.
+pub fn gaps(case: &Case) -> Vec<Span> {
+    let Span { began, ended } = case.end.load;
+    let fresh = case.record.writes.iter().filter(|write| !matches!(write.route, Route::Direct(_)));
+    let receipts =
+        fresh.filter(|write| matches!(write.answer, Answer::Receipt(_))).map(|write| write.span.ended);
+    let mut times: Vec<Time> = receipts.filter(|time| *time < ended).chain([began, ended]).collect();
+    times.sort_unstable();
+    times.windows(2).map(|pair| Span { began: pair[0], ended: pair[1] }).collect()
+}
+
+fn check_stall(case: &Case, stall: Span, findings: &mut Findings) {
+    let inside = |began: Time, ended: Time| stall.began <= began && ended <= stall.ended;
+    let sent = first_sent(case.record);
+    for write in case.record.writes.iter().filter(|write| inside(write.span.began, write.span.began)) {
+        let within = inside(sent[&key_of(&write.submission)], write.span.ended);
+        let describe = || {
+            format!(
+                "{} was acknowledged {} with no quorum",
+                write.submission.content.id,
+                at(write.span.ended)
+            )
+        };
+        findings.require(Promise::Stalls, !(within && matches!(write.answer, Answer::Receipt(_))), describe);
+    }
+    for read in case.record.reads.iter().filter(|read| inside(read.span.began, read.span.ended)) {
+        let latest = matches!(
+            (&read.question, &read.answer),
+            (Question::Balances { height: None, .. }, Answer::Balances { .. })
+        );
+        findings.require(Promise::Stalls, !latest, || format!("{}, with no quorum", reads::describe(read)));
+    }
+    let late =
+        case.record.samples.iter().filter(|sample| {
+            stall.began + NOTICE_MAX <= sample.span.began && sample.span.ended <= stall.ended
+        });
+    for (sample, metrics) in late.filter_map(|sample| Some((sample, sample.metrics.as_ref()?))) {
+        let describe = || {
+            format!(
+                "validator {} says that it is ready {}, with no quorum",
+                sample.validator,
+                at(sample.span.began)
+            )
+        };
+        findings.require(Promise::Stalls, !metrics.ready, describe);
+    }
+}

@@ -1,0 +1,56 @@
+//! Each answer to a submission, against the chain.
+
+use foldhash::HashSet;
+use switchyard_types::*;
+
+use super::books::{Key, key_of};
+use super::{Case, Findings, Promise, at};
+use crate::record::{Answer, Placement, Write};
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let may_settle = case.record.writes.iter().filter(|write| !had_no_effect(&write.answer));
+    let may_settle: HashSet<_> = may_settle.map(|write| key_of(&write.submission)).collect();
+    for write in &case.record.writes {
+        let Write { submission, route, span, answer } = write;
+        let (key, id) = (key_of(submission), submission.content.id);
+        let found = case.books.entries.get(&key);
+        let settled = found.is_some_and(|(_, entry)| entry.submission.content == submission.content);
+        let describe = || {
+            let chain = found
+                .map_or("no block".into(), |(height, entry)| format!("block {height}, {:?}", entry.outcomes));
+            format!("{id} got {answer:?} by {route:?} {}; its id is in {chain}", at(span.ended))
+        };
+        match answer {
+            Answer::Receipt(placement) => {
+                findings.require(Promise::Durable, settled && case.is_placed(key, placement), describe);
+            }
+            Answer::Refused(cause) => {
+                let true_word = match cause.as_str() {
+                    _ if had_no_effect(answer) => !settled || may_settle.contains(&key),
+                    "outcome_unknown" | "early" | "full" => true,
+                    "conflict" => found.is_some() && !settled,
+                    _ => !settled,
+                };
+                findings.require(Promise::Refusals, true_word, describe);
+            }
+            Answer::Garbled(_) | Answer::Balances { .. } => {
+                findings.require(Promise::Certified, false, describe)
+            }
+            Answer::None => {}
+        }
+    }
+}
+
+/// Whether the answer says that this attempt has had no effect and will have none.
+fn had_no_effect(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(cause) if ["busy", "behind", "unavailable"].contains(&cause.as_str()))
+}
+
+impl Case<'_> {
+    pub fn is_placed(&self, key: Key, Placement { height, block, index, outcomes }: &Placement) -> bool {
+        let same = |(found, entry): &(Height, &Entry)| {
+            (found, entry.index, &entry.outcomes) == (height, *index, outcomes)
+        };
+        self.books.entries.get(&key).is_some_and(same) && self.chain.hash_at(*height) == Some(*block)
+    }
+}

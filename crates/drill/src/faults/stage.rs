@@ -1,0 +1,191 @@
+//! The validators' processes, and the recorded steps from which faults are made.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use switchyard_harness::processes::Processes;
+use switchyard_types::*;
+use tokio::runtime::Handle;
+
+use crate::record::{Event, Incident, IncidentKind};
+use crate::scene::Scene;
+
+const POLL: Duration = Duration::from_millis(2);
+/// Past every limit of the checker, so it only ends a drill that has failed.
+const PATIENCE: Duration = Duration::from_secs(70);
+/// More than were in flight when a stall began.
+const FRESH_BLOCKS: u64 = 50;
+
+/// How validators are started.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    pub switchyard: PathBuf,
+    /// Each liar with its program and arguments, up to `--config`.
+    pub liars: Vec<(ValidatorId, Vec<String>)>,
+    /// The processors to which validators are confined, as `taskset` lists them.
+    pub cpus: Option<String>,
+}
+
+pub struct Stage {
+    pub scene: Arc<Scene>,
+    pub runtime: Handle,
+    pub rng: ChaCha8Rng,
+    pub processes: Processes,
+    pub launch: Launch,
+}
+
+impl Stage {
+    pub fn note(&self, began: Time, validators: &[ValidatorId], kind: IncidentKind) {
+        let (span, validators) = (self.scene.recorder.since(began), validators.to_vec());
+        let list: Vec<_> = validators.iter().map(ValidatorId::to_string).collect();
+        eprintln!("{:7.2} s  {kind:?} {}", began.0 as f64 / 1e6, list.join(","));
+        let honest = validators.iter().filter(|validator| self.scene.honest.contains(validator));
+        *self.scene.victims.lock() = honest.copied().collect();
+        for &validator in &validators {
+            self.scene.machines[validator.index()].lock().pid = self.processes.pid(validator);
+        }
+        self.scene.recorder.note(Event::Incident(Incident { span, validators, kind }));
+    }
+
+    /// Does `step` to each, as one incident.
+    fn each(
+        &mut self,
+        validators: &[ValidatorId],
+        kind: IncidentKind,
+        step: fn(&mut Processes, ValidatorId),
+    ) {
+        let began = self.scene.recorder.now();
+        validators.iter().for_each(|validator| step(&mut self.processes, *validator));
+        self.note(began, validators, kind);
+    }
+
+    /// Freezes them first, so that all stop at the same moment.
+    pub fn kill(&mut self, validators: &[ValidatorId]) {
+        let began = self.scene.recorder.now();
+        validators.iter().for_each(|validator| self.processes.pause(*validator));
+        validators.iter().for_each(|validator| self.processes.kill(*validator));
+        self.note(began, validators, IncidentKind::Killed);
+    }
+
+    pub fn pause(&mut self, validators: &[ValidatorId]) {
+        self.each(validators, IncidentKind::Paused, |processes, validator| processes.pause(validator));
+    }
+
+    pub fn resume(&mut self, validators: &[ValidatorId]) {
+        self.each(validators, IncidentKind::Resumed, |processes, validator| processes.resume(validator));
+    }
+
+    pub fn start(&mut self, validators: &[ValidatorId]) -> Result<()> {
+        let began = self.scene.recorder.now();
+        for &validator in validators {
+            self.processes.start_as(validator, self.command(validator))?;
+        }
+        self.note(began, validators, IncidentKind::Started);
+        Ok(())
+    }
+
+    /// With SIGXFSZ ignored, a write past the limit on file sizes fails as it would on a full disk.
+    fn command(&self, validator: ValidatorId) -> Command {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"trap "" XFSZ; exec "$@""#, "sh"]);
+        if let Some(cpus) = &self.launch.cpus {
+            command.args(["taskset", "--cpu-list", cpus]);
+        }
+        match self.launch.liars.iter().find(|(liar, _)| *liar == validator) {
+            Some((_, words)) => command.args(words),
+            None => command.arg(&self.launch.switchyard).arg("node"),
+        };
+        command.arg("--config").arg(self.processes.folder(validator).join("config.toml"));
+        command
+    }
+
+    pub fn wait(&mut self, duration: Duration) -> Result<()> {
+        let deadline = Instant::now() + duration;
+        self.wait_until("time to pass", PATIENCE + duration, |_| Instant::now() >= deadline)
+    }
+
+    /// Meanwhile it records the validators that stop by themselves.
+    pub fn wait_until(&mut self, what: &str, patience: Duration, done: impl Fn(&Self) -> bool) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let now = self.scene.recorder.now();
+            for exited in self.processes.reap() {
+                let kind = IncidentKind::Exited { code: exited.status.code(), last_line: exited.last_line };
+                self.note(now, &[exited.validator], kind);
+            }
+            ensure!(!self.scene.interrupted.load(Ordering::Relaxed), "the drill was interrupted");
+            if done(self) {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "waited {patience:.0?} for {what}");
+            std::thread::sleep(POLL);
+        }
+    }
+
+    pub fn await_votes(&mut self, validators: &[ValidatorId]) -> Result<()> {
+        let since = self.scene.recorder.now();
+        for &validator in validators {
+            let is_gone = move |stage: &Self| stage.processes.pid(validator).is_none();
+            let what = format!("validator {validator} to vote");
+            self.wait_until(&what, PATIENCE, |stage| stage.scene.votes(validator, since) || is_gone(stage))?;
+            if is_gone(self) {
+                bail!("validator {validator} has stopped");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn await_height(&mut self, height: Height) -> Result<()> {
+        self.wait_until(&format!("block {height}"), PATIENCE, |stage| stage.height() >= height)
+    }
+
+    /// Waits until the chain is growing.
+    pub fn await_block(&mut self) -> Result<()> {
+        self.await_height(Height(self.height().0 + FRESH_BLOCKS))
+    }
+
+    pub fn height(&self) -> Height {
+        self.scene.tip.lock().height
+    }
+
+    /// What the first honest validator that is ready says.
+    fn hearsay<T>(&self, say: impl Fn(&crate::record::Metrics) -> Option<T>) -> Option<T> {
+        self.scene.honest.iter().find_map(|validator| {
+            let machine = self.scene.machines[validator.index()].lock();
+            machine
+                .metrics
+                .as_ref()
+                .filter(|(_, metrics)| metrics.ready)
+                .and_then(|(_, metrics)| say(metrics))
+        })
+    }
+
+    pub fn protocol(&self) -> String {
+        let founding = || self.scene.client.network().genesis.protocol.clone();
+        self.hearsay(|metrics| Some(metrics.protocol.clone())).unwrap_or_else(founding)
+    }
+
+    pub fn model(&self) -> FaultModel {
+        crate::run::model_of(&self.protocol()).unwrap_or(FaultModel::Byzantine)
+    }
+
+    /// How many honest validators may fail beside the liars.
+    pub fn failures_max(&self, model: FaultModel) -> usize {
+        self.scene.honest.len().saturating_sub(self.scene.committee().quorum(model))
+    }
+
+    /// The leader if it is honest, and then honest validators drawn from the seed.
+    pub fn victims(&mut self, count: usize) -> Vec<ValidatorId> {
+        let (leader, mut victims) = (self.hearsay(|metrics| metrics.leader), self.scene.honest.clone());
+        victims.shuffle(&mut self.rng);
+        victims.sort_by_key(|validator| Some(*validator) != leader);
+        victims.truncate(count);
+        victims
+    }
+}

@@ -1,0 +1,210 @@
+//! What happened in a drill, with no verdicts. Times are on the drill's monotonic clock.
+
+mod file;
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use file::Recorder;
+use switchyard_types::*;
+
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub setup: Setup,
+    pub writes: Vec<Write>,
+    pub reads: Vec<Read>,
+    /// Every distinct one that came with a receipt or a block.
+    pub finalities: Vec<Finality>,
+    /// The chain from height 1, followed as it grew.
+    pub blocks: Vec<Sighting>,
+    pub histories: Vec<History>,
+    pub samples: Vec<Sample>,
+    pub incidents: Vec<Incident>,
+    /// Missing if the drill was cut short.
+    pub end: Option<End>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    Write(Write),
+    Read(Read),
+    Finality(Finality),
+    Block(Sighting),
+    History(History),
+    Sample(Sample),
+    Incident(Incident),
+    End(End),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Setup {
+    pub genesis_json: String,
+    pub liars: Vec<ValidatorId>,
+    /// Whether the drill ran the validators itself, so that every fault is among the incidents.
+    pub faults_known: bool,
+    pub pruning: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    pub began: Time,
+    pub ended: Time,
+}
+
+impl Span {
+    pub fn length(self) -> Duration {
+        self.ended - self.began
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Route {
+    /// Through the Rust client, which fails over and may meet liars.
+    Client,
+    /// One bare call to an honest validator.
+    Direct(ValidatorId),
+    /// One attempt on a bare stream to an honest validator, as part of an overload.
+    Flood(ValidatorId),
+}
+
+/// Where a receipt says that a submission is.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Placement {
+    pub height: Height,
+    pub block: Digest,
+    pub index: u32,
+    pub outcomes: Vec<Outcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Receipt(Placement),
+    Balances {
+        height: Height,
+        balances: Vec<u64>,
+    },
+    /// The name of the cause, such as `busy`.
+    Refused(String),
+    /// A reply that could not be decoded, or that was to another question.
+    Garbled(String),
+    /// The call timed out or failed in transport.
+    None,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Write {
+    pub submission: Submission,
+    pub route: Route,
+    /// From when it was due.
+    pub span: Span,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Question {
+    /// At a height, or else the latest.
+    Balances {
+        accounts: Vec<AccountId>,
+        height: Option<Height>,
+    },
+    Receipt {
+        payer: AccountId,
+        id: SubmissionId,
+    },
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Read {
+    pub question: Question,
+    pub route: Route,
+    pub span: Span,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sighting {
+    pub at: Time,
+    pub block: Block,
+}
+
+/// What one validator served from its disk after the drill.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct History {
+    pub validator: ValidatorId,
+    /// The first height asked for.
+    pub from: Height,
+    /// The plain BLAKE3 hash of each whole block.
+    pub blocks: Vec<(Height, Digest)>,
+    /// How many blocks it said were pruned.
+    pub pruned: u64,
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Sample {
+    pub validator: ValidatorId,
+    pub span: Span,
+    /// From the operating system.
+    pub resident_bytes: Option<u64>,
+    /// None if it did not answer, or is still starting.
+    pub metrics: Option<Metrics>,
+}
+
+/// From `/metrics`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Metrics {
+    pub protocol: String,
+    pub epoch: EpochNumber,
+    pub leader: Option<ValidatorId>,
+    pub ready: bool,
+    pub voting: bool,
+    pub hears_quorum: bool,
+    pub buffered_bytes: u64,
+    pub buffer_cap_bytes: u64,
+    pub leader_changes: u64,
+    pub blocks: u64,
+    pub allocations: u64,
+    pub consensus_allocations: u64,
+    pub longest_pause_us: u64,
+    /// The validators against which it has counted an offence.
+    pub accused: Vec<ValidatorId>,
+    pub equivocations: u64,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Incident {
+    pub span: Span,
+    pub validators: Vec<ValidatorId>,
+    pub kind: IncidentKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum IncidentKind {
+    Killed,
+    Started,
+    Paused,
+    Resumed,
+    BackedUp,
+    /// The disk is again as it was at the newest backup.
+    Restored,
+    Wiped,
+    Flipped,
+    DiskFilled,
+    /// It stopped by itself. There is no code if a signal ended it.
+    Exited {
+        code: Option<i32>,
+        last_line: String,
+    },
+    SwitchOrdered(Switch),
+    Overload,
+    /// The drill could not go on as planned.
+    Abandoned(String),
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct End {
+    /// While the load was being sent.
+    pub load: Span,
+    /// Read after the last answer. Every honest validator was then asked for its history and for balances.
+    pub height: Height,
+}
