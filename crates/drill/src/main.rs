@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use switchyard_drill::check::{Limits, check};
-use switchyard_drill::faults::{Fault, Launch, Tuning};
+use switchyard_drill::faults::{Fault, Launch, Liars, Tuning};
 use switchyard_drill::record::Record;
 use switchyard_drill::run::{self, Layout, Load};
 use switchyard_types::ValidatorId;
@@ -27,6 +27,8 @@ enum Command {
         #[command(flatten)]
         verdict: Verdict,
     },
+    /// Run one lying validator of a test network, in place of `switchyard node`
+    Liar(switchyard_liars::Args),
 }
 
 /// Start a network, put load on it, inject faults, and check the record
@@ -37,6 +39,8 @@ struct Run {
     faults: Vec<Fault>,
     #[command(flatten)]
     tuning: Tuning,
+    #[command(flatten)]
+    liars: Liars,
     #[command(flatten)]
     layout: Layout,
     #[command(flatten)]
@@ -86,6 +90,7 @@ fn main() -> ExitCode {
         Command::Run(run) => run.run(),
         Command::Record(attend) => attend.run(),
         Command::Check { record, verdict } => verdict.on(&record),
+        Command::Liar(args) => switchyard_liars::run(args).map(|()| true).map_err(Into::into),
     };
     kept.map_or_else(
         |error| {
@@ -98,10 +103,11 @@ fn main() -> ExitCode {
 
 impl Run {
     fn run(self) -> Result<bool> {
-        let beside = std::env::current_exe()?.with_file_name("switchyard");
-        let switchyard = self.switchyard.unwrap_or(beside);
+        let drill = std::env::current_exe()?;
+        let switchyard = self.switchyard.unwrap_or(drill.with_file_name("switchyard"));
         ensure!(switchyard.is_file(), "there is no {}: build it, or give --switchyard", switchyard.display());
-        let launch = Launch { switchyard, liars: Vec::new(), cpus: self.cpus };
+        let liars = self.liars.cast(&self.layout)?;
+        let launch = Launch { switchyard, drill, liars, cpus: self.cpus };
         let folder = match &self.dir {
             Some(dir) => std::fs::create_dir(dir).map(|()| dir.clone()),
             None => {

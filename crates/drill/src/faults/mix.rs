@@ -116,11 +116,10 @@ impl Mix {
     fn switch(&mut self, stage: &mut Stage) -> Result<()> {
         self.heal(stage, usize::MAX)?;
         stage.await_votes(&stage.scene.honest.clone())?;
-        let (running, has_liars) = (stage.protocol(), !stage.launch.liars.is_empty());
-        let mut others = switchyard_modules::all();
-        others.retain(|other| other.name != running && !(has_liars && other.model == FaultModel::Crash));
+        let (running, mut others) = (stage.protocol(), stage.protocols());
+        others.retain(|other| *other != running);
         if let Some(next) = others.choose(&mut stage.rng) {
-            self.switch = Some(stage.order_switch(next.name, SWITCH_LEAD_BLOCKS)?.height);
+            self.switch = Some(stage.order_switch(next, SWITCH_LEAD_BLOCKS)?.height);
         }
         Ok(())
     }

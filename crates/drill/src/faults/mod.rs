@@ -1,6 +1,7 @@
 //! The faults that a drill can inject. Each leaves every validator running, and waits until they all vote.
 
 mod disks;
+mod launch;
 mod mix;
 mod stage;
 mod switches;
@@ -8,7 +9,7 @@ mod switches;
 use std::time::Duration;
 
 use anyhow::Result;
-pub use stage::Launch;
+pub use launch::{Launch, Liars};
 pub(crate) use stage::Stage;
 use switchyard_types::*;
 
@@ -103,7 +104,7 @@ impl Stage {
             Fault::RestoreWithMark => self.roll_back(leader[0], Self::restore_with_mark)?,
             Fault::Flip => self.restart_after(&leader, Self::flip)?,
             Fault::FullDisk => self.fill_disk(leader[0])?,
-            Fault::Switches => self.tour(|stage, _| stage.wait(Duration::ZERO))?,
+            Fault::Switches => self.tour(|_, _| Ok(()))?,
             Fault::SwitchesWithMostDown => self.tour_with_most_down()?,
             Fault::SwitchesWithKills => self.tour(Self::kill_around)?,
             Fault::Overload => self.overload(tuning.overload_rate)?,

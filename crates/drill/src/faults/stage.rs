@@ -1,7 +1,5 @@
 //! The validators' processes, and the recorded steps from which faults are made.
 
-use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -13,7 +11,8 @@ use switchyard_harness::processes::Processes;
 use switchyard_types::*;
 use tokio::runtime::Handle;
 
-use crate::record::{Event, Incident, IncidentKind};
+use super::Launch;
+use crate::record::{Event, Incident, IncidentKind, Metrics};
 use crate::scene::Scene;
 
 const POLL: Duration = Duration::from_millis(2);
@@ -21,16 +20,6 @@ const POLL: Duration = Duration::from_millis(2);
 const PATIENCE: Duration = Duration::from_secs(70);
 /// More than were in flight when a stall began.
 const FRESH_BLOCKS: u64 = 50;
-
-/// How validators are started.
-#[derive(Clone, Debug)]
-pub struct Launch {
-    pub switchyard: PathBuf,
-    /// Each liar with its program and arguments, up to `--config`.
-    pub liars: Vec<(ValidatorId, Vec<String>)>,
-    /// The processors to which validators are confined, as `taskset` lists them.
-    pub cpus: Option<String>,
-}
 
 pub struct Stage {
     pub scene: Arc<Scene>,
@@ -84,25 +73,11 @@ impl Stage {
     pub fn start(&mut self, validators: &[ValidatorId]) -> Result<()> {
         let began = self.scene.recorder.now();
         for &validator in validators {
-            self.processes.start_as(validator, self.command(validator))?;
+            let command = self.launch.command(validator, &self.processes.folder(validator));
+            self.processes.start_as(validator, command)?;
         }
         self.note(began, validators, IncidentKind::Started);
         Ok(())
-    }
-
-    /// With SIGXFSZ ignored, a write past the limit on file sizes fails as it would on a full disk.
-    fn command(&self, validator: ValidatorId) -> Command {
-        let mut command = Command::new("sh");
-        command.args(["-c", r#"trap "" XFSZ; exec "$@""#, "sh"]);
-        if let Some(cpus) = &self.launch.cpus {
-            command.args(["taskset", "--cpu-list", cpus]);
-        }
-        match self.launch.liars.iter().find(|(liar, _)| *liar == validator) {
-            Some((_, words)) => command.args(words),
-            None => command.arg(&self.launch.switchyard).arg("node"),
-        };
-        command.arg("--config").arg(self.processes.folder(validator).join("config.toml"));
-        command
     }
 
     pub fn wait(&mut self, duration: Duration) -> Result<()> {
@@ -155,7 +130,7 @@ impl Stage {
     }
 
     /// What the first honest validator that is ready says.
-    fn hearsay<T>(&self, say: impl Fn(&crate::record::Metrics) -> Option<T>) -> Option<T> {
+    fn hearsay<T>(&self, say: impl Fn(&Metrics) -> Option<T>) -> Option<T> {
         self.scene.honest.iter().find_map(|validator| {
             let machine = self.scene.machines[validator.index()].lock();
             machine

@@ -20,7 +20,7 @@ const BOUNDARY_OUTAGE_MAX: Duration = Duration::from_millis(1500);
 impl Stage {
     /// Makes every change from one protocol to another once. `meanwhile` runs when a switch has been ordered.
     pub fn tour(&mut self, meanwhile: fn(&mut Self, &Switch) -> Result<()>) -> Result<()> {
-        let mut names: Vec<_> = switchyard_modules::all().iter().map(|protocol| protocol.name).collect();
+        let mut names = self.protocols();
         let running = self.protocol();
         names.sort_by_key(|name| *name != running);
         for protocol in circuit(names.len()).into_iter().map(|index| names[index]) {
@@ -31,6 +31,13 @@ impl Stage {
             self.await_height(switch.height)?;
         }
         Ok(())
+    }
+
+    /// Those that this network can run: a crash-only protocol trusts every member.
+    pub fn protocols(&self) -> Vec<&'static str> {
+        let mut protocols = switchyard_modules::all();
+        protocols.retain(|protocol| self.launch.liars.is_empty() || protocol.model == FaultModel::Byzantine);
+        protocols.iter().map(|protocol| protocol.name).collect()
     }
 
     pub fn tour_with_most_down(&mut self) -> Result<()> {

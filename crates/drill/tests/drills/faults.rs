@@ -1,0 +1,45 @@
+use switchyard_drill::check::Promise;
+
+use crate::fixture::{drill, report};
+
+#[test]
+fn pbft_survives_its_leader_and_the_death_of_all() {
+    let report = report(&drill("--faults kill-leader,pause-leader,kill-all"));
+    assert!(report.figures.view_changes > 0, "{report}");
+}
+
+#[test]
+fn hotstuff_stalls_without_a_quorum_and_resumes() {
+    let report = report(&drill("--protocol hotstuff --faults kill-too-many,kill-all-and-wipe"));
+    assert!(report.checked(Promise::Stalls) > 0, "{report}");
+}
+
+#[test]
+fn raft_readmits_old_damaged_and_full_disks() {
+    let report = report(&drill("--protocol raft --validators 5 --faults restore,flip,full-disk"));
+    assert!(report.figures.epochs > 1, "{report}");
+}
+
+#[test]
+fn all_six_switches_hold_with_kills_around_each_boundary() {
+    let report = report(&drill("--faults switches-with-kills"));
+    assert!(report.figures.epochs >= 7, "{report}");
+}
+
+#[test]
+fn a_mix_of_overlapping_faults_breaks_no_promise() {
+    let record = drill("--faults mix --mix-seconds 10");
+    assert!(record.incidents.len() > 10);
+}
+
+#[test]
+fn an_equivocator_and_a_forger_break_no_promise_across_switches() {
+    let report = report(&drill("--validators 7 --liars equivocate,forge --faults switches"));
+    assert!(!report.figures.accused.is_empty(), "{report}");
+}
+
+#[test]
+fn a_censor_and_a_cheat_break_no_promise() {
+    let report = report(&drill("--validators 7 --liars censor,cheat-clients --seconds 6"));
+    assert!(report.figures.view_changes > 0, "{report}");
+}

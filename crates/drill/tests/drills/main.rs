@@ -1,0 +1,6 @@
+//! Quick drills on real processes. `scripts/drills.sh` runs the whole set.
+
+mod doctored;
+mod faults;
+mod fixture;
+mod running;
