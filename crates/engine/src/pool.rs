@@ -37,6 +37,13 @@ struct Share {
     loose_bytes: usize,
 }
 
+struct Committed {
+    /// The newest block before the commit.
+    after: Height,
+    /// The source's own copy is still to come, and must not be taken for a new batch.
+    copy_due: bool,
+}
+
 pub enum Arrival {
     New,
     Known,
@@ -49,8 +56,7 @@ pub struct Pool {
     held: Map<BatchId, Held>,
     pins: Map<BatchId, u32>,
     shares: Vec<Share>,
-    /// True where the source's own copy is still to come, and must not be taken for a new batch.
-    committed: Map<BatchId, bool>,
+    committed: Map<BatchId, Committed>,
     committed_order: VecDeque<BatchId>,
     /// Whose turn is first in the next proposal.
     first_share: usize,
@@ -90,8 +96,9 @@ impl Pool {
         self.pins.contains_key(&id)
     }
 
-    pub fn was_committed(&self, id: BatchId) -> bool {
-        self.committed.contains_key(&id)
+    /// Whether the batch is in a commit that a validator at `height` has yet to see.
+    pub fn was_committed_beyond(&self, id: BatchId, height: Height) -> bool {
+        self.committed.get(&id).is_some_and(|committed| committed.after >= height)
     }
 
     /// What more this validator may broadcast. It leaves slack, as peers see proposals at other times.
@@ -102,7 +109,8 @@ impl Pool {
     pub fn add(&mut self, now: Time, batch: Batch, source: Option<ValidatorId>) -> Arrival {
         let (id, pinned) = (batch.id(), self.is_pinned(batch.id()));
         let own = source == Some(self.me);
-        if !pinned && !own && self.committed.get_mut(&id).is_some_and(std::mem::take) {
+        if !pinned && !own && self.committed.get_mut(&id).is_some_and(|old| std::mem::take(&mut old.copy_due))
+        {
             return Arrival::Known;
         }
         let has_room = |source: &ValidatorId| {
@@ -171,9 +179,9 @@ impl Pool {
     }
 
     /// Drops a committed batch, once no other proposal names it. True if its source never sent it.
-    pub fn commit(&mut self, id: BatchId) -> bool {
+    pub fn commit(&mut self, id: BatchId, after: Height) -> bool {
         let withheld =
-            self.held.get(&id).is_some_and(|held| held.source.is_none()) && !self.was_committed(id);
+            self.held.get(&id).is_some_and(|held| held.source.is_none()) && !self.committed.contains_key(&id);
         if self.pins.get(&id) == Some(&1) {
             self.remove(id);
         } else if let Some(held) = self.held.get_mut(&id) {
@@ -181,7 +189,7 @@ impl Pool {
             held.source = None;
         }
         self.unpin(id);
-        if self.committed.insert(id, withheld).is_none() {
+        if self.committed.insert(id, Committed { after, copy_due: withheld }).is_none() {
             self.committed_order.push_back(id);
         }
         if self.committed_order.len() > COMMITTED_REMEMBERED_MAX

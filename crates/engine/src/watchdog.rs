@@ -94,10 +94,7 @@ impl Watchdog {
                 |held: &Held| self.quarantined.contains(source) && !pool.is_pinned(held.batch.id());
             let is_late =
                 |held: &Held| quarantined(held) || now - held.arrived > deadlines.allowance(held, ms(60));
-            // A leader fetches nothing that it has committed, so a repeat must not count against it.
-            let is_new = |held: &Held| !pool.was_committed(held.batch.id());
-            let late =
-                pool.queue(source).filter(|held| held.checked && is_late(held) && is_new(held)).enumerate();
+            let late = pool.queue(source).filter(|held| held.checked && is_late(held)).enumerate();
             let due = late.filter(|(rank, held)| {
                 *rank < CLAIMS_REPEATED_PER_SOURCE || !held.claimers.contains(self.me)
             });
@@ -124,7 +121,7 @@ impl Watchdog {
         }
         if let Some(stray) = self.strays.get_mut(&id) {
             stray.claimers.insert(from);
-        } else if self.stray_counts[from.index()] < STRAYS_PER_PEER_MAX && !pool.was_committed(id) {
+        } else if self.stray_counts[from.index()] < STRAYS_PER_PEER_MAX {
             self.stray_counts[from.index()] += 1;
             self.strays.insert(
                 id,

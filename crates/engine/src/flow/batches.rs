@@ -165,7 +165,7 @@ impl Core {
 
     pub(super) fn commit_batch(&mut self, batch: &BatchRef) {
         self.own_batches.remove(batch.id);
-        let withheld = self.pool.commit(batch.id) && self.peers.is_peer(batch.source);
+        let withheld = self.pool.commit(batch.id, self.tip.height) && self.peers.is_peer(batch.source);
         let settled = |since: Time| self.now - since > LINK_SETTLED;
         if withheld && self.peers[batch.source].linked_since.is_some_and(settled) && !self.is_behind() {
             self.watchdog.name_withholder(self.now, batch.source);

@@ -87,7 +87,12 @@ impl Core {
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
         self.peers.take_heartbeat(self.now, from, heartbeat, self.position());
         self.peers.take_mark(from, heartbeat.mark);
-        heartbeat.overdue.iter().take(CLAIMS_MAX).for_each(|&id| self.take_claim(from, id));
+        for &id in heartbeat.overdue.iter().take(CLAIMS_MAX) {
+            // A claim from beyond the batch's commit is about a repeat, which is as much work as any other.
+            if !self.pool.was_committed_beyond(id, heartbeat.position.height) {
+                self.take_claim(from, id);
+            }
+        }
     }
 
     pub fn on_link(&mut self, peer: ValidatorId, up: bool) {
