@@ -160,7 +160,9 @@ impl Replica {
     }
 
     fn watch(&mut self, now: Time, host: &dyn Host) {
-        if self.tip.is_some_and(|tip| tip.view == self.view && tip.sequence <= self.anchor.sequence) {
+        let is_certified = |tip: Place| tip.view == self.view && tip.sequence <= self.anchor.sequence;
+        // An offer counts although it has no vote: it may be too old to get one, and block all after it.
+        if self.tip.is_some_and(is_certified) && self.offers.is_empty() {
             self.wait = None;
         } else if self.wait.is_none() {
             let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);

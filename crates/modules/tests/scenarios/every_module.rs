@@ -29,6 +29,19 @@ fn a_lost_proposal_is_sent_again() {
 }
 
 #[test]
+fn a_proposal_that_arrives_too_late_for_a_vote_is_settled_by_another() {
+    for protocol in all().into_iter().filter(|protocol| protocol.model == FaultModel::Byzantine) {
+        let mut network = Network::new(protocol, 4);
+        network.lose(Packet::is_proposal);
+        network.submit(1);
+        network.world.stale = network.world.proposals.keys().copied().collect();
+        network.heal();
+        network.run(2000);
+        assert_eq!(network.proposers(), [1], "{}", protocol.name);
+    }
+}
+
+#[test]
 fn what_one_validator_saw_certified_survives_a_restart_of_all_the_others() {
     for protocol in all() {
         let mut network = Network::new(protocol, 4);

@@ -65,6 +65,19 @@ fn a_validator_that_timed_out_does_not_seal_that_round_even_after_a_restart() {
 }
 
 #[test]
+fn a_two_chain_is_sealed_by_validators_that_timed_out_in_both_rounds() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.lose(|packet| !packet.is_proposal());
+    network.submit(2);
+    for certified in [0, 1] {
+        network.run(5000);
+        network.deliver_lost(Packet::is_vote);
+        network.deliver_lost(Packet::is_seal);
+        assert_eq!(network.certified(), [certified; 4]);
+    }
+}
+
+#[test]
 fn a_leader_cannot_bench_another_or_take_its_turn() {
     let mut network = Network::new(PROTOCOL, 4);
     network.lose(Packet::is_proposal);

@@ -73,6 +73,12 @@ impl Network {
         self.lose(|_| false);
     }
 
+    /// Delivers these of the packets sent so far, lost or not.
+    pub fn deliver_lost(&mut self, wanted: impl Fn(&Packet) -> bool) {
+        self.sent.clone().into_iter().filter(wanted).for_each(|packet| self.deliver(packet));
+        self.settle();
+    }
+
     /// Adds work for `count` more proposals than are certified.
     pub fn submit(&mut self, count: u64) {
         self.world.work_until = Sequence(self.tip.sequence.0 + count);

@@ -70,3 +70,22 @@ fn a_restarted_leader_must_be_elected_again() {
     let terms: Vec<_> = network.chain().iter().map(|entry| entry.round.0).collect();
     assert_eq!(terms, [0, 1, 1]);
 }
+
+#[test]
+fn a_restart_gives_no_second_vote_in_a_term() {
+    let mut network = Network::new(PROTOCOL, 3);
+    network.world.standings[0] = Standing::Unfit;
+    network.lose(|packet| packet.is_proposal() || packet.from == 0 || packet.to == 0);
+    network.suspect(0, [2, 1]);
+    assert_eq!((network.leader(1), network.status(2).round), (Some(1), Round(1)));
+
+    network.lose(|_| true);
+    network.restart(2);
+    let asked = network.sent.iter().filter(|packet| packet.from == 1 && !packet.is_proposal());
+    let request = asked.filter_map(Packet::note).next_back().unwrap().clone();
+    let mut answers = |candidate| {
+        network.step(2, Event::Note(ValidatorId(candidate), request.clone())).unwrap();
+        network.world.in_flight.drain(..).count()
+    };
+    assert_eq!((answers(0), answers(1)), (0, 1));
+}

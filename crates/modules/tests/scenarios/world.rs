@@ -53,6 +53,8 @@ pub struct World {
     pub epoch: Epoch,
     pub cores: Vec<Core>,
     pub proposals: BTreeMap<ProposalId, Proposal>,
+    /// Proposals that have waited too long to be voted for.
+    pub stale: BTreeSet<ProposalId>,
     pub in_flight: VecDeque<Packet>,
     pub standings: Vec<Standing>,
     /// There is work for every proposal up to this one.
@@ -78,8 +80,8 @@ impl World {
             Core { key, anchor: epoch.origin(), ready, events, must_save, signed }
         };
         let (cores, standings) = (keys().map(core).collect(), vec![Standing::Central; size]);
-        let (proposals, in_flight, work_until, me) = Default::default();
-        Self { epoch, cores, proposals, in_flight, standings, work_until, me }
+        let (proposals, stale, in_flight, work_until, me) = Default::default();
+        Self { epoch, cores, proposals, stale, in_flight, standings, work_until, me }
     }
 
     /// `id` and its ancestors, newest first.
@@ -168,8 +170,8 @@ impl Host for World {
         id == self.cores[self.me].anchor.id || self.proposal(id).is_some()
     }
 
-    fn is_timely(&self, _: &Proposal) -> bool {
-        true
+    fn is_timely(&self, proposal: &Proposal) -> bool {
+        !self.stale.contains(&proposal.id())
     }
 
     fn standing(&self, validator: ValidatorId) -> Standing {
