@@ -1,21 +1,26 @@
 //! Runs the conformance suite over a range of seeds, or replays one.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::panic;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, SendError, Sender};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use switchyard_sim::suite::{self, Plan};
-use switchyard_sim::{Detail, Trace};
+use switchyard_sim::{Cluster, Detail, Trace};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PROGRESS_EVERY: u64 = 5_000;
+/// With no run starting or ending for this long, those under way are in a deadlock or a loop.
+const HUNG_AFTER: Duration = Duration::from_secs(600);
 
 /// Simulates a network under faults for each seed, and checks every promise.
 #[derive(Parser)]
@@ -32,10 +37,10 @@ struct Args {
     /// Gives every network this size, in place of the seed's choice.
     #[arg(long, value_parser = clap::value_parser!(u16).range(2..=100))]
     validators: Option<u16>,
-    /// Skips the seeds whose network does not start on this protocol.
+    /// Skips the seeds whose network never runs this protocol.
     #[arg(long, value_parser = switchyard_modules::all().iter().map(|protocol| protocol.name).collect::<Vec<_>>())]
     protocol: Option<String>,
-    /// Starts no more runs after this many have failed.
+    /// Stops once this many runs have failed.
     #[arg(long, default_value_t = 10)]
     failures_max: u64,
     /// Prints the plan and the events of one run.
@@ -43,15 +48,39 @@ struct Args {
     trace: Option<Detail>,
 }
 
+enum Progress {
+    Started(Box<Plan>),
+    Passed(u64, Totals),
+    Failed(u64, String),
+}
+
 #[derive(Default)]
 struct Totals {
-    started: AtomicU64,
-    passed: AtomicU64,
-    failed: AtomicU64,
-    blocks: AtomicU64,
-    epochs: AtomicU64,
-    downloads: AtomicU64,
-    simulated_us: AtomicU64,
+    runs: u64,
+    blocks: u64,
+    epochs: u64,
+    downloads: u64,
+    simulated: Duration,
+}
+
+impl Totals {
+    fn of(cluster: Cluster) -> Self {
+        Self {
+            runs: 1,
+            blocks: cluster.newest().height.0,
+            epochs: cluster.epoch().config.number.0,
+            downloads: cluster.machines.iter().map(|machine| machine.downloads).sum(),
+            simulated: Duration::from_micros(cluster.now().0),
+        }
+    }
+
+    fn add(&mut self, more: Self) {
+        self.runs += more.runs;
+        self.blocks += more.blocks;
+        self.epochs += more.epochs;
+        self.downloads += more.downloads;
+        self.simulated += more.simulated;
+    }
 }
 
 thread_local! {
@@ -59,66 +88,79 @@ thread_local! {
 }
 
 fn main() -> ExitCode {
-    let args = Args::parse();
+    let args = Arc::new(Args::parse());
     if cfg!(panic = "abort") {
         eprintln!("this build cannot go on after a failed run: build it with `--profile sim`");
         return ExitCode::from(2);
     }
     panic::set_hook(Box::new(|panic| LAST_PANIC.set(panic.to_string())));
-    let (totals, began) = (Totals::default(), Instant::now());
-    let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
-    thread::scope(|scope| {
-        for _ in 0..threads {
-            scope.spawn(|| work(&args, &totals));
-        }
-    });
-    let [passed, failed, blocks, epochs, downloads, simulated_us] =
-        [totals.passed, totals.failed, totals.blocks, totals.epochs, totals.downloads, totals.simulated_us]
-            .map(AtomicU64::into_inner);
-    println!(
-        "{passed} passed, {failed} failed in {:.1} s: {blocks} blocks, {epochs} epochs, {downloads} downloads, {} s simulated",
-        began.elapsed().as_secs_f64(),
-        simulated_us / 1_000_000,
-    );
+    let ((progress, news), next_run, began) = (mpsc::channel(), Arc::new(AtomicU64::new(0)), Instant::now());
+    for _ in 0..args.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from) {
+        let (args, next_run, progress) = (args.clone(), next_run.clone(), progress.clone());
+        thread::spawn(move || work(&args, &next_run, &progress));
+    }
+    drop(progress);
+    let (Totals { runs, blocks, epochs, downloads, simulated }, failed) = follow(&news, args.failures_max);
+    print_line(format!(
+        "{runs} passed, {failed} failed in {:.1?}: {blocks} blocks, {epochs} epochs, {downloads} downloads, {simulated:.0?} simulated",
+        began.elapsed(),
+    ));
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn work(args: &Args, totals: &Totals) {
-    loop {
-        let run = totals.started.fetch_add(1, Relaxed);
-        if run >= args.runs || totals.failed.load(Relaxed) >= args.failures_max {
-            return;
-        }
-        if run > 0 && run.is_multiple_of(PROGRESS_EVERY) {
-            eprintln!("{run} of {} runs started", args.runs);
-        }
-        let plan = Plan::new(args.seed.wrapping_add(run), args.validators.map(usize::from));
-        if args.protocol.as_ref().is_none_or(|name| name == plan.setup.protocol) {
-            run_one(args, &plan, totals);
+/// Prints each failure. Returns the totals of the runs that passed, and how many did not.
+fn follow(news: &Receiver<Progress>, failures_max: u64) -> (Totals, u64) {
+    let (mut totals, mut failed, mut running) = (Totals::default(), 0, BTreeMap::new());
+    while failed < failures_max {
+        match news.recv_timeout(HUNG_AFTER) {
+            Ok(Progress::Started(plan)) => drop(running.insert(plan.setup.seed, plan)),
+            Ok(Progress::Passed(seed, more)) => {
+                running.remove(&seed);
+                totals.add(more);
+                if totals.runs.is_multiple_of(PROGRESS_EVERY) {
+                    eprintln!("{} passed, {failed} failed so far", totals.runs);
+                }
+            }
+            Ok(Progress::Failed(seed, cause)) => {
+                print_failure(&running.remove(&seed).expect("it was started"), &cause);
+                failed += 1;
+            }
+            Err(_) => {
+                running.values().for_each(|plan| print_failure(plan, "never ended"));
+                return (totals, failed + running.len() as u64);
+            }
         }
     }
+    (totals, failed)
 }
 
-fn run_one(args: &Args, plan: &Plan, totals: &Totals) {
-    if args.trace.is_some() {
-        print_line(format!("{plan:?}"));
-    }
-    let Ok(cluster) =
-        panic::catch_unwind(|| suite::run(plan, args.trace.map(|detail| Trace::new(detail, print_line))))
-    else {
-        totals.failed.fetch_add(1, Relaxed);
-        let (seed, cause) = (plan.setup.seed, LAST_PANIC.take());
-        return print_line(format!(
-            "seed {seed} ({plan}) {}\nreplay: {}\n",
-            cause.trim_end(),
-            plan.replay_command()
-        ));
+fn work(args: &Args, next_run: &AtomicU64, progress: &Sender<Progress>) -> Result<(), SendError<Progress>> {
+    let runs = std::iter::repeat_with(|| next_run.fetch_add(1, Relaxed)).take_while(|&run| run < args.runs);
+    let plans = runs.map(|run| Plan::new(args.seed.wrapping_add(run), args.validators.map(usize::from)));
+    let is_wanted = |plan: &Plan| {
+        args.protocol.as_ref().is_none_or(|name| plan.protocols().any(|protocol| protocol.name == name))
     };
-    totals.passed.fetch_add(1, Relaxed);
-    totals.blocks.fetch_add(cluster.newest().height.0, Relaxed);
-    totals.epochs.fetch_add(cluster.epoch().config.number.0, Relaxed);
-    totals.downloads.fetch_add(cluster.machines.iter().map(|machine| machine.downloads).sum(), Relaxed);
-    totals.simulated_us.fetch_add(cluster.now().0, Relaxed);
+    for plan in plans.filter(is_wanted) {
+        if args.trace.is_some() {
+            print_line(format!("{plan:?}"));
+        }
+        progress.send(Progress::Started(Box::new(plan.clone())))?;
+        let run = || Totals::of(suite::run(&plan, args.trace.map(|detail| Trace::new(detail, print_line))));
+        progress.send(match panic::catch_unwind(run) {
+            Ok(totals) => Progress::Passed(plan.setup.seed, totals),
+            Err(_) => Progress::Failed(plan.setup.seed, LAST_PANIC.take()),
+        })?;
+    }
+    Ok(())
+}
+
+fn print_failure(plan: &Plan, cause: &str) {
+    print_line(format!(
+        "seed {} ({plan}) {}\nreplay: {}\n",
+        plan.setup.seed,
+        cause.trim_end(),
+        plan.replay_command()
+    ));
 }
 
 /// Ends the program once its reader, such as `head`, has gone.

@@ -151,6 +151,12 @@ impl Cluster {
         self.machines[machine].damaged = true;
     }
 
+    pub fn flip_mark_byte(&mut self, machine: MachineId) {
+        let place = self.dice.number();
+        self.harm(machine, "mark has a byte flipped").mark_disk.flip(place);
+        self.machines[machine].damaged = true;
+    }
+
     pub fn back_up(&mut self, machine: MachineId) -> Backup {
         let Machine { data_disk, mark_disk, .. } = &self.machines[machine];
         Backup { data: data_disk.backup(), mark: mark_disk.backup() }

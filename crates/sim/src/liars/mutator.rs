@@ -1,6 +1,6 @@
 //! Small changes to real messages, after ByzzFuzz. They pass the first checks, so they reach the deep ones.
 
-use switchyard_engine::wire::{Message, Position, Request, WireNote};
+use switchyard_engine::wire::{Heartbeat, Message, Position, Request, WireNote};
 use switchyard_types::*;
 
 use super::{Liar, Pen};
@@ -40,13 +40,7 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
             mutate_bytes(pen.dice, &mut bytes);
             *batch = Batch::new(bytes.into()).unwrap_or(batch.clone());
         }
-        Message::Heartbeat(heartbeat) => match pen.dice.below(5) {
-            0 => heartbeat.voting ^= true,
-            1 => nudge(pen.dice, &mut heartbeat.wall_clock.0),
-            2 => heartbeat.echo = Some(Time(pen.dice.pick(&[0, u64::MAX]))),
-            3 => heartbeat.reach_us = pen.dice.pick(&[0, u32::MAX]),
-            _ => mutate_position(pen.dice, &mut heartbeat.position),
-        },
+        Message::Heartbeat(heartbeat) => mutate_heartbeat(pen, heartbeat),
         Message::Snapshot(bytes) | Message::Request(Request::Snapshot(bytes)) => {
             mutate_bytes(pen.dice, bytes)
         }
@@ -142,6 +136,24 @@ fn mutate_quorum(pen: &mut Pen, quorum: &mut Quorum) {
         (1, Some(first)) => quorum.signatures.fill(first),
         (2, Some((_, signature))) => quorum.signatures.push((ValidatorId(u16::MAX), signature)),
         _ => mutate_statement(pen, &mut quorum.statement),
+    }
+}
+
+fn mutate_heartbeat(pen: &mut Pen, heartbeat: &mut Heartbeat) {
+    match pen.dice.below(8) {
+        0 => heartbeat.voting ^= true,
+        1 => nudge(pen.dice, &mut heartbeat.wall_clock.0),
+        2 => heartbeat.echo = Some(Time(pen.dice.pick(&[0, u64::MAX]))),
+        3 => heartbeat.reach_us = pen.dice.pick(&[0, u32::MAX]),
+        4 => nudge(pen.dice, &mut heartbeat.sent.0),
+        5 => heartbeat.withholders = (0..=u8::MAX.into()).map(ValidatorId).collect(),
+        6 => {
+            let proposal = pen.overheard.any_proposal(pen.dice);
+            heartbeat
+                .overdue
+                .extend(proposal.iter().flat_map(|proposal| &proposal.batches).map(|batch| batch.id));
+        }
+        _ => mutate_position(pen.dice, &mut heartbeat.position),
     }
 }
 

@@ -178,6 +178,7 @@ impl Sequel {
                 match backup {
                     _ if !undisturbed || !can_spare(cluster, plan, machine) => {}
                     Some(backup) => cluster.restore_data(machine, &backup),
+                    None if cluster.dice.percent(20) => cluster.flip_mark_byte(machine),
                     None => cluster.flip_byte(machine),
                 }
                 cluster.revive(machine);
