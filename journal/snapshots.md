@@ -4,7 +4,7 @@
 every quorum. But if each takes its own, a download has one source, whose serving budget among 49 is about 4 MB/s.
 
 **Choice.** Four groups take turns by block time. On 49 validators sharing one saturated 32-core machine at 20,000 transfers/s
-(commit 2230d5f, one run), all 12 of a group took the same height, in both turns that finished. One validator's mean wait for a sync was 4.2 to 6.1 ms
+(commit 2230d5f, one run), all 12 of a group took the same height, in both turns that finished. One validator's mean wait for a sync was 4.6 to 6.1 ms
 in each 5 s before the first snapshot, and 3.8 to 5.5 ms while groups wrote. That machine was too busy to show an effect on
 p99 of less than some tens of milliseconds.
 
