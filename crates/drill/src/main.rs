@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use switchyard_drill::check::{Limits, check};
 use switchyard_drill::faults::{Fault, Launch, Liars, Tuning};
-use switchyard_drill::record::Record;
+use switchyard_drill::record::{Record, Seconds};
 use switchyard_drill::run::{self, Layout, Load};
 use switchyard_types::ValidatorId;
 
@@ -26,6 +26,10 @@ enum Command {
         record: PathBuf,
         #[command(flatten)]
         verdict: Verdict,
+    },
+    /// Print a record second by second
+    Show {
+        record: PathBuf,
     },
     /// Run one lying validator of a test network, in place of `switchyard node`
     Liar(switchyard_liars::Args),
@@ -90,6 +94,9 @@ fn main() -> ExitCode {
         Command::Run(run) => run.run(),
         Command::Record(attend) => attend.run(),
         Command::Check { record, verdict } => verdict.on(&record),
+        Command::Show { record } => {
+            Record::load(&record).map(|record| print!("{}", Seconds::of(&record))).map(|()| true)
+        }
         Command::Liar(args) => switchyard_liars::run(args).map(|()| true).map_err(Into::into),
     };
     kept.map_or_else(

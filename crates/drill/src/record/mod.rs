@@ -1,11 +1,13 @@
 //! What happened in a drill, with no verdicts. Times are on the drill's monotonic clock.
 
 mod file;
+mod seconds;
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use file::Recorder;
+pub use seconds::Seconds;
 use switchyard_types::*;
 
 #[derive(Clone, Debug)]

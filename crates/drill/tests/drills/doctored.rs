@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use switchyard_drill::check::Promise;
-use switchyard_drill::record::*;
+use switchyard_drill::record::{Record, *};
 use switchyard_types::*;
 
 use crate::fixture::{drill, report};

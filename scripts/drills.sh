@@ -1,0 +1,93 @@
+#!/usr/bin/env bash
+# Runs the drills of docs/drill.md, and fails if any breaks a promise.
+#
+#   scripts/drills.sh [PATTERN]   those whose names match; by default, all but long/
+#   scripts/drills.sh --list
+#
+# OUT     the folder for reports, and for the networks of failed drills (default: target/drills)
+# JOBS    how many small/ drills run at once (default: one for each 8 cores)
+# BIN     a folder that holds switchyard and switchyard-drill (default: they are built)
+# SEED    for every drill (default: a new one for each)
+# PREFIX  a command to put before each full/ and long/ drill, such as a lock
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+lies=(equivocate silent mute censor slow usurp withhold-from-followers withhold-from-leader forge
+    flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients)
+mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
+mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute
+full="--validators 49 --accounts 2000000 --rate 20000 --wan wan5.toml --compare-last 200"
+
+list() {
+    for protocol in pbft hotstuff raft; do
+        local small="--protocol $protocol --validators 7"
+        echo "small/$protocol-crashes $small --faults kill-leader,kill-most,kill-too-many,kill-all"
+        echo "small/$protocol-pauses $small --faults pause-leader,pause-most,pause-too-many,pause-all"
+        echo "small/$protocol-disks $small --faults wipe,restore,restore-with-mark,flip,full-disk,kill-all-and-wipe"
+        echo "small/$protocol-silence --protocol $protocol --validators 10 --faults silent-every-third,silent-in-a-row"
+        echo "small/$protocol-mix $small --faults mix --mix-seconds 40"
+        echo "small/$protocol-overload --protocol $protocol --cpus 0 --faults overload"
+    done
+    echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
+    echo "small/pruning --rate 20000 --prune-after-seconds 5 --faults mix,wipe --mix-seconds 130 --compare-last 200"
+    for lie in "${lies[@]}"; do
+        echo "small/liars-$lie --validators 10 --liars $lie --liar-count 2 --faults wipe,switches,kill-leader"
+    done
+
+    for protocol in pbft hotstuff raft; do
+        echo "full/$protocol-leader $full --protocol $protocol --faults kill-leader,pause-leader --gap-max-ms 1000 --wait-max-ms 2000"
+    done
+    echo "full/crashes $full --faults kill-most,kill-too-many,kill-all"
+    echo "full/disks $full --faults wipe,restore,flip,full-disk"
+    echo "full/switches $full --faults switches --gap-max-ms 500"
+    echo "full/switches-16-down $full --faults switches-with-most-down"
+    echo "full/switches-with-kills $full --faults switches-with-kills"
+    echo "full/hotstuff-silence $full --protocol hotstuff --faults silent-every-third,silent-in-a-row --p99-max-ms 1000"
+    echo "full/raft-silence $full --protocol raft --faults silent-in-a-row --p99-max-ms 1000"
+    echo "full/overload $full --faults overload"
+    echo "full/mix $full --faults mix"
+    for protocol in pbft hotstuff; do
+        local bounds="--protocol $protocol --seconds 20 --p99-max-ms 1000"
+        echo "full/$protocol-liars-mixed $full $bounds --liars $mixed"
+        for lie in "${lies[@]}"; do
+            echo "long/$protocol-liars-$lie $full $bounds --liars $lie"
+        done
+    done
+    echo "long/flood $full --seconds 600 --prune-after-seconds 30 --liars flood-future,flood-hashes,flood-bytes,hoard,deaf"
+}
+
+# Prints one line. A drill that passes leaves only its report.
+drill() {
+    local name=$1 folder=$OUT/${1//\//-} prefix= status=0
+    shift
+    [[ $name == small/* ]] || prefix=${PREFIX:-}
+    rm -rf "$folder"
+    $prefix "$BIN/switchyard-drill" run --dir "$folder" ${SEED:+--seed "$SEED"} "$@" >"$folder.txt" 2>&1 || status=$?
+    if ((status == 0)); then
+        rm -rf "$folder"
+        echo "kept    $name: $(sed -n 's/^waits *//p' "$folder.txt")"
+    else
+        echo "FAILED  $name: see $folder.txt"
+        return 1
+    fi
+}
+
+if [[ ${1:-} == --list ]]; then
+    list
+    exit
+fi
+chosen=$(list | awk -v pattern="${1:-^(small|full)/}" '$1 ~ pattern')
+[[ $chosen ]] || { echo "no drill's name matches $1" >&2; exit 2; }
+if [[ -z ${BIN:-} ]]; then
+    cargo build --release -p switchyard -p switchyard-drill
+    BIN=target/release
+fi
+export BIN OUT=${OUT:-target/drills}
+export -f drill
+mkdir -p "$OUT"
+
+failed=0
+run() { xargs -r -L 1 -P "$1" bash -c 'drill "$@"' drill || failed=1; }
+run "${JOBS:-$((($(nproc) + 7) / 8))}" < <(grep '^small/' <<<"$chosen")
+run 1 < <(grep -v '^small/' <<<"$chosen")
+exit $failed
