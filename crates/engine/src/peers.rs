@@ -54,7 +54,7 @@ pub struct Peers {
     /// These four are refreshed with each heartbeat sent.
     network_height: Height,
     round_trip: Duration,
-    best_reach: Option<Duration>,
+    good_reach: Option<Duration>,
     clock_offset_us: i64,
     knows_time: bool,
     next_to_ask: usize,
@@ -88,7 +88,7 @@ impl Peers {
             peers,
             network_height: Height(0),
             round_trip: ms(100),
-            best_reach: None,
+            good_reach: None,
             clock_offset_us,
             knows_time: false,
             next_to_ask: me.index(),
@@ -168,8 +168,14 @@ impl Peers {
         self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
         let me = &mut self.peers[self.me.index()];
         (me.reach, me.voting) = (reach, voting);
-        let fit = self.committee.validators().filter(|&v| self.is_fit(now, v));
-        self.best_reach = fit.filter_map(|v| self[v].reach).min();
+        self.good_reach = self.proved_reach(now);
+    }
+
+    /// A reach that some honest validator can match. Those that are unfit already use up places for liars.
+    fn proved_reach(&self, now: Time) -> Option<Duration> {
+        let fit = || self.committee.validators().filter(|&v| self.is_fit(now, v));
+        let liars_left = self.committee.liars_max().saturating_sub(self.committee.size() - fit().count());
+        ranked(fit().filter_map(|v| self[v].reach), liars_left + 1)
     }
 
     /// Takes the median of the live validators' clocks, or a slower one while they are few: block time never
@@ -225,9 +231,9 @@ impl Peers {
         self.is_voter(now, validator) && now >= self[validator].distrusted_until
     }
 
-    /// Whether it is known to be clearly further from a quorum than another validator is.
+    /// Whether it is known to be clearly further from a quorum than an honest validator is.
     pub fn is_remote(&self, validator: ValidatorId) -> bool {
-        self[validator].reach.zip(self.best_reach).is_some_and(|(its, best)| its > best + best / 10 + ms(3))
+        self[validator].reach.zip(self.good_reach).is_some_and(|(its, good)| its > good + good / 16 + ms(3))
     }
 
     pub fn standing(&self, now: Time, validator: ValidatorId) -> Standing {

@@ -4,11 +4,12 @@
 //! has so claimed counts against the leader: at least f + 1 honest validators then hold it and have told the
 //! leader, which fetches it if need be. So one liar's batches cannot depose an honest leader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::peers::Peers;
+use crate::peers::{HEARTBEAT_INTERVAL, Peers};
 use crate::pool::{Held, Pool};
 use crate::tree::Tree;
 use crate::{Map, Set, ms};
@@ -20,10 +21,13 @@ const LOADED_FACTOR: u32 = 8;
 pub const CLAIMS_MAX: usize = 512;
 /// Claims are made once, but for each sender's oldest, in case one was lost.
 const CLAIMS_REPEATED_PER_SOURCE: usize = 2;
-const STRAYS_PER_PEER_MAX: usize = 64;
+const STRAYS_PER_PEER_MAX: usize = 256;
 const STRAY_LIFETIME: Duration = ms(1000);
-/// How long a sender that withheld a batch is named for it.
-const WITHHOLDER_MEMORY: Duration = ms(10_000);
+/// How long a sender that withheld a batch is named for it. It doubles while the sender keeps relapsing.
+const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
+const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
+/// A new leader gets a round trip to take over, and one more for each before it that committed nothing.
+const TAKEOVER_ROUND_TRIPS_MAX: u32 = 8;
 const MISPLACED_PATIENCE_FIRST: Duration = ms(3000);
 const MISPLACED_PATIENCE_MAX: Duration = ms(3_600_000);
 
@@ -36,15 +40,23 @@ struct Stray {
     asked: bool,
 }
 
+#[derive(Clone, Default)]
+struct Sender {
+    named_until: Time,
+    named_for: Duration,
+    /// What it sent before then is proposed only once a quorum has claimed it.
+    quarantined_until: Time,
+}
+
 pub struct Watchdog {
     me: ValidatorId,
     committee: Committee,
     strays: Map<BatchId, Stray>,
     stray_counts: Vec<usize>,
-    withheld_until: Vec<Time>,
-    /// Senders whose batches are proposed only once a quorum has claimed them.
-    quarantined: ValidatorSet,
+    senders: Vec<Sender>,
     leader: Option<(ValidatorId, Time)>,
+    /// How many have taken over since the last commit.
+    takeovers: u32,
     misplaced_since: Option<Time>,
     /// Grows each time that it is used, so that liars about their place gain few changes of leader.
     misplaced_patience: Duration,
@@ -54,13 +66,14 @@ pub struct Watchdog {
 pub struct Deadlines {
     round_trip: Duration,
     factor: u32,
-    /// The batches in ready proposals, which get longer.
+    /// The batches in accepted proposals, which get longer.
     proposed: Set<BatchId>,
 }
 
 impl Deadlines {
     pub fn new(peers: &Peers, tree: &Tree, loaded: bool) -> Self {
-        let proposed = tree.ready().flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
+        let accepted = tree.ready().chain(tree.gathering());
+        let proposed = accepted.flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
         let factor = if loaded { LOADED_FACTOR } else { 1 };
         Self { round_trip: peers.round_trip().max(ROUND_TRIP_MIN), factor, proposed }
     }
@@ -68,6 +81,10 @@ impl Deadlines {
     fn allowance(&self, held: &Held, slack: Duration) -> Duration {
         let round_trips = if self.proposed.contains(&held.batch.id()) { 6 } else { 2 };
         (self.round_trip * round_trips + slack) * self.factor
+    }
+
+    fn is_late(&self, now: Time, held: &Held) -> bool {
+        now - held.arrived > self.allowance(held, ms(60))
     }
 }
 
@@ -78,9 +95,9 @@ impl Watchdog {
             committee,
             strays: Map::default(),
             stray_counts: vec![0; committee.size()],
-            withheld_until: vec![Time(0); committee.size()],
-            quarantined: ValidatorSet::default(),
+            senders: vec![Sender::default(); committee.size()],
             leader: None,
+            takeovers: 0,
             misplaced_since: None,
             misplaced_patience: MISPLACED_PATIENCE_FIRST,
         }
@@ -91,9 +108,8 @@ impl Watchdog {
         let mut claims = Vec::new();
         for source in self.committee.validators() {
             let quarantined =
-                |held: &Held| self.quarantined.contains(source) && !pool.is_pinned(held.batch.id());
-            let is_late =
-                |held: &Held| quarantined(held) || now - held.arrived > deadlines.allowance(held, ms(60));
+                |held: &Held| self.is_quarantined(source, held) && !pool.is_pinned(held.batch.id());
+            let is_late = |held: &Held| quarantined(held) || deadlines.is_late(now, held);
             let late = pool.queue(source).filter(|held| held.checked && is_late(held)).enumerate();
             let due = late.filter(|(rank, held)| {
                 *rank < CLAIMS_REPEATED_PER_SOURCE || !held.claimers.contains(self.me)
@@ -121,7 +137,9 @@ impl Watchdog {
         }
         if let Some(stray) = self.strays.get_mut(&id) {
             stray.claimers.insert(from);
-        } else if self.stray_counts[from.index()] < STRAYS_PER_PEER_MAX {
+        } else if self.stray_counts[from.index()] < STRAYS_PER_PEER_MAX
+            && id.bytes as usize <= limits::BATCH_BYTES_MAX
+        {
             self.stray_counts[from.index()] += 1;
             self.strays.insert(
                 id,
@@ -141,16 +159,16 @@ impl Watchdog {
         stray.map(|stray| stray.claimers).unwrap_or_default()
     }
 
-    /// The batches that a leader should fetch, as an honest validator holds them, and who claims them.
-    pub fn strays_to_fetch(&mut self) -> Vec<(BatchId, ValidatorSet)> {
-        let liars_max = self.committee.liars_max();
-        let due =
-            self.strays.iter_mut().filter(|(_, stray)| stray.claimers.len() > liars_max && !stray.asked);
-        due.map(|(id, stray)| {
-            stray.asked = true;
-            (*id, stray.claimers)
-        })
-        .collect()
+    /// What a leader should ask of each validator. It asks more claimers than can lie.
+    pub fn strays_to_fetch(&mut self) -> BTreeMap<ValidatorId, Vec<BatchId>> {
+        let (liars_max, mut asks) = (self.committee.liars_max(), BTreeMap::<_, Vec<_>>::new());
+        for (id, stray) in &mut self.strays {
+            if stray.claimers.len() > liars_max && !std::mem::replace(&mut stray.asked, true) {
+                let claimers = stray.claimers.iter().filter(|&claimer| claimer != self.me);
+                claimers.take(liars_max + 1).for_each(|claimer| asks.entry(claimer).or_default().push(*id));
+            }
+        }
+        asks
     }
 
     /// Whether some batch that a quorum holds has waited too long under this leader.
@@ -159,9 +177,26 @@ impl Watchdog {
         let deadlines = std::cell::LazyCell::new(deadlines);
         let is_neglected = |held: &Held| {
             let since = held.claimed_since.filter(|_| held.claimers.contains(self.me));
-            since.is_some_and(|since| now - since.max(leading_since) > deadlines.allowance(held, ms(150)))
+            since.is_some_and(|since| {
+                let in_charge = leading_since + deadlines.round_trip * self.takeovers;
+                now - since.max(in_charge) > deadlines.allowance(held, ms(150))
+            })
         };
         self.committee.validators().any(|source| pool.queue(source).any(is_neglected))
+    }
+
+    /// Whether more senders' batches are late than can have been withheld from the leader.
+    pub fn is_dawdling(&self, now: Time, pool: &Pool, deadlines: impl FnOnce() -> Deadlines) -> bool {
+        let deadlines = std::cell::LazyCell::new(deadlines);
+        let has_late = |source: &ValidatorId| {
+            let mut free = pool.queue(*source).filter(|held| !self.is_quarantined(*source, held));
+            free.any(|held| now - held.arrived > ROUND_TRIP_MIN * 2 && deadlines.is_late(now, held))
+        };
+        self.committee.validators().filter(has_late).count() > self.committee.liars_max()
+    }
+
+    pub fn committed(&mut self) {
+        self.takeovers = self.takeovers.min(1);
     }
 
     /// True if the leader has changed.
@@ -173,25 +208,39 @@ impl Watchdog {
             self.misplaced_patience = (self.misplaced_patience * 4).min(MISPLACED_PATIENCE_MAX);
         }
         self.leader = leader.map(|leader| (leader, now));
+        self.takeovers = TAKEOVER_ROUND_TRIPS_MAX.min(self.takeovers + u32::from(leader.is_some()));
         leader.is_some()
     }
 
-    /// Whether the leader has been `remote` for long enough to be worth a change.
-    pub fn is_misplaced(&mut self, now: Time, remote: bool) -> bool {
-        self.misplaced_since = remote.then(|| self.misplaced_since.unwrap_or(now));
+    /// Whether the leader has been `poor`, that is remote or dawdling, for long enough to be worth a change.
+    pub fn is_misplaced(&mut self, now: Time, poor: bool) -> bool {
+        self.misplaced_since = poor.then(|| self.misplaced_since.unwrap_or(now));
         self.misplaced_since.is_some_and(|since| now - since > self.misplaced_patience)
     }
 
     pub fn name_withholder(&mut self, now: Time, source: ValidatorId) {
-        self.withheld_until[source.index()] = now + WITHHOLDER_MEMORY;
+        let sender = &mut self.senders[source.index()];
+        if now >= sender.named_until {
+            let relapsed = now - sender.named_until < sender.named_for;
+            sender.named_for = if relapsed {
+                WITHHOLDER_MEMORY_MAX.min(sender.named_for * 2)
+            } else {
+                WITHHOLDER_MEMORY_FIRST
+            };
+        }
+        sender.named_until = now + sender.named_for;
     }
 
     pub fn withholders(&self, now: Time) -> ValidatorSet {
-        self.committee.validators().filter(|source| now < self.withheld_until[source.index()]).collect()
+        self.committee.validators().filter(|source| now < self.senders[source.index()].named_until).collect()
     }
 
     pub fn may_propose(&self, source: ValidatorId, held: &Held) -> bool {
-        !self.quarantined.contains(source) || held.claimed_since.is_some()
+        !self.is_quarantined(source, held) || held.claimed_since.is_some()
+    }
+
+    fn is_quarantined(&self, source: ValidatorId, held: &Held) -> bool {
+        held.arrived < self.senders[source.index()].quarantined_until
     }
 
     /// Quarantines the senders that more than f validators name, and at most f of them.
@@ -208,7 +257,9 @@ impl Watchdog {
         let mut named: Vec<_> =
             self.committee.validators().filter(|v| names[v.index()] > liars_max).collect();
         named.sort_by_key(|source| std::cmp::Reverse(names[source.index()]));
-        self.quarantined = named.into_iter().take(liars_max).collect();
+        for source in named.into_iter().take(liars_max) {
+            self.senders[source.index()].quarantined_until = now + HEARTBEAT_INTERVAL * 2;
+        }
         let counts = &mut self.stray_counts;
         self.strays.retain(|_, stray| {
             let fresh = now - stray.since < STRAY_LIFETIME;

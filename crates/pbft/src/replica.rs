@@ -16,7 +16,7 @@ const STALL_ROUND_TRIPS: u32 = 4;
 pub struct Replica {
     pub me: ValidatorId,
     pub committee: Committee,
-    first_leader: ValidatorId,
+    succession: Vec<ValidatorId>,
     pub origin: ProposalId,
     pub anchor: Place,
 
@@ -61,7 +61,7 @@ impl Replica {
         let mut replica = Self {
             me: start.me,
             committee: start.committee,
-            first_leader: start.first_leader,
+            succession: start.succession,
             origin: start.origin,
             anchor: Place::of_anchor(&start.anchor),
             view: saved.view,
@@ -85,8 +85,7 @@ impl Replica {
     }
 
     pub fn leader_of(&self, view: Round) -> ValidatorId {
-        let size = self.committee.size() as u64;
-        ValidatorId(((u64::from(self.first_leader.0) + view.0 % size) % size) as u16)
+        self.succession[(view.0 % self.succession.len() as u64) as usize]
     }
 
     pub fn leader(&self) -> ValidatorId {

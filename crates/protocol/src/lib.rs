@@ -39,6 +39,8 @@ pub struct Start {
     pub committee: Committee,
     /// Leads from the epoch's start, with no election.
     pub first_leader: ValidatorId,
+    /// The first leader and then all the others, in an order that liars cannot arrange to fill in a row.
+    pub succession: Vec<ValidatorId>,
     /// Stands for proposal 0, in round 0.
     pub origin: ProposalId,
     pub anchor: Anchor,

@@ -7,6 +7,7 @@ use switchyard_crypto::{Context, HashDomain, Purpose};
 use crate::*;
 
 const EPOCH: HashDomain = HashDomain::new("switchyard 1 epoch");
+const SUCCESSION: HashDomain = HashDomain::new("switchyard 1 succession");
 
 /// Ordered by the size of the quorum.
 #[derive(
@@ -91,6 +92,13 @@ impl Epoch {
 
     pub fn committee(&self) -> Committee {
         Committee::new(self.config.validators.len())
+    }
+
+    /// The first leader, and then the others as the epoch's id shuffles them.
+    pub fn succession(&self) -> Vec<ValidatorId> {
+        let mut order: Vec<_> = self.committee().validators().collect();
+        order.sort_by_cached_key(|&v| (v != self.config.first_leader, SUCCESSION.hash_value(&(self.id, v))));
+        order
     }
 
     pub fn quorum(&self) -> usize {

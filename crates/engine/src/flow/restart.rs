@@ -218,6 +218,7 @@ impl Core {
             me: self.config.me,
             committee: epoch.committee(),
             first_leader: epoch.config.first_leader,
+            succession: epoch.succession(),
             origin: epoch.id,
             anchor: self.epoch.tree.anchor.clone(),
             saved: self.epoch.saved_module.take().map(check),

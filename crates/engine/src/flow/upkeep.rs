@@ -6,7 +6,7 @@ use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::fetcher::Fetching;
+use crate::fetcher::{Fetching, take_request};
 use crate::peers::HEARTBEAT_INTERVAL;
 use crate::watchdog::Deadlines;
 use crate::wire::{Heartbeat, Request};
@@ -145,7 +145,10 @@ impl Core {
         }
         let now = self.now;
         let calm = !self.is_loaded() && self.peers.voters(now) >= self.epochs.current().quorum();
-        let misplaced = self.watchdog.is_misplaced(now, calm && self.peers.is_remote(leader));
+        let dawdling =
+            || !self.is_behind() && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
+        let poor = calm && (self.peers.is_remote(leader) || dawdling());
+        let misplaced = self.watchdog.is_misplaced(now, poor);
         let neglectful =
             !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, || self.deadlines());
         if neglectful {
@@ -158,15 +161,13 @@ impl Core {
         }
     }
 
-    /// Asks several claimers, since liars among them need not answer.
     fn fetch_strays(&mut self) {
         let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
-        for (id, claimers) in self.watchdog.strays_to_fetch() {
-            let request = Message::Request(Request::Batches { epoch, sequence, batches: vec![id] });
-            for claimer in
-                claimers.iter().filter(|&v| v != self.config.me).take(self.peers.committee().liars_max() + 1)
-            {
-                self.outbox.send_to(claimer, &request);
+        for (claimer, mut strays) in self.watchdog.strays_to_fetch() {
+            while !strays.is_empty() {
+                let batches = take_request(&mut strays);
+                self.outbox
+                    .send_to(claimer, &Message::Request(Request::Batches { epoch, sequence, batches }));
             }
         }
     }

@@ -47,6 +47,7 @@ impl Network {
             me: ValidatorId(index as u16),
             committee: self.world.epoch.committee(),
             first_leader: ValidatorId(0),
+            succession: self.world.epoch.committee().validators().collect(),
             origin: self.world.epoch.id,
             anchor: core.anchor.clone(),
             saved: saved.clone(),
