@@ -12,6 +12,8 @@ use crate::rules;
 /// Outlasts a disk's stall. Every liar's turn can cost this much more, so it is no larger.
 const ROUND_SLACK: Duration = Duration::from_millis(200);
 const PACE_ROUNDS: usize = 16;
+/// A longer round was an outage, not a pace.
+const PACE_MAX: Duration = Duration::from_secs(1);
 
 /// How long recent rounds took to reach a quorum.
 #[derive(Default)]
@@ -20,7 +22,7 @@ pub struct Pace(VecDeque<Duration>);
 impl Pace {
     pub fn record(&mut self, round: Duration) {
         self.0.truncate(PACE_ROUNDS - 1);
-        self.0.push_front(round);
+        self.0.push_front(round.min(PACE_MAX));
     }
 
     /// The lower quartile, which slow disks and full proposals raise but a few slow leaders cannot.
