@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use switchyard_api::HandoffsRequest;
 use switchyard_types::*;
 
@@ -39,8 +39,9 @@ pub(crate) struct Chain {
     epochs: RwLock<EpochChain>,
     recent: RwLock<Recent>,
     /// Held while a certificate is checked. Every stream brings one for the same block at about the same
-    /// time, and all but the first then find the header proved.
-    checking: tokio::sync::Mutex<()>,
+    /// time, and all but the first then find the header proved. It blocks for that fraction of a millisecond:
+    /// an async lock would pass from stream to stream through the runtime's queue, behind every waiting request.
+    checking: Mutex<()>,
     highest: AtomicU64,
 }
 
@@ -49,7 +50,7 @@ impl Chain {
         Self {
             epochs: RwLock::new(EpochChain::new(genesis)),
             recent: RwLock::default(),
-            checking: tokio::sync::Mutex::default(),
+            checking: Mutex::default(),
             highest: AtomicU64::new(0),
         }
     }
@@ -78,7 +79,7 @@ impl Chain {
             return Ok(known);
         }
         self.learn_epoch(epoch, source).await?;
-        let _turn = self.checking.lock().await;
+        let _turn = self.checking.lock();
         if let Some(known) = self.known(&finality.headers) {
             return Ok(known);
         }

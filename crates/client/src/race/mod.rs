@@ -65,6 +65,7 @@ impl Client {
         race.start(&plan);
         let deadline = race.began + self.timeout;
         loop {
+            let wake_at = race.wake_at(deadline);
             tokio::select! {
                 biased;
                 (attempt, answer) = race.running.next() => match answer {
@@ -80,7 +81,7 @@ impl Client {
                     }
                     Err(setback) => race.absorb(attempt.validator, setback)?,
                 },
-                () = sleep_until(deadline.min(race.retry_at.unwrap_or(deadline)).min(race.hedge_at)) => {
+                () = sleep_until(wake_at) => {
                     let now = Instant::now();
                     if now >= deadline || !race.on_timer(now) {
                         break;
@@ -222,6 +223,12 @@ where
             }
         }
         Ok(())
+    }
+
+    /// In a stall there may be 200,000 requests, so one with nothing running must not wake for a hedge.
+    fn wake_at(&self, deadline: Instant) -> Instant {
+        let hedge_at = Some(self.hedge_at).filter(|_| !self.running.is_empty());
+        self.retry_at.into_iter().chain(hedge_at).fold(deadline, Instant::min)
     }
 
     /// Whether to go on.
