@@ -106,8 +106,9 @@ pub fn drill(
         faults.iter().try_for_each(|fault| stage.inject(*fault, tuning).and_then(|()| stage.wait(CALM)))?;
         stage.wait(Duration::from_secs(load.seconds).saturating_sub(began.elapsed()))
     });
-    let ended = played.and_then(|()| runtime.block_on(clients.finish(&scene, load)));
-    close(&scene, ended.and(stage.wait(Duration::ZERO)))
+    // After a fault that went wrong, the rest of the record is still worth having.
+    let finished = stage.wait(Duration::ZERO).and_then(|()| runtime.block_on(clients.finish(&scene, load)));
+    close(&scene, played.and(finished).and(stage.wait(Duration::ZERO)))
 }
 
 /// Records against a running test network, whose faults are somebody else's work.

@@ -68,8 +68,8 @@ fn check_exits(incidents: &[Incident], findings: &mut Findings) {
             .rfind(|earlier| earlier.validators.iter().any(|id| validators.contains(id)));
         let disk_is_full = before.is_some_and(|earlier| earlier.kind == IncidentKind::DiskFilled);
         let allowed = match kind {
-            IncidentKind::Exited { code, last_line } => {
-                disk_is_full && code.is_some_and(|code| code != 0) && !last_line.is_empty()
+            IncidentKind::Exited { status, last_line } => {
+                disk_is_full && *status > 0 && !last_line.is_empty()
             }
             IncidentKind::Started => true,
             _ => continue,

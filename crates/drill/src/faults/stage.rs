@@ -1,5 +1,6 @@
 //! The validators' processes, and the recorded steps from which faults are made.
 
+use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -91,7 +92,9 @@ impl Stage {
         loop {
             let now = self.scene.recorder.now();
             for exited in self.processes.reap() {
-                let kind = IncidentKind::Exited { code: exited.status.code(), last_line: exited.last_line };
+                let status =
+                    exited.status.code().or(exited.status.signal().map(|signal| -signal)).unwrap_or(0);
+                let kind = IncidentKind::Exited { status, last_line: exited.last_line };
                 self.note(now, &[exited.validator], kind);
             }
             ensure!(!self.scene.interrupted.load(Ordering::Relaxed), "the drill was interrupted");

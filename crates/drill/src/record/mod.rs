@@ -192,9 +192,9 @@ pub enum IncidentKind {
     Wiped,
     Flipped,
     DiskFilled,
-    /// It stopped by itself. There is no code if a signal ended it.
+    /// It stopped by itself. A negative status is the signal that ended it.
     Exited {
-        code: Option<i32>,
+        status: i32,
         last_line: String,
     },
     SwitchOrdered(Switch),

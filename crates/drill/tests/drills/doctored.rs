@@ -235,7 +235,7 @@ fn too_much_memory() {
 #[test]
 fn a_process_that_dies_or_a_drill_that_is_cut_short() {
     breaks(Promise::Survival, "panicked", |record| {
-        let kind = IncidentKind::Exited { code: None, last_line: "panicked".into() };
+        let kind = IncidentKind::Exited { status: -6, last_line: "panicked".into() };
         record.incidents.push(Incident { kind, ..incident(record, IncidentKind::Wiped) });
     });
     breaks(Promise::Complete, "no end", |record| record.end = None);
