@@ -5,7 +5,7 @@ mod mutator;
 mod overheard;
 
 pub use equivocator::equivocator;
-pub use mutator::{mutate, mutator};
+pub use mutator::{garble, mutate, mutator};
 pub use overheard::Overheard;
 use switchyard_engine::wire::Message;
 use switchyard_types::*;

@@ -22,6 +22,9 @@ pub fn mutator(percent: u32) -> Liar {
 }
 
 pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
+    if pen.dice.percent(10) {
+        return Message::decode(&garble(pen.dice, encode(&message))).unwrap_or(message);
+    }
     match &mut message {
         _ if pen.dice.percent(5) => return pen.overheard.any_message(pen.dice).unwrap_or(message),
         Message::Vote { epoch, .. } | Message::Note { epoch, .. } if pen.dice.percent(5) => {
@@ -60,6 +63,19 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
         _ => return Message::Pruned,
     }
     message
+}
+
+/// Changes a frame with no regard for its fields.
+pub fn garble(dice: &mut Dice, mut frame: Vec<u8>) -> Vec<u8> {
+    let place = dice.below(frame.len());
+    match dice.below(5) {
+        0 => frame.truncate(place),
+        1 => frame[place] ^= 1 << dice.below(8),
+        2 => frame[place..].iter_mut().take(dice.pick(&[2, 4, 8])).for_each(|byte| *byte = u8::MAX),
+        3 => frame.extend(dice.bytes::<9>()),
+        _ => frame = [&[dice.below(16) as u8], &dice.bytes::<200>()[..place % 200]].concat(),
+    }
+    frame
 }
 
 /// Mostly off by one, and now and then at an extreme.

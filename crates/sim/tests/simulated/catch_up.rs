@@ -73,13 +73,14 @@ fn a_validator_that_wakes_up_behind_gives_the_new_value_or_none() {
 
 /// A block's hash covers its state root, and the cluster compares every validator's hash at every height.
 #[test]
-fn validators_with_different_restarts_and_snapshots_compute_the_same_state() {
+fn validators_with_different_restarts_and_pruning_compute_the_same_state() {
     on_every_protocol(4, |cluster| {
         cluster.set_load(Some(millis(10)));
         for machine in [0, 1, 2, 0, 3, 1] {
             cluster.kill(machine);
             cluster.run_for(millis(400));
             cluster.setup.snapshot_every_transfers = [1, 40, 1_000_000, 7][machine];
+            cluster.setup.retain = (machine < 2).then_some(seconds(1));
             cluster.restart(machine);
             cluster.expect_voting(&[machine], SOON);
         }

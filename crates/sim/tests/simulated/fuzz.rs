@@ -7,18 +7,6 @@ const SEEDS: u64 = 3;
 const BURSTS: usize = 40;
 const FRAMES_PER_BURST: usize = 60;
 
-fn garbled(dice: &mut Dice, mut frame: Vec<u8>) -> Vec<u8> {
-    let place = dice.below(frame.len());
-    match dice.below(5) {
-        0 => frame.truncate(place),
-        1 => frame[place] ^= 1 << dice.below(8),
-        2 => frame[place..].iter_mut().take(dice.pick(&[2, 4, 8])).for_each(|byte| *byte = u8::MAX),
-        3 => frame.extend(dice.bytes::<9>()),
-        _ => frame = [&[dice.below(16) as u8], &dice.bytes::<200>()[..place % 200]].concat(),
-    }
-    frame
-}
-
 fn send_burst(cluster: &mut Cluster) {
     for _ in 0..FRAMES_PER_BURST {
         let mut pen = cluster.pen(LIAR);
@@ -27,7 +15,7 @@ fn send_burst(cluster: &mut Cluster) {
             message = liars::mutate(&mut pen, message);
         }
         let frame = message.encode().to_vec();
-        let frame = if pen.dice.percent(50) { garbled(pen.dice, frame) } else { frame };
+        let frame = if pen.dice.percent(50) { liars::garble(pen.dice, frame) } else { frame };
         cluster.inject_bytes(LIAR, to, frame.into());
     }
 }
