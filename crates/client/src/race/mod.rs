@@ -5,7 +5,8 @@
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
-//! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect.
+//! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
+//!    that wait on it do not wait out their patience.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
 //! 7. A refusal stands only when more validators give it than can lie.
 
@@ -27,6 +28,8 @@ use crate::{Client, Error};
 
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// Of the patience, which is twice the normal wait, so that few requests wake for it.
+const LOOK_SHARE: f64 = 0.625;
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,6 +114,8 @@ struct Race<'a, T, A> {
     retry_at: Option<Instant>,
     hedges: u32,
     hedge_at: Instant,
+    /// When to see whether the first validator has become a suspect since it was asked.
+    look_at: Option<Instant>,
     tally: Tally,
 }
 
@@ -134,6 +139,7 @@ where
             retry_at: None,
             hedges: 0,
             hedge_at: began,
+            look_at: None,
             tally: Tally::new(client.network().committee(), client.only.is_some()),
         }
     }
@@ -143,6 +149,9 @@ where
         let preferred = self.client.only.or(plan.prefer).unwrap_or(self.client.shared.home);
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
         self.launch(first, self.began);
+        if self.kind == Kind::Submit && !self.health.is_suspected(first) {
+            self.look_at = Some(self.began + (self.hedge_at - self.began).mul_f64(LOOK_SHARE));
+        }
         if first != preferred && self.health.take_probe(preferred, self.began) {
             let probe = Attempt { validator: preferred, started: self.began, at_suspect: true };
             probe.run_unwatched((self.ask)(preferred), self.health.clone());
@@ -227,7 +236,7 @@ where
 
     /// In a stall there may be 200,000 requests, so one with nothing running must not wake for a hedge.
     fn wake_at(&self, deadline: Instant) -> Instant {
-        let hedge_at = Some(self.hedge_at).filter(|_| !self.running.is_empty());
+        let hedge_at = self.look_at.into_iter().chain([self.hedge_at]).filter(|_| !self.running.is_empty());
         self.retry_at.into_iter().chain(hedge_at).fold(deadline, Instant::min)
     }
 
@@ -236,13 +245,18 @@ where
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.retry(now);
         }
-        if self.hedge_at <= now {
+        let looks = self.look_at.take_if(|look_at| *look_at <= now).is_some();
+        if self.hedge_at <= now || (looks && self.waits_on_suspects()) {
             if self.kind == Kind::Read && self.pick().is_none() && self.only_the_silent_remain() {
                 return false;
             }
             self.hedge(now);
         }
         true
+    }
+
+    fn waits_on_suspects(&self) -> bool {
+        self.running.validators().all(|validator| self.health.is_suspected(validator))
     }
 
     fn only_the_silent_remain(&self) -> bool {
@@ -262,7 +276,7 @@ where
     /// Rule 4. Each overdue attempt gets one companion, so a run of frozen validators is soon passed.
     fn hedge(&mut self, now: Instant) {
         self.hedge_at = now + HEDGE_RECHECK_MIN.max((now - self.began) / 8);
-        let on_suspects = self.running.validators().all(|validator| self.health.is_suspected(validator));
+        let on_suspects = self.waits_on_suspects();
         let overdue = self.running.len();
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
