@@ -27,6 +27,7 @@ with no further exchange, and liars cannot push it past what some honest validat
 
 **Cost.** A complaint waits for a disk write. Sixteen liars and one honest complaint can force a view change. Central
 liars that chat are found out one at a time, which is the last row: four of the 16 are in New York.
+The table has leaders in the order of their numbers. With the order shuffled for each epoch, that gap was 749 ms.
 
 **Wrong guess.** The choice of leader first widened only after several *short* views. On a network slow enough for every
 timeout to exceed that length, it would never have widened. A view that certified nothing now counts too.

@@ -26,3 +26,8 @@ Measured in virtual time (`examples/wan.rs` in `crates/sim`; 49 validators, `wan
 | 24 frozen, the leader among them | 654 ms | 820 ms |
 
 A New York validator won each time. The difference between killed and frozen is the core's wait for a silent peer.
+
+**Wrong guess.** A validator first worked out its place in line once, when it began to doubt the leader. Those that froze
+along with the leader can still look alive at that moment, and then everyone waits out their turns. The last row above
+was a lucky run: on a later build, five seeds gave gaps of 1,078 to 1,185 ms. A validator now stands as soon as nobody
+is ahead of it, and the same seeds give 626 to 656 ms.

@@ -34,7 +34,7 @@ impl Server {
                 let has_voted = self.state.leader.is_none() && self.state.voted_for.is_some();
                 self.wait_for_turn(now, if has_voted { TURNS_PER_CAMPAIGN } else { 0 }, host);
             }
-            Role::Follower { stand_at: Some(at) } if now >= *at => {
+            Role::Follower { stand_at: Some(at) } if now >= *at || self.has_moved_to_front(host) => {
                 self.stand(now, Ballot { term: self.state.term.next(), binding: false }, host);
             }
             Role::Candidate(campaign) if now >= campaign.ends_at => {
@@ -53,17 +53,26 @@ impl Server {
 
     /// The best validator stands at once, the next a turn later, then two more, then four, and so on.
     fn wait_for_turn(&mut self, now: Time, turns: u32, host: &dyn Host) {
+        let better = self.better_candidates(host);
+        let turns = turns + (usize::BITS - better.leading_zeros());
+        let is_alone = better <= 1 && self.failures == 0;
+        let jitter = if is_alone { Duration::ZERO } else { self.random_part_of(self.turn(host)) };
+        self.role = Role::Follower { stand_at: Some(now + self.turn(host) * turns + jitter) };
+    }
+
+    fn better_candidates(&self, host: &dyn Host) -> usize {
         let size = self.committee.size() as u64;
         let merit = |validator: ValidatorId| {
             let rotation = (u64::from(validator.0) + size - self.state.term.0 % size) % size;
             (Some(validator) == self.state.leader, host.standing(validator), rotation)
         };
         let mine = merit(self.me);
-        let better = self.committee.validators().filter(|other| merit(*other) < mine).count();
-        let turns = turns + (usize::BITS - better.leading_zeros());
-        let is_alone = better <= 1 && self.failures == 0;
-        let jitter = if is_alone { Duration::ZERO } else { self.random_part_of(self.turn(host)) };
-        self.role = Role::Follower { stand_at: Some(now + self.turn(host) * turns + jitter) };
+        self.committee.validators().filter(|other| merit(*other) < mine).count()
+    }
+
+    /// Those ahead of this validator may turn out to have failed along with the leader.
+    fn has_moved_to_front(&self, host: &dyn Host) -> bool {
+        self.failures == 0 && self.state.leader.is_some() && self.better_candidates(host) == 0
     }
 
     /// Draws from a linear congruential generator, whose high bits are good enough to break ties.

@@ -14,6 +14,16 @@ fn a_bare_majority_elects_a_central_leader_without_waiting() {
 }
 
 #[test]
+fn nobody_waits_for_a_candidate_that_failed_along_with_the_leader() {
+    let mut network = Network::new(PROTOCOL, 5);
+    network.cut_off(&[0, 1]);
+    network.suspect(0, 2..5);
+    network.world.standings[1] = Standing::Unfit;
+    network.suspect(0, 2..5);
+    assert_eq!(network.proposers(), [2]);
+}
+
+#[test]
 fn one_suspicious_follower_cannot_disturb_a_leader() {
     let mut network = Network::new(PROTOCOL, 5);
     for _ in 0..100 {
