@@ -79,6 +79,11 @@ impl Engine {
         self.core.intake()
     }
 
+    /// The least time to leave between two batches that are not full.
+    pub fn batch_interval(&self) -> std::time::Duration {
+        self.core.pace.batch
+    }
+
     fn timer(&self) -> Option<Time> {
         self.module.as_ref()?.status().timer
     }

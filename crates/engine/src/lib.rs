@@ -27,7 +27,6 @@ pub mod wire;
 pub use engine::Engine;
 pub use flow::high_water_of;
 pub use io::*;
-pub use pace::Pace;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
 

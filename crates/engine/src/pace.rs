@@ -1,14 +1,22 @@
 //! How often things are sent. Packets cost more than bytes, and a round of votes costs a packet for each
-//! pair of validators, so the intervals grow with the network. After a quiet spell nothing waits.
+//! pair of validators, so the intervals grow with the network. They also grow when messages queue, since
+//! fewer and larger rounds are then the quicker ones. After a quiet spell nothing waits.
 
 use std::time::Duration;
 
 use switchyard_types::Committee;
 
+const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(150);
+/// Queueing up to this much is noise.
+const QUEUEING_IGNORED: Duration = crate::ms(1);
+const SLOWDOWN_MAX: u32 = 4;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     /// Between one leader's proposals.
     pub proposal: Duration,
+    /// Between one validator's batches, unless they are full.
+    pub batch: Duration,
     /// Between a leader's signature checks, which delay its next proposal.
     pub leader_check: Duration,
     /// Between a follower's signature checks, unless a proposal waits for one.
@@ -18,8 +26,17 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(committee: Committee) -> Self {
-        let proposal = Duration::from_micros(250) * committee.size() as u32;
-        Self { proposal, leader_check: proposal / 8, follower_check: proposal / 2, probe: proposal * 4 }
+    /// `queueing` is how much longer a typical round trip takes than its distance explains.
+    pub fn new(committee: Committee, queueing: Duration) -> Self {
+        let quickest = PROPOSAL_PER_VALIDATOR * committee.size() as u32;
+        let proposal =
+            (quickest + 2 * queueing.saturating_sub(QUEUEING_IGNORED)).min(quickest * SLOWDOWN_MAX);
+        Self {
+            proposal,
+            batch: proposal * 3 / 4,
+            leader_check: proposal / 8,
+            follower_check: proposal * 3 / 4,
+            probe: quickest * 8,
+        }
     }
 }

@@ -196,6 +196,13 @@ impl Peers {
         self.knows_time
     }
 
+    /// The median excess of a live peer's round trip over its distance.
+    pub fn queueing(&self, now: Time) -> Duration {
+        let live = || self.others().filter(|&peer| self.is_live(now, peer)).map(|peer| &self[peer]);
+        let excesses = live().filter_map(|peer| Some(peer.round_trip?.saturating_sub(peer.distance?)));
+        ranked(excesses, live().count() / 2 + 1).unwrap_or_default()
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }

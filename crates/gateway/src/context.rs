@@ -1,6 +1,7 @@
 //! What the gateway's threads share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use switchyard_api::{Cause, Refusal};
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
@@ -23,6 +24,7 @@ pub struct Context {
     pub allowance: Arc<Allowance>,
     pub submit_streams: Arc<Semaphore>,
     pub door: Door,
+    pub batch_interval_us: AtomicU64,
     pub pending: Pending,
     pub freshness: Freshness,
     pub turns: Turns,
@@ -37,6 +39,7 @@ impl Context {
             allowance: Allowance::new(CLIENT_BYTES_MAX),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
+            batch_interval_us: AtomicU64::new(0),
             pending: Pending::default(),
             turns: Turns::new(),
             config,

@@ -21,8 +21,6 @@ pub struct Config {
     pub me: ValidatorId,
     /// Required unless the listener is on loopback.
     pub tls: Option<Tls>,
-    /// See [`crate::batch_interval_default`].
-    pub batch_interval: Duration,
     pub buffer_cap_bytes: usize,
 }
 
@@ -113,6 +111,13 @@ impl Gateway {
 
     pub fn read_settled(&self, token: u64, height: Option<Height>) {
         self.tell(Event::ReadSettled { token, height });
+    }
+
+    /// Call it with the engine's `batch_interval()` after every flush.
+    pub fn set_batch_interval(&self, interval: Duration) {
+        self.context
+            .batch_interval_us
+            .store(interval.as_micros() as u64, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// Call it with the engine's `intake()` after every flush.

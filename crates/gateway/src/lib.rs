@@ -24,4 +24,3 @@ mod submit;
 mod view;
 
 pub use handle::{Config, Gateway, NodeStatus, Sources, Stage, StartError, Tls};
-pub use limits::batch_interval_default;

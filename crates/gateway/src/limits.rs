@@ -3,13 +3,6 @@
 use std::time::Duration;
 
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
-use switchyard_types::Committee;
-
-/// The least time between two batches that are not full. Each batch costs a packet to every peer, so
-/// this keeps a validator's packets a second the same in a network of any size.
-pub fn batch_interval_default(committee: Committee) -> Duration {
-    Duration::from_micros(200) * committee.size() as u32
-}
 
 pub const CONNECTIONS_MAX: usize = 512;
 pub const CONNECTION_CALLS_MAX: u32 = 4096;

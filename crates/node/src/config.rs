@@ -30,8 +30,6 @@ pub struct Config {
     /// Threads that check clients' signatures in peers' batches.
     #[serde(default = "verifiers_default")]
     pub verifiers: NonZeroUsize,
-    /// The least time between two batches that are not full. The default grows with the network.
-    pub batch_interval_us: Option<u32>,
     /// Without it, history is kept whole.
     pub prune_after_seconds: Option<NonZeroU64>,
     #[serde(default)]
@@ -100,7 +98,6 @@ impl Config {
             peers,
             buffer_cap_mib: buffer_cap_mib_default(),
             verifiers: verifiers_default(),
-            batch_interval_us: None,
             prune_after_seconds: None,
             log_level: LogLevel::default(),
             listen,

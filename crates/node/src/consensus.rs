@@ -67,6 +67,7 @@ impl<R: Relay> Consensus<'_, R> {
             self.relay.turn(now, &self.engine, &mut self.transport);
             self.transport.flush();
             self.gateway.set_intake(self.engine.intake());
+            self.gateway.set_batch_interval(self.engine.batch_interval());
             self.record();
         }
         Ok(Ending::Signalled)

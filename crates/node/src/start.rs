@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use switchyard_engine::budget::Budget;
 use switchyard_engine::{Engine, Halt};
-use switchyard_gateway::{Gateway, Sources, Tls, batch_interval_default};
+use switchyard_gateway::{Gateway, Sources, Tls};
 use switchyard_replica::{Disks, Reader, Replica, Settings};
 use switchyard_transport::{Transport, Wan};
 use switchyard_types::*;
@@ -170,11 +170,9 @@ impl Validator {
         mailbox: &Mailbox,
         monitor: &Arc<Monitor>,
     ) -> Result<Gateway, NodeError> {
-        let interval = self.config.batch_interval_us.map(|micros| Duration::from_micros(micros.into()));
         let config = switchyard_gateway::Config {
             me: self.config.validator,
             tls: self.api_tls.clone(),
-            batch_interval: interval.unwrap_or_else(|| batch_interval_default(self.genesis.committee())),
             buffer_cap_bytes: self.budget.cap_bytes,
         };
         let (mailbox, reporter, observer) = (mailbox.clone(), monitor.clone(), monitor.clone());

@@ -20,6 +20,7 @@ use crate::checker::Checker;
 use crate::fetcher::Fetcher;
 use crate::guard::Guard;
 use crate::outbox::Outbox;
+use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::reads::Reads;
@@ -83,7 +84,7 @@ struct Schedule {
 pub struct Core {
     pub now: Time,
     pub config: Config,
-    pace: Pace,
+    pub pace: Pace,
     pub epochs: EpochChain,
     /// The newest certified header.
     pub tip: Header,

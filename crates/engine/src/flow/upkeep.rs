@@ -100,6 +100,7 @@ impl Core {
         let now = self.now;
         let voting = self.may_sign() && !self.outbox.is_disk_hung(now);
         self.peers.refresh(now, voting);
+        self.pace = Pace::new(self.peers.committee(), self.peers.queueing(now));
         self.watchdog.refresh(now, &self.peers);
         let watching = self.may_sign() && !self.is_behind();
         let overdue =

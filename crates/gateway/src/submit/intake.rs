@@ -1,7 +1,8 @@
 //! The thread that checks submissions and makes batches of them.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use switchyard_api::Cause;
 use switchyard_engine::Input;
@@ -34,7 +35,7 @@ impl Intake {
                 std::thread::sleep(ROOM_POLL_INTERVAL);
                 continue;
             };
-            due = Instant::now() + context.config.batch_interval;
+            due = Instant::now() + Duration::from_micros(context.batch_interval_us.load(Relaxed));
             self.take(runs.into_iter().map(|run| self.sift(run, check_form)).collect());
             (context.sources.observe)(Stage::Intake, first_arrival.elapsed());
         }

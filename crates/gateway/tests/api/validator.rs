@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_api::*;
@@ -35,8 +34,7 @@ impl Validator {
     pub fn start(address: &str, tls: Option<Tls>) -> Result<Self, StartError> {
         let (chain, listener) = (Chain::new(), TcpListener::bind(address).unwrap());
         let (address, (engine, inputs)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
-        let config =
-            Config { me: ValidatorId(0), tls, batch_interval: Duration::ZERO, buffer_cap_bytes: 1 << 28 };
+        let config = Config { me: ValidatorId(0), tls, buffer_cap_bytes: 1 << 28 };
         let sources = Sources {
             genesis: chain.genesis.clone(),
             reader: chain.replica.reader.clone(),
