@@ -266,15 +266,12 @@ fn session(greeting: Greeting<'_>) -> rustls::Connection {
 }
 
 fn tune(socket: &TcpStream) -> io::Result<()> {
-    // BBR keeps its rate under random loss. On loopback nothing is lost, and its pacing only costs timers.
+    // BBR, the default on some systems, holds a link to four packets in flight for 200 ms of every 10 s,
+    // which delays votes by up to a round trip.
     #[cfg(target_os = "linux")]
-    {
-        let algorithm: &[u8] = if socket.peer_addr()?.ip().is_loopback() { b"reno" } else { b"bbr" };
-        if let Err(error) = SockRef::from(socket).set_tcp_congestion(algorithm) {
-            static WARNING: std::sync::Once = std::sync::Once::new();
-            WARNING
-                .call_once(|| tracing::warn!(%error, "BBR is not allowed here: packet loss will cost more"));
-        }
+    if let Err(error) = SockRef::from(socket).set_tcp_congestion(b"cubic") {
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        WARNING.call_once(|| tracing::warn!(%error, "CUBIC is not allowed here: using the system's default"));
     }
     socket.set_nodelay(true)
 }
