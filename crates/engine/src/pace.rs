@@ -15,8 +15,6 @@ const SLOWDOWN_MAX: u32 = 4;
 pub struct Pace {
     /// Between one leader's proposals.
     pub proposal: Duration,
-    /// Between one validator's batches, unless they are full.
-    pub batch: Duration,
     /// Between a leader's signature checks, which delay its next proposal.
     pub leader_check: Duration,
     /// Between a follower's signature checks, unless a proposal waits for one.
@@ -31,12 +29,12 @@ impl Pace {
         let quickest = PROPOSAL_PER_VALIDATOR * committee.size() as u32;
         let proposal =
             (quickest + 2 * queueing.saturating_sub(QUEUEING_IGNORED)).min(quickest * SLOWDOWN_MAX);
-        Self {
-            proposal,
-            batch: proposal * 3 / 4,
-            leader_check: proposal / 8,
-            follower_check: proposal * 3 / 4,
-            probe: quickest * 8,
-        }
+        Self { proposal, leader_check: proposal / 8, follower_check: proposal * 3 / 4, probe: quickest * 8 }
+    }
+
+    /// Between one validator's batches, unless they are full. Those far from the leader have the slowest
+    /// transfers, so they get the most packets.
+    pub fn batch(&self, to_leader: Duration) -> Duration {
+        (self.proposal * 5 / 4).saturating_sub(to_leader / 11).max(self.proposal / 4)
     }
 }

@@ -203,6 +203,10 @@ impl Peers {
         ranked(excesses, live().count() / 2 + 1).unwrap_or_default()
     }
 
+    pub fn distance(&self, validator: ValidatorId) -> Duration {
+        self[validator].distance.unwrap_or_default()
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
