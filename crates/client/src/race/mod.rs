@@ -30,6 +30,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Of the patience, which is twice the normal wait, so that few requests wake for it.
 const LOOK_SHARE: f64 = 0.625;
+/// A stall stretches the patience just when validators are being exposed.
+const LOOK_MAX: Duration = Duration::from_millis(750);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,7 +116,7 @@ struct Race<'a, T, A> {
     retry_at: Option<Instant>,
     hedges: u32,
     hedge_at: Instant,
-    /// When to see whether the first validator has become a suspect since it was asked.
+    /// When to see whether the newest validator has become a suspect since it was asked.
     look_at: Option<Instant>,
     tally: Tally,
 }
@@ -149,9 +151,6 @@ where
         let preferred = self.client.only.or(plan.prefer).unwrap_or(self.client.shared.home);
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
         self.launch(first, self.began);
-        if self.kind == Kind::Submit && !self.health.is_suspected(first) {
-            self.look_at = Some(self.began + (self.hedge_at - self.began).mul_f64(LOOK_SHARE));
-        }
         if first != preferred && self.health.take_probe(preferred, self.began) {
             let probe = Attempt { validator: preferred, started: self.began, at_suspect: true };
             probe.run_unwatched((self.ask)(preferred), self.health.clone());
@@ -183,6 +182,8 @@ where
         self.owed = self.owed.saturating_sub(1);
         self.hedge_at = now + self.health.patience() * (1 << self.hedges.saturating_sub(2).min(3));
         let attempt = Attempt { validator, started: now, at_suspect: self.health.is_suspected(validator) };
+        let look_at = now + self.health.patience().mul_f64(LOOK_SHARE).min(LOOK_MAX);
+        self.look_at = Some(look_at).filter(|_| self.kind == Kind::Submit && !attempt.at_suspect);
         self.running.push(attempt, (self.ask)(validator));
     }
 
