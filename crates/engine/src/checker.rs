@@ -60,7 +60,10 @@ impl Checker {
     /// Starts a job. If not all fit, those that proposals name go first.
     pub fn start(&mut self, now: Time, pool: &Pool) -> Output {
         if self.urgent && self.waiting_bytes > JOB_BYTES_MAX {
-            self.waiting.make_contiguous().sort_by_key(|(id, _)| !pool.is_pinned(*id));
+            let (mut named, mut others): (VecDeque<_>, _) =
+                self.waiting.drain(..).partition(|(id, _)| pool.is_pinned(*id));
+            named.append(&mut others);
+            self.waiting = named;
         }
         let (mut batches, mut senders, mut bytes) = (Vec::new(), Vec::new(), 0);
         while let Some((id, from)) = self.waiting.pop_front_if(|_| bytes < JOB_BYTES_MAX) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::*;
 
 const CERTIFICATES_AHEAD_MAX: usize = 256;
+const HURRIED_PROPOSALS_MAX: u64 = 32;
 const RECENT_CERTIFICATES_MAX: usize = 256;
 
 impl Core {
@@ -117,7 +118,9 @@ impl Core {
             self.epoch.events.push_back(Event::Ready(proposal));
         }
         if self.epoch.tree.is_incomplete() {
-            let hurried = self.epoch.tree.final_reach() > self.epoch.tree.anchor.sequence;
+            // The fetcher looks at every missing batch, so a long queue of final proposals is not hurried.
+            let queued = self.epoch.tree.final_reach().0.saturating_sub(self.epoch.tree.anchor.sequence.0);
+            let hurried = (1..=HURRIED_PROPOSALS_MAX).contains(&queued);
             self.fetcher.wake(self.now, if hurried { ms(1) } else { ms(10) });
         }
         true
