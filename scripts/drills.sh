@@ -44,7 +44,7 @@ list() {
     echo "full/switches-with-kills $full --faults switches-with-kills"
     echo "full/hotstuff-silence $full --protocol hotstuff --faults silent-every-third,silent-in-a-row --p99-max-ms 1000"
     echo "full/raft-silence $full --protocol raft --faults silent-in-a-row --p99-max-ms 1000"
-    echo "full/overload $full --faults overload"
+    echo "full/overload $full --faults overload --overload-rate 800000"
     echo "full/mix $full --faults mix"
     for protocol in pbft hotstuff; do
         local bounds="--protocol $protocol --seconds 20 --p99-max-ms 1000"

@@ -8,6 +8,7 @@ use switchyard_types::*;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use super::pass_on_panic;
 use crate::record::Span;
 use crate::scene::Scene;
 
@@ -29,11 +30,9 @@ pub async fn send(scene: Arc<Scene>) -> Span {
                 scene.submit_by_client(submission, scene.recorder.time_of(due.into_std())).await;
             });
         }
-        while let Some(ended) = outstanding.try_join_next() {
-            ended.expect("a client does not panic");
-        }
+        while outstanding.try_join_next().map(pass_on_panic).is_some() {}
     }
     let span = scene.recorder.since(scene.recorder.time_of(start.into_std()));
-    outstanding.join_all().await;
+    while outstanding.join_next().await.map(pass_on_panic).is_some() {}
     span
 }

@@ -10,6 +10,7 @@ use switchyard_types::*;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use super::pass_on_panic;
 use crate::record::{Answer, Question};
 use crate::scene::Scene;
 
@@ -30,11 +31,9 @@ pub async fn send(scene: Arc<Scene>, seed: u64) {
     while scene.is_loading() {
         ticks.tick().await;
         outstanding.spawn(Probe { scene: scene.clone(), rng: ChaCha8Rng::from_rng(&mut rng) }.run());
-        while let Some(ended) = outstanding.try_join_next() {
-            ended.expect("a probe does not panic");
-        }
+        while outstanding.try_join_next().map(pass_on_panic).is_some() {}
     }
-    outstanding.join_all().await;
+    while outstanding.join_next().await.map(pass_on_panic).is_some() {}
 }
 
 struct Probe {
