@@ -146,8 +146,8 @@ impl Core {
         }
         let now = self.now;
         let calm = !self.is_loaded() && self.peers.voters(now) >= self.epochs.current().quorum();
-        let dawdling =
-            || !self.is_behind() && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
+        let can_tell = !self.is_behind() && !self.peers.is_congested();
+        let dawdling = || can_tell && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
         let poor = calm && (self.peers.is_remote(leader) || dawdling());
         let misplaced = self.watchdog.is_misplaced(now, poor);
         let neglectful =
