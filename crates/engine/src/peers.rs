@@ -16,6 +16,8 @@ const DISTRUST: Duration = ms(60_000);
 const SHUN: Duration = ms(10_000);
 /// Signature checks a second that all peers together can make this validator do outside the tally.
 const CHECKS_PER_SECOND: u64 = 48_000;
+/// A convicted peer's checks cost it this many times more of its allowance.
+const CONVICT_SURCHARGE: u32 = 16;
 /// A longer round trip is a pause, not a distance.
 const ROUND_TRIP_MAX: Duration = ms(2000);
 
@@ -41,6 +43,8 @@ pub struct Peer {
     clock_offset_us: Option<i64>,
     offences: u64,
     convicted_until: Time,
+    exposed_until: Time,
+    barred_until: Time,
     distrusted_until: Time,
     shunned_until: Time,
     /// When its allowance of signature checks is whole again.
@@ -279,6 +283,31 @@ impl Peers {
         now < self[peer].convicted_until
     }
 
+    /// Convicts it of signing twice. True if that is news.
+    pub fn expose(&mut self, now: Time, peer: ValidatorId) -> bool {
+        self.convict(now, peer, &"it signed two statements for one slot");
+        let is_news = !self.is_exposed(now, peer);
+        if is_news {
+            self[peer].exposed_until = now + DISTRUST / 2;
+        }
+        is_news
+    }
+
+    /// It lapses before the conviction does, so that fresh evidence renews that everywhere.
+    pub fn is_exposed(&self, now: Time, peer: ValidatorId) -> bool {
+        now < self[peer].exposed_until
+    }
+
+    /// Convicts it of a bad batch. Other offences cost its clients nothing.
+    pub fn bar(&mut self, now: Time, peer: ValidatorId) {
+        self.convict(now, peer, &"it sent a batch with a malformed or forged submission");
+        self[peer].barred_until = now + DISTRUST;
+    }
+
+    pub fn is_barred(&self, now: Time, peer: ValidatorId) -> bool {
+        now < self[peer].barred_until
+    }
+
     pub fn shun(&mut self, now: Time, peer: ValidatorId) {
         self[peer].shunned_until = now + SHUN;
     }
@@ -297,7 +326,8 @@ impl Peers {
     pub fn afford_checks(&mut self, now: Time, peer: ValidatorId, checks: usize) -> bool {
         let validators = self.peers.len() as u32;
         let each = Duration::from_micros(1_000_000 / CHECKS_PER_SECOND) * validators;
-        let repaid = self[peer].checks_repaid.max(now) + each * checks as u32;
+        let surcharge = if self.is_convicted(now, peer) { CONVICT_SURCHARGE } else { 1 };
+        let repaid = self[peer].checks_repaid.max(now) + each * checks as u32 * surcharge;
         let affordable = repaid - now <= each * (12 * validators + 256);
         if affordable {
             self[peer].checks_repaid = repaid;

@@ -81,6 +81,8 @@ pub enum Message {
     Snapshot(Vec<u8>),
     /// Answers [`Request::Batches`]. It differs from `Batch` so that a late answer is not taken for new work.
     Fetched(Batch),
+    /// The sender has caught a validator signing twice, which may have fooled too few to replace it.
+    Evidence(Box<Equivocation>),
 }
 
 /// A request that may need the disk.

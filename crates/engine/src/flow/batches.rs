@@ -112,7 +112,7 @@ impl Core {
 
     pub(super) fn on_batch(&mut self, from: ValidatorId, batch: Batch, source: Option<ValidatorId>) {
         let id = batch.id();
-        if self.peers.is_convicted(self.now, from) && !self.pool.is_pinned(id) {
+        if self.peers.is_barred(self.now, from) && !self.pool.is_pinned(id) {
             self.counters.frames_dropped += 1;
             return;
         }
@@ -153,11 +153,7 @@ impl Core {
                 Some(batch) => self.mark_checked(batch.id()),
                 None => {
                     self.pool.remove(id);
-                    self.peers.convict(
-                        self.now,
-                        from,
-                        &"it sent a batch with a malformed or forged submission",
-                    );
+                    self.peers.bar(self.now, from);
                 }
             }
         }

@@ -45,7 +45,10 @@ impl Core {
             certificate.filter(|quorum| self.afford(from, 0, std::slice::from_ref(quorum)))
         {
             match votes::check_quorum(self.epochs.current(), &mut self.epoch.tally, certificate) {
-                Ok(certificate) => self.on_certificate(certificate),
+                Ok(certificate) => {
+                    self.cross_check(&certificate);
+                    self.on_certificate(certificate);
+                }
                 Err(error) => return self.peers.convict(self.now, from, &error),
             }
         }

@@ -51,6 +51,7 @@ impl Core {
             }
             Message::Batch(batch) => self.on_batch(from, batch, Some(from)),
             Message::Fetched(batch) => self.on_fetched(from, batch),
+            Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Request(request) => self.on_ask(from, Ask::Request(request)),
             Message::FetchProposal { proposal, after } => {

@@ -127,8 +127,10 @@ impl Core {
         self.leader = leader;
         if self.watchdog.observe_leader(self.now, leader) {
             self.counters.leader_changes += 1;
-            // One that is known to be gone is skipped at once.
-            if leader.is_some_and(|leader| self.is_absent(leader)) {
+            // One that is known to be gone, or to lie, is skipped at once.
+            if leader
+                .is_some_and(|leader| self.is_absent(leader) || self.peers.is_convicted(self.now, leader))
+            {
                 self.schedule.tick = self.schedule.tick.min(self.now + ms(1));
             }
         }
@@ -156,8 +158,9 @@ impl Core {
             self.peers.distrust(now, leader);
         }
         let absent = self.is_absent(leader);
-        if absent || neglectful || misplaced {
-            tracing::debug!(%leader, absent, neglectful, misplaced, "suspecting the leader");
+        let convicted = self.peers.is_convicted(now, leader);
+        if absent || convicted || neglectful || misplaced {
+            tracing::debug!(%leader, absent, convicted, neglectful, misplaced, "suspecting the leader");
             self.epoch.events.push_back(Event::Suspect(leader));
         }
     }

@@ -85,19 +85,38 @@ impl Core {
         if first.statement == second.statement {
             return;
         }
-        self.peers.convict(self.now, first.signer, &"it signed two statements for one slot");
+        let evidence = Box::new(Equivocation { epoch: self.epoch_number(), first, second });
+        if self.peers.expose(self.now, first.signer) {
+            self.outbox.send(Recipient::Others, &Message::Evidence(evidence.clone()));
+        }
         let against = || self.evidence.iter().filter(|known| known.first.signer == first.signer);
         let is_new = against().all(|known| known.first.statement.slot != first.statement.slot);
         if is_new && against().count() < EVIDENCE_PER_SIGNER_MAX {
-            let evidence = Equivocation { epoch: self.epoch_number(), first, second };
-            self.outbox.log(Record::Evidence(Box::new(evidence.clone())));
+            self.outbox.log(Record::Evidence(evidence.clone()));
             self.outbox.write_unsynced();
-            self.evidence.push(evidence);
+            self.evidence.push(*evidence);
+        }
+    }
+
+    pub(super) fn on_evidence(&mut self, from: ValidatorId, evidence: &Equivocation) {
+        let signer = evidence.first.signer;
+        let is_news = evidence.epoch == self.epoch_number()
+            && self.peers.is_peer(signer)
+            && !self.peers.is_exposed(self.now, signer);
+        if is_news && self.peers.afford_checks(self.now, from, 2) {
+            match self.epochs.current().check_equivocation(evidence) {
+                Ok(()) => {
+                    // Whoever found it has told everybody.
+                    self.peers.expose(self.now, signer);
+                    self.keep_evidence(evidence.first, evidence.second);
+                }
+                Err(error) => self.peers.convict(self.now, from, &error),
+            }
         }
     }
 
     /// Compares a checked quorum with the tally: a liar that voted one way here may have signed another there.
-    fn cross_check(&mut self, quorum: &Quorum) {
+    pub(super) fn cross_check(&mut self, quorum: &Quorum) {
         for &(signer, signature) in &quorum.signatures {
             let other = self.epoch.tally.vote_of(signer, quorum.statement.slot);
             if let Some(other) = other.filter(|other| other.statement != quorum.statement)
