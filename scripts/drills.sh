@@ -56,7 +56,8 @@ list() {
     echo "long/flood $full --seconds 600 --prune-after-seconds 30 --liars flood-future,flood-hashes,flood-bytes,hoard,deaf"
 }
 
-# Prints one line. A drill that passes leaves only its report.
+# Prints one line. A drill that passes leaves only its report. A large one that fails leaves its record
+# and its logs too, but not its gigabytes of blocks.
 drill() {
     local name=$1 folder=$OUT/${1//\//-} prefix= status=0
     shift
@@ -67,6 +68,7 @@ drill() {
         rm -rf "$folder"
         echo "kept    $name: $(sed -n 's/^waits *//p' "$folder.txt")"
     else
+        [[ $name == small/* ]] || rm -rf "$folder"/validator-*/{data,backup}
         echo "FAILED  $name: see $folder.txt"
         return 1
     fi
