@@ -18,7 +18,7 @@ impl Replica {
         if (opens_view || host.is_due(tip.id))
             && let Some(proposal) = host.propose(tip.id, self.view, Vec::new())
         {
-            self.offers.insert(proposal.sequence, proposal.id());
+            self.offers.insert(proposal.sequence, proposal.clone());
             let note = Note { proposals: vec![proposal], ..Note::of(&Body::PrePrepare) };
             host.send(Recipient::Others, note, Release::Now);
         }
@@ -26,17 +26,20 @@ impl Replica {
 
     /// Sends all that a follower needs to join in, whatever it has missed.
     pub fn resend_lead(&self, tip: Place, host: &mut dyn Host) {
-        let lock = self.lock.clone().filter(|lock| lock.statement.slot.round == self.view);
+        let mut lock = self.lock.clone().filter(|lock| lock.statement.slot.round == self.view);
         if let (None, Some(new_view)) = (&lock, &self.new_view) {
             host.send(Recipient::Others, new_view.clone(), Release::Now);
         }
-        if let Some(proposal) = host.proposal(tip.id).filter(|proposal| proposal.round == self.view) {
-            let (proposals, quorums) = (vec![proposal.clone()], lock.into_iter().collect());
-            host.send(
-                Recipient::Others,
-                Note { proposals, quorums, ..Note::of(&Body::PrePrepare) },
-                Release::Now,
-            );
+        let prepared = lock.as_ref().map_or(Sequence(0), |lock| lock.statement.slot.sequence);
+        let is_open = |proposal: &&Proposal| {
+            proposal.round == self.view && (proposal.sequence > prepared || proposal.id() == tip.id)
+        };
+        let ancestry = std::iter::successors(host.proposal(tip.id), |child| host.proposal(child.parent));
+        let open: Vec<_> = ancestry.take_while(is_open).cloned().collect();
+        for proposal in open.into_iter().rev() {
+            let (proposals, quorums) = (vec![proposal], lock.take().into_iter().collect());
+            let note = Note { proposals, quorums, ..Note::of(&Body::PrePrepare) };
+            host.send(Recipient::Others, note, Release::Now);
         }
     }
 
@@ -56,11 +59,8 @@ impl Replica {
         let reached = self.tip.unwrap_or(self.anchor).sequence;
         let is_near = proposal.sequence > reached && proposal.sequence.0 - reached.0 <= WINDOW;
         // A second offer is no proof of a lie: a leader sends before it writes, and may have restarted.
-        if proposal.round == self.view
-            && is_near
-            && *self.offers.entry(proposal.sequence).or_insert(proposal.id()) == proposal.id()
-        {
-            host.accept(proposal.clone());
+        if proposal.round == self.view && is_near {
+            self.offers.entry(proposal.sequence).or_insert_with(|| proposal.clone());
         }
         Ok(())
     }
@@ -68,6 +68,7 @@ impl Replica {
     pub fn prepare(&mut self, host: &mut dyn Host) {
         while let Some(tip) = self.tip {
             self.offers.retain(|sequence, _| *sequence > tip.sequence);
+            self.accept_offers(tip, host);
             let Some(next) = self.next_offered(tip, host).or_else(|| self.next_locked(tip, host)) else {
                 return;
             };
@@ -78,15 +79,25 @@ impl Replica {
         }
     }
 
-    /// The tip's child. An offer vouches for its ancestors, whose own pre-prepares may have been lost.
+    /// Only those that lead on from the tip. The core keeps what is ready until a certificate settles it, so
+    /// a leader that could name any parent could fill it with forks and leave no room for its successor.
+    fn accept_offers(&self, tip: Place, host: &mut dyn Host) {
+        let mut parent = tip.id;
+        for offer in self.offers.values() {
+            if std::mem::replace(&mut parent, offer.id()) != offer.parent {
+                return;
+            }
+            if host.proposal(offer.id()).is_none() {
+                host.accept(offer.clone());
+            }
+        }
+    }
+
     fn next_offered(&self, tip: Place, host: &dyn Host) -> Option<Place> {
         if tip.view == self.view && tip.sequence.0 >= self.anchor.sequence.0 + WINDOW {
             return None;
         }
-        let child = self.offers.values().find_map(|offer| {
-            std::iter::successors(host.proposal(*offer), |proposal| host.proposal(proposal.parent))
-                .find(|proposal| proposal.sequence <= tip.sequence.next())
-        })?;
+        let child = self.offers.get(&tip.sequence.next())?;
         let is_fit = rules::may_prepare(self.view, self.leader(), tip, child)
             && host.is_ready(child.id())
             && host.is_timely(child);

@@ -29,7 +29,7 @@ pub struct Replica {
     pub summons: Vec<Verified<Vote>>,
 
     /// The leader's first proposal for each sequence beyond the tip.
-    pub offers: BTreeMap<Sequence, ProposalId>,
+    pub offers: BTreeMap<Sequence, Proposal>,
     pub complaints: Complaints,
     /// Each validator's newest view change to a view that this one leads.
     pub view_changes: Vec<Option<ViewChange>>,
