@@ -10,9 +10,10 @@ pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
 /// The batches that a leader keeps in uncertified proposals.
 pub const PIPELINE_BYTES_MAX: usize = 10 << 20;
-/// The batches that a validator pins for undecided proposals, and again for those that it is catching up on.
+/// The batches that a validator pins for proposals on their proposer's word. It has as much again for those
+/// that a quorum backs, and again for those that it is catching up on.
 /// The same on every validator, so that each can take any run of proposals that another has certified.
-pub const PINNED_BYTES_MAX: usize = 24 << 20;
+pub const PINNED_BYTES_MAX: usize = 16 << 20;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// Replies being read from disk for peers.
@@ -25,7 +26,7 @@ pub const CLIENT_BYTES_MAX: usize = 24 << 20;
 pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
 
 const SHARED_BYTES: usize =
-    2 * PINNED_BYTES_MAX + PROPOSALS_BYTES_MAX + SERVING_BYTES_MAX + HANDSHAKE_BYTES_MAX + CLIENT_BYTES_MAX;
+    3 * PINNED_BYTES_MAX + PROPOSALS_BYTES_MAX + SERVING_BYTES_MAX + HANDSHAKE_BYTES_MAX + CLIENT_BYTES_MAX;
 const INBOUND_BYTES_PER_PEER: usize = Lane::Votes.frame_bytes_max() + Lane::Bulk.frame_bytes_max();
 const FIXED_BYTES_PER_PEER: usize = PEER_STATE_BYTES_MAX + INBOUND_BYTES_PER_PEER;
 const ELASTIC_BYTES_PER_PEER_MIN: usize = 3 * BATCH_BYTES_MAX;

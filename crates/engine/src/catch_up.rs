@@ -65,7 +65,7 @@ impl CatchUp {
         let place = Position { epoch, sequence: after.next(), height: Height(0) };
         let (grace, patience) = (grace(context.peers), patience(context.peers));
         // A peer is often a moment ahead; it matters once that lasts, or a certificate names a gap.
-        let gap = tree.wants.values().any(|want| want.is_final && now - want.since >= grace);
+        let gap = tree.wants.values().any(|want| want.is_final() && now - want.since >= grace);
         let chosen = context.peers.pick(now, |_, peer| {
             let has_led = peer.ahead_since.is_some_and(|since| now - since >= patience);
             peer.position >= place && (gap || has_led)

@@ -75,7 +75,7 @@ impl Fetcher {
         let (mut missing, mut room_left) = (self.fetch_proposals(context), true);
         for node in tree.gathering() {
             missing = true;
-            if room_left && (node.is_final || now - node.since >= grace(context.peers)) {
+            if room_left && (node.is_final() || now - node.since >= grace(context.peers)) {
                 room_left = self.fetch_batches(context, node, &mut asked_bytes);
             }
         }
@@ -94,7 +94,7 @@ impl Fetcher {
         }
         let committed = context.peers.network_position(now);
         let is_in_memory =
-            |want: &Want| !want.is_final || (epoch, want.sequence) > (committed.epoch, committed.sequence);
+            |want: &Want| !want.is_final() || (epoch, want.sequence) > (committed.epoch, committed.sequence);
         for (&proposal, _) in tree.wants.iter().filter(|(_, want)| is_in_memory(want)).take(8) {
             let next = self.proposals.entry(proposal).or_insert(now + grace(context.peers) / 2);
             if now < *next {
@@ -130,7 +130,7 @@ impl Fetcher {
             let batches = take_request(&mut missing);
             let failed = self.batches.get(&batches[0]);
             let attempts = failed.map_or(0, |asked| asked.attempts);
-            if let Some(asked) = failed.filter(|_| node.is_final) {
+            if let Some(asked) = failed.filter(|_| node.is_final()) {
                 context.peers.shun(now, asked.peer);
             }
             let has_room =
@@ -160,7 +160,7 @@ fn choose_peer(
     let ahead =
         peers.others().filter(|&peer| peers.is_live(now, peer) && peers[peer].position >= place).count();
     // Liars may claim any position, so a few claims count only for a final proposal, and not every time.
-    if ahead > peers.committee().liars_max() || (ahead > 0 && node.is_final && attempts % 2 == 1) {
+    if ahead > peers.committee().liars_max() || (ahead > 0 && node.is_final() && attempts % 2 == 1) {
         return peers.pick(now, |id, peer| peer.position >= place && has_room(id));
     }
     if attempts.is_multiple_of(4)

@@ -26,11 +26,29 @@ pub enum Stage {
     Ready,
 }
 
+/// Who stands behind a proposal or one of its descendants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Backing {
+    Proposer,
+    Quorum,
+    Certificate,
+}
+
+impl Backing {
+    /// Each level has room beyond the one before, so a liar's fork cannot keep out what a quorum has chosen.
+    fn pinned_bytes_max(self) -> usize {
+        match self {
+            Self::Proposer => PINNED_BYTES_MAX,
+            Self::Quorum => 2 * PINNED_BYTES_MAX,
+            Self::Certificate => 3 * PINNED_BYTES_MAX,
+        }
+    }
+}
+
 pub struct Node {
     pub proposal: Proposal,
     pub stage: Stage,
-    /// A certificate covers it.
-    pub is_final: bool,
+    backing: Backing,
     /// When it reached its stage.
     pub since: Time,
     /// When it or a descendant was last accepted.
@@ -42,8 +60,20 @@ pub struct Node {
 /// A proposal that is known only by its id.
 pub struct Want {
     pub sequence: Sequence,
-    pub is_final: bool,
+    backing: Backing,
     pub since: Time,
+}
+
+impl Node {
+    pub fn is_final(&self) -> bool {
+        self.backing == Backing::Certificate
+    }
+}
+
+impl Want {
+    pub fn is_final(&self) -> bool {
+        self.backing == Backing::Certificate
+    }
 }
 
 pub struct Tree {
@@ -138,29 +168,33 @@ impl Tree {
         self.proposal_bytes
     }
 
-    /// Asks for `id` and its ancestors, and marks them final if it is.
-    pub fn want(&mut self, now: Time, mut id: ProposalId, mut sequence: Sequence, is_final: bool) {
+    /// Asks for `id` and its ancestors, which all have at least its backing.
+    pub fn want(&mut self, now: Time, mut id: ProposalId, mut sequence: Sequence, mut backing: Backing) {
         while let Some(node) = self.nodes.get_mut(&id) {
-            if node.is_final || (node.stage == Stage::Ready && !is_final) {
+            if node.is_final() || (node.stage == Stage::Ready && backing < Backing::Certificate) {
                 return;
             }
-            node.is_final = is_final;
+            backing = backing.max(node.backing);
+            node.backing = backing;
             if node.stage != Stage::Ready {
                 node.accepted = now;
             }
-            if is_final && node.stage >= Stage::Pinned {
+            if node.is_final() && node.stage >= Stage::Pinned {
                 self.final_reach = self.final_reach.max(node.proposal.sequence);
             }
             (id, sequence) = (node.proposal.parent, Sequence(node.proposal.sequence.0 - 1));
         }
-        if self.is_ahead_in_window(sequence) && (is_final || self.wants.len() < WANTS_MAX) {
-            self.wants.entry(id).or_insert(Want { sequence, is_final, since: now }).is_final |= is_final;
+        if self.is_ahead_in_window(sequence)
+            && (backing == Backing::Certificate || self.wants.len() < WANTS_MAX)
+        {
+            let want = self.wants.entry(id).or_insert(Want { sequence, backing, since: now });
+            want.backing = want.backing.max(backing);
         }
     }
 
     pub fn insert(&mut self, now: Time, proposal: Proposal, pool: &mut Pool) {
         let (id, sequence) = (proposal.id(), proposal.sequence);
-        let is_final = self.wants.remove(&id).is_some_and(|want| want.is_final);
+        let backing = self.wants.remove(&id).map_or(Backing::Proposer, |want| want.backing);
         if !self.is_ahead_in_window(sequence) {
             return;
         }
@@ -172,17 +206,17 @@ impl Tree {
                 Node {
                     proposal,
                     stage: Stage::Waiting,
-                    is_final: false,
+                    backing: Backing::Proposer,
                     since: now,
                     accepted: now,
                     executed: None,
                 },
             );
         }
-        self.want(now, id, sequence, is_final);
+        self.want(now, id, sequence, backing);
         while self.proposal_bytes > PROPOSALS_BYTES_MAX {
             let least_useful =
-                self.unready.iter().max_by_key(|(sequence, id)| (!self.nodes[id].is_final, *sequence));
+                self.unready.iter().max_by_key(|(sequence, id)| (!self.nodes[id].is_final(), *sequence));
             let Some(&(_, id)) = least_useful else { break };
             self.discard(id, pool);
         }
@@ -197,13 +231,13 @@ impl Tree {
             let Some((parent_stage, _)) = parent.filter(|(_, its)| its.next() == sequence) else { continue };
             let node = self.nodes.get_mut(&id).expect("it is listed");
             let room = room_bytes(&node.proposal);
-            let limit = if node.is_final { 2 * PINNED_BYTES_MAX } else { PINNED_BYTES_MAX };
+            let limit = node.backing.pinned_bytes_max();
             let fits = room == 0 || room_unlimited || self.pinned_bytes + room <= limit;
             if node.stage == Stage::Waiting && parent_stage >= Stage::Pinned && fits {
                 (node.stage, node.since) = (Stage::Pinned, now);
                 self.pinned_bytes += room;
                 node.proposal.batches.iter().for_each(|batch| pool.pin(batch.id));
-                if node.is_final {
+                if node.is_final() {
                     self.final_reach = self.final_reach.max(sequence);
                 }
             }
@@ -265,10 +299,10 @@ impl Tree {
 
     pub fn expire(&mut self, now: Time, pool: &mut Pool) {
         let is_stale = |is_final: bool, since: Time| !is_final && now - since > UNREADY_LIFETIME;
-        self.wants.retain(|_, want| !is_stale(want.is_final, want.since));
+        self.wants.retain(|_, want| !is_stale(want.is_final(), want.since));
         let unready = self.unready.iter().map(|(_, id)| &self.nodes[id]);
         let stale: Vec<_> = unready
-            .filter(|node| is_stale(node.is_final, node.accepted))
+            .filter(|node| is_stale(node.is_final(), node.accepted))
             .map(|node| node.proposal.id())
             .collect();
         stale.into_iter().for_each(|id| self.discard(id, pool));

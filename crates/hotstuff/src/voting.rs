@@ -122,10 +122,10 @@ impl Replica {
         if backed.round <= self.anchor.round {
             return;
         }
-        match self.offers.iter().flatten().find(|offer| offer.proposal.id() == backed.id) {
-            Some(offer) => host.accept(offer.proposal.clone()),
-            None => host.fetch(backed.id, backed.sequence),
+        if let Some(offer) = self.offers.iter().flatten().find(|offer| offer.proposal.id() == backed.id) {
+            host.accept(offer.proposal.clone());
         }
+        host.fetch(backed.id, backed.sequence);
         if rules::may_seal(backed, self.locked(), self.timed_out()) {
             host.seal(backed.id, backed.round);
         } else if let Some(child) = host.proposal(backed.id)

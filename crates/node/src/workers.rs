@@ -20,7 +20,7 @@ use crate::monitor::{Monitor, Stage};
 use crate::replies::ReplyRoom;
 
 /// With more than this waiting for the disk, the validator takes no more input.
-const LOG_BACKLOG_BYTES_MAX: usize = 2 * PINNED_BYTES_MAX;
+const LOG_BACKLOG_BYTES_MAX: usize = 3 * PINNED_BYTES_MAX;
 /// What a record is taken to hold beside its batches.
 const RECORD_BYTES: usize = 4 << 10;
 

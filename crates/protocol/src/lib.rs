@@ -156,10 +156,12 @@ pub trait Host {
     fn propose(&mut self, parent: ProposalId, round: Round, memo: Vec<u8>) -> Option<Proposal>;
 
     /// Obtains what `proposal` lacks, ancestors too, and executes it ahead of the decision. One that stays
-    /// unready for some seconds is forgotten, until it is accepted again.
+    /// unready for some seconds is forgotten, until it is accepted again. One that is ready stays until a
+    /// certificate settles it, so accept from a possible liar only what extends a chain of your own choice.
     fn accept(&mut self, proposal: Proposal);
 
-    /// Accepts a proposal that is known only by its id, such as a quorum's subject.
+    /// Accepts, by its id, a proposal that no liar can have chosen alone, such as a quorum's subject. It gets
+    /// room even if rivals that were only accepted have used up theirs.
     fn fetch(&mut self, proposal: ProposalId, sequence: Sequence);
 
     /// An accepted proposal, or an ancestor of one, that is beyond the anchor.

@@ -60,6 +60,8 @@ impl Server {
                 self.on_ready(entry, host);
             } else {
                 host.accept(proposal.clone());
+                // A leader is trusted, so its entries need not wait for the room that older terms' hold.
+                host.fetch(entry.id, entry.index);
             }
         }
         for commit in &note.quorums {

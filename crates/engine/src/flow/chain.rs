@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::tree::{Node, Stage};
 
 const CERTIFICATES_AHEAD_MAX: usize = 256;
 const HURRIED_PROPOSALS_MAX: u64 = 32;
@@ -83,7 +84,7 @@ impl Core {
         {
             return;
         }
-        self.epoch.tree.want(self.now, subject, slot.sequence, true);
+        self.epoch.tree.want(self.now, subject, slot.sequence, Backing::Certificate);
         self.chain_stirred = true;
     }
 
@@ -162,11 +163,13 @@ impl Core {
 
     pub fn on_executed(&mut self, execution: Arc<Execution>) {
         let id = execution.proposal;
-        let Some(node) = self.epoch.tree.get(id).filter(|node| node.executed.is_none()) else { return };
+        // Its fork may have lost while it was being executed, and a peer may since have offered it again.
+        let is_awaited = |node: &&Node| node.stage == Stage::Ready && node.executed.is_none();
+        let Some(node) = self.epoch.tree.get(id).filter(is_awaited) else { return };
         let newest = execution.headers.last().or(self.newest_after(node.proposal.parent));
         let newest = newest.expect("parents are executed first").clone();
         self.work_stirred |= newest.wants_successor();
-        self.chain_stirred |= node.is_final;
+        self.chain_stirred |= node.is_final();
         self.outbox.log(Record::Execution(execution.clone()));
         self.epoch.tree.get_mut(id).expect("it was just found").executed = Some((execution, newest));
         self.seal_if_executed(id);
@@ -228,7 +231,7 @@ impl Core {
 
     /// Takes `subject` and its ancestors out of the tree, and their used batches out of the pool.
     fn take_steps(&mut self, subject: ProposalId) -> Vec<Step> {
-        let step = |node: &crate::tree::Node| Step {
+        let step = |node: &Node| Step {
             proposal: node.proposal.clone(),
             batches: self.batches_of(&node.proposal),
             execution: node.executed.as_ref().expect("parents are executed first").0.clone(),

@@ -108,7 +108,7 @@ impl Host for Core {
     }
 
     fn fetch(&mut self, proposal: ProposalId, sequence: Sequence) {
-        self.epoch.tree.want(self.now, proposal, sequence, false);
+        self.epoch.tree.want(self.now, proposal, sequence, Backing::Quorum);
         self.chain_stirred = true;
     }
 

@@ -27,7 +27,7 @@ use crate::reads::Reads;
 use crate::recovery::Recovery;
 use crate::server::Server;
 use crate::tally::Tally;
-use crate::tree::Tree;
+use crate::tree::{Backing, Tree};
 use crate::watchdog::Watchdog;
 use crate::wire::{Message, Position, WireNote};
 use crate::*;

@@ -7,6 +7,7 @@ mod disks;
 mod fixture;
 mod floods;
 mod forgeries;
+mod forks;
 mod fuzz;
 mod leaders;
 mod suite;
