@@ -40,11 +40,15 @@ pub fn batch(submissions: &[Submission]) -> Batch {
 impl Chain {
     /// Four validators, on `raft`.
     pub fn new() -> Self {
+        Self::with(Settings::default())
+    }
+
+    pub fn with(settings: Settings) -> Self {
         let genesis = Arc::new(TEST.genesis(Committee::new(4), "raft", FaultModel::Crash, START));
         let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
         switchyard_replica::set_up(&disks, &genesis).unwrap();
         let accounts = || (0..TEST.accounts).map(|account| genesis.account(AccountId(account)).unwrap());
-        let replica = switchyard_replica::open(&disks, &genesis, accounts, &PROTOCOLS, Settings::default());
+        let replica = switchyard_replica::open(&disks, &genesis, accounts, &PROTOCOLS, settings);
         let epochs = EpochChain::new(&genesis);
         Self {
             anchor: epochs.current().origin(),

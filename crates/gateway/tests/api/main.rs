@@ -2,6 +2,7 @@
 
 mod chain;
 mod guards;
+mod pruning;
 mod reads;
 mod submit;
 mod validator;

@@ -12,7 +12,7 @@ use tonic::Status;
 use crate::chain::*;
 use crate::validator::*;
 
-fn accounts(accounts: &[u32], height: Option<u64>) -> AccountsRequest {
+pub fn accounts(accounts: &[u32], height: Option<u64>) -> AccountsRequest {
     AccountsRequest { accounts: accounts.into(), height, without_proofs: false }
 }
 
@@ -84,7 +84,7 @@ async fn each_height_has_its_own_balance_and_old_ones_have_no_proof() {
     assert_eq!(cause(api.get_block(BlockRequest { height: 604 }).await), Cause::Behind);
 }
 
-fn by_id(submission: &Submission) -> ReceiptRequest {
+pub fn by_id(submission: &Submission) -> ReceiptRequest {
     let lookup = receipt_request::Lookup::Id(Bytes::copy_from_slice(&submission.content.id.0));
     ReceiptRequest { scope: Some(receipt_request::Scope::Account(1)), lookup: Some(lookup), part: 0 }
 }

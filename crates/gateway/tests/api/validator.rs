@@ -32,7 +32,11 @@ impl Validator {
     }
 
     pub fn start(address: &str, tls: Option<Tls>) -> Result<Self, StartError> {
-        let (chain, listener) = (Chain::new(), TcpListener::bind(address).unwrap());
+        Self::start_on(Chain::new(), address, tls)
+    }
+
+    pub fn start_on(chain: Chain, address: &str, tls: Option<Tls>) -> Result<Self, StartError> {
+        let listener = TcpListener::bind(address).unwrap();
         let (address, (engine, inputs)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
         let config = Config { me: ValidatorId(0), tls, buffer_cap_bytes: 1 << 28 };
         let sources = Sources {
