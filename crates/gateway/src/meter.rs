@@ -15,14 +15,17 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use crate::allowance::{Allowance, Held};
+use crate::connection::Caller;
 
 pub async fn serve(routes: Routes, request: Request<Body>) -> Result<Response<Body>, Infallible> {
+    let caller = request.extensions().get::<Arc<Caller>>().expect("each connection has one");
+    caller.keep_place();
     let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/").unwrap_or_default();
     if method == "SubmitStream" {
         return routes.oneshot(request).await;
     }
     let (is_read, is_stream) = (method.starts_with("Get"), method.starts_with("Follow"));
-    let allowance = request.extensions().get::<Arc<Allowance>>().expect("each connection has one").clone();
+    let allowance = caller.allowance.clone();
     let response = routes.oneshot(request.map(|body| meter_request(body, &allowance))).await?;
     if is_read && allowance.is_spent() {
         return Ok(busy().into_http());
