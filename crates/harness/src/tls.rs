@@ -5,16 +5,14 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use p256::pkcs8::EncodePrivateKey;
 use rcgen::{CertificateParams, DnType, KeyPair};
 use switchyard_client::FileError;
 
-/// What precedes an Ed25519 seed in PKCS #8 (RFC 8410).
-const ED25519_PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
+/// Keys are P-256, which every gRPC library supports.
 pub enum KeySource {
-    /// P-256, which every gRPC library supports.
     Random,
-    /// Ed25519. Certificates made from one seed and subject on different machines vouch for each other.
+    /// Certificates made from one seed and subject on different machines vouch for each other.
     Seed([u8; 32]),
 }
 
@@ -26,10 +24,12 @@ pub fn write_identity(
     hosts: &[&str],
     source: KeySource,
 ) -> Result<(), FileError> {
-    let make = || -> Result<_, rcgen::Error> {
+    let make = || -> Result<_, Box<dyn std::error::Error>> {
         let key = match source {
             KeySource::Random => KeyPair::generate()?,
-            KeySource::Seed(seed) => KeyPair::try_from([ED25519_PKCS8_PREFIX, &seed].concat())?,
+            KeySource::Seed(seed) => {
+                KeyPair::try_from(p256::SecretKey::from_slice(&seed)?.to_pkcs8_der()?.as_bytes())?
+            }
         };
         let mut params = CertificateParams::new(hosts.iter().map(ToString::to_string).collect::<Vec<_>>())?;
         params.distinguished_name.push(DnType::CommonName, subject);
