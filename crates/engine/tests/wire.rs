@@ -1,0 +1,79 @@
+//! One frame of each kind: pinned byte for byte, and then damaged in every place.
+
+use switchyard_engine::wire::*;
+use switchyard_types::*;
+
+/// A change to this file is a new [`WIRE_VERSION`].
+const VERSION_1: &str = include_str!("wire-1.hex");
+
+fn samples() -> Vec<Message> {
+    let (epoch, sequence, round, height, nonce) = (EpochNumber(1), Sequence(2), Round(3), Height(4), 5);
+    let (signer, signature, subject) = (ValidatorId(6), Signature([7; 64]), Digest([8; 32]));
+    let statement = |claim| Statement { slot: Slot { kind: 1, round, sequence }, subject, claim };
+    let sealed = statement(Claim::Block { height, hash: Digest([9; 32]), needs: FaultModel::Byzantine });
+    let quorum = Quorum { statement: sealed, signatures: vec![(signer, signature)] };
+    let votes = vec![Vote { statement: statement(Claim::Lock { round, sequence }), signer, signature }];
+    let mark = SignedMark { mark: Mark { epoch, serial: 10 }, signature };
+    let (batch, time) = (Batch::new(vec![11; 3].into()).unwrap(), Timestamp(12));
+    let (memo, batches) = (vec![13], vec![BatchRef { id: batch.id(), source: signer }]);
+    let content = ProposalContent { parent: subject, sequence, round, proposer: signer, time, memo, batches };
+    let (proposals, position) = (vec![Proposal::new(content)], Position { epoch, sequence, height });
+    let note =
+        WireNote { body: vec![14], votes, quorums: vec![quorum.clone()], proposals: proposals.clone() };
+    let (version, protocols) = ("1".into(), vec!["p".into()]);
+    let report = Report { nonce, intact: true, position, your_mark: Some(mark), version, protocols };
+    vec![
+        Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
+        Message::Note { epoch, note, mark: Some(mark) },
+        Message::Batch(batch.clone()),
+        heartbeat(position, mark, batch.id()),
+        Message::Request(Request::Stretch { epoch, after: sequence }),
+        Message::Request(Request::Batches { epoch, sequence, batches: vec![batch.id()] }),
+        Message::Request(Request::Snapshot(vec![15])),
+        Message::FetchProposal { proposal: subject, after: sequence },
+        Message::Proposals { epoch, proposals, certificate: Some(quorum) },
+        Message::Pruned,
+        Message::Hello { nonce },
+        Message::Report(Box::new(report)),
+        Message::Probe { nonce },
+        Message::Sealed { nonce, height },
+        Message::Snapshot(vec![16]),
+        Message::Fetched(batch),
+    ]
+}
+
+fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message {
+    Message::Heartbeat(Box::new(Heartbeat {
+        position,
+        voting: true,
+        mark: Some(mark),
+        wall_clock: Timestamp(17),
+        sent: Time(18),
+        echo: Some(Time(19)),
+        reach_us: 20,
+        overdue: vec![overdue],
+        withholders: [ValidatorId(21)].into_iter().collect(),
+    }))
+}
+
+#[test]
+fn version_1_keeps_its_layout() {
+    let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
+    assert!((WIRE_VERSION, &frames[..]) == (1, VERSION_1), "the frames are now:\n{frames}");
+}
+
+#[test]
+fn a_damaged_frame_is_refused_or_is_the_one_encoding_of_another_message() {
+    for message in samples() {
+        let frame = message.encode();
+        assert_eq!(Message::decode(&frame).unwrap(), message);
+        assert!(Message::decode(&[&frame[..], &[0]].concat()).is_err());
+        for place in 0..frame.len() {
+            assert!(Message::decode(&frame[..place]).is_err());
+            for byte in 0..=u8::MAX {
+                let changed = [&frame[..place], &[byte], &frame[place + 1..]].concat();
+                assert!(Message::decode(&changed).map_or(true, |other| other.encode() == changed));
+            }
+        }
+    }
+}
