@@ -229,8 +229,8 @@ fn wipe(cluster: &mut Cluster, machine: MachineId) {
     }
 }
 
-/// Any clock may be a little off, but those far off and the liars' together stay under a third of all
-/// and under half of a quorum.
+/// Any clock may be a little off, but those far off and the liars' together stay under a third of all.
+/// Once they are half of a quorum they cannot be outvoted, and the slower side wins, so the last is fast.
 fn skew(cluster: &mut Cluster, plan: &Plan, machine: MachineId) {
     let is_wrong = |other: MachineId| {
         other == machine
@@ -238,8 +238,9 @@ fn skew(cluster: &mut Cluster, plan: &Plan, machine: MachineId) {
             || cluster.machines[other].skew_us.abs() > SKEW_SMALL_US as i64
     };
     let wrong = cluster.everyone().into_iter().filter(|&other| is_wrong(other)).count();
-    let skew_us = if wrong <= cluster.genesis.committee().liars_max() && 2 * wrong < plan.quorum() {
-        cluster.dice.pick(&SKEWS_LARGE_US)
+    let skew_us = if wrong <= cluster.genesis.committee().liars_max() {
+        let skew_us = cluster.dice.pick(&SKEWS_LARGE_US);
+        if 2 * wrong < plan.quorum() { skew_us } else { skew_us.abs() }
     } else {
         cluster.dice.below(2 * SKEW_SMALL_US) as i64 - SKEW_SMALL_US as i64
     };
