@@ -143,7 +143,8 @@ start damson
 await "$all_vote and .epoch >= 3"
 
 step "Cedar replaces its validator's key, and birch that of the customer"
-client cedar validator rekey --public-key "$(at cedar keygen --out next.key)" --key operator.key --name rekey
+at cedar keygen --out next.key
+client cedar validator rekey --new-key next.key --key operator.key --name rekey
 await '.epoch >= 4'
 crash cedar
 mv cedar/next.key cedar/validator.key

@@ -27,6 +27,7 @@ pub enum Purpose {
     Approval = 3,
     Mark = 4,
     Genesis = 5,
+    Possession = 6,
 }
 
 /// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of

@@ -156,7 +156,9 @@ impl<'a> Cutter<'a> {
             MemberOrder::OpenAccount { key } => accounts.open(member, key),
             MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
             MemberOrder::RekeyAccount { account, key } => accounts.rekey(member, account, key),
-            MemberOrder::RekeyValidator { key } => Arc::make_mut(governance).rekey(member, key, stamp.time),
+            MemberOrder::RekeyValidator { key, .. } => {
+                Arc::make_mut(governance).rekey(member, key, stamp.time)
+            }
             MemberOrder::Switch(ref approved) => {
                 if unapproved.iter().filter(|sender| **sender == member).count() == UNAPPROVED_MOTIONS_MAX {
                     return Outcome::TooSoon;

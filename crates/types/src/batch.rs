@@ -7,6 +7,7 @@ use bytes::Bytes;
 use switchyard_crypto::{HashDomain, SignatureBatch};
 
 use crate::limits::BATCH_BYTES_MAX;
+use crate::submission::Possession;
 use crate::*;
 
 const BATCH: HashDomain = HashDomain::new("switchyard 1 batch");
@@ -71,12 +72,13 @@ impl Batch {
 fn all_valid(network: &NetworkId, batches: &[Batch]) -> bool {
     let bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
     let mut signatures = SignatureBatch::new(Submission::context(network), bytes / 128);
-    let mut bytes_read = 0;
+    let (mut bytes_read, mut possessions) = (0, Vec::new());
     for (submission, encoding) in batches.iter().flat_map(Batch::submissions) {
         signatures.push(&submission.key, &encoding[Submission::CONTENT_OFFSET..], &submission.signature);
+        possessions.extend(Possession::of(&submission.content));
         bytes_read += encoding.len();
     }
-    bytes_read == bytes && signatures.all_valid()
+    bytes_read == bytes && signatures.all_valid() && Possession::all_valid(network, &possessions)
 }
 
 impl BorshSerialize for Batch {

@@ -1,7 +1,7 @@
 //! What a client signs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_crypto::{Context, Purpose};
+use switchyard_crypto::{Context, Purpose, SignatureBatch};
 
 use crate::limits::*;
 use crate::*;
@@ -67,9 +67,19 @@ pub enum MemberOrder {
     /// Takes effect with a new epoch.
     RekeyValidator {
         key: PublicKey,
+        /// The new key's signature of the member's number. No two validators may share a key, so without it a
+        /// liar could claim each new key of another member's before that member does.
+        possession: Signature,
     },
     /// Any member may submit it: its authority is in the approvals.
     Switch(Box<ApprovedMotion>),
+}
+
+impl MemberOrder {
+    pub fn rekey_validator(network: &NetworkId, member: ValidatorId, key: &SecretKey) -> Self {
+        let possession = key.sign(&Context::new(Purpose::Possession, network), &encode(&member));
+        Self::RekeyValidator { key: key.public_key(), possession }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,6 +144,31 @@ impl Submission {
     #[must_use]
     pub fn is_signed_for(&self, network: &NetworkId) -> bool {
         self.key.verifies(&Self::context(network), &encode(&self.content), &self.signature)
+            && Possession::all_valid(network, Possession::of(&self.content).as_slice())
+    }
+}
+
+/// The second signature of a submission that gives a validator a new key.
+pub(crate) struct Possession {
+    key: PublicKey,
+    member: Vec<u8>,
+    signature: Signature,
+}
+
+impl Possession {
+    pub fn of(content: &Content) -> Option<Self> {
+        match content.action {
+            Action::Member { member, order: MemberOrder::RekeyValidator { key, possession } } => {
+                Some(Self { key, member: encode(&member), signature: possession })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn all_valid(network: &NetworkId, possessions: &[Self]) -> bool {
+        let mut batch = SignatureBatch::new(Context::new(Purpose::Possession, network), possessions.len());
+        possessions.iter().for_each(|one| batch.push(&one.key, &one.member, &one.signature));
+        batch.all_valid()
     }
 }
 

@@ -139,13 +139,15 @@ def _read_action(reader: Reader) -> tuple[Transfer, ...] | bytes:
 
 def _skip_order(reader: Reader) -> None:
     match reader.variant(5):
-        case 0 | 3:
+        case 0:
             reader.take(32)
         case 1:
             reader.uint(4)
             reader.flag()
         case 2:
             reader.take(4 + 32)
+        case 3:
+            reader.take(32 + 64)
         case _:
             reader.uint(8)
             read_switch(reader)

@@ -59,9 +59,19 @@ pub struct OrderOptions {
 impl OrderOptions {
     /// On a test network, the holder of `account` gives the order unless the options say who does.
     pub async fn give(self, order: MemberOrder, account: Option<AccountId>) -> Result<Report, Failure> {
+        self.give_made(|_, _| order, account).await
+    }
+
+    /// For an order that names its network and its member.
+    pub async fn give_made(
+        self,
+        make: impl FnOnce(&NetworkId, ValidatorId) -> MemberOrder,
+        account: Option<AccountId>,
+    ) -> Result<Report, Failure> {
         let client = self.net.connect()?;
         let holder = account.and_then(|account| client.network().member_of(account));
         let operator = self.operator.operator(&client.network().genesis, holder)?;
+        let order = make(client.network_id(), operator.0);
         Ok(signing::order(&client, operator, self.name, order).await?.report())
     }
 }

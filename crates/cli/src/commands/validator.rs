@@ -1,9 +1,11 @@
+use std::path::PathBuf;
+
+use switchyard_client::key_file;
 use switchyard_types::*;
 
 use super::account::OrderOptions;
 use crate::failure::Failure;
 use crate::report::Report;
-use crate::user::values;
 
 /// Give an order about a member's validator
 #[derive(clap::Args)]
@@ -16,15 +18,16 @@ pub struct Args {
 enum Order {
     /// Replace the validator's key, from a new epoch on. Then restart the validator with the new key file
     Rekey {
-        /// The new key
-        #[arg(long, value_name = "HEX", value_parser = values::public_key)]
-        public_key: PublicKey,
+        /// The new key, which signs too, to show that it is the member's
+        #[arg(long, value_name = "FILE")]
+        new_key: PathBuf,
         #[command(flatten)]
         options: OrderOptions,
     },
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let Order::Rekey { public_key, options } = args.order;
-    options.give(MemberOrder::RekeyValidator { key: public_key }, None).await
+    let Order::Rekey { new_key, options } = args.order;
+    let key = key_file::read(&new_key)?;
+    options.give_made(|network, member| MemberOrder::rekey_validator(network, member, &key), None).await
 }

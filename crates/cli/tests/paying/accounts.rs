@@ -30,8 +30,8 @@ fn a_member_opens_freezes_and_rekeys_its_own_accounts_only() {
 #[test]
 fn a_validator_votes_under_its_new_key() {
     let Net { folder, processes } = &mut Net::start(OPENING);
-    let key = new_key(folder, "new.key");
-    folder.run(&format!("validator rekey --member 3 --public-key {key}")).done();
+    new_key(folder, "new.key");
+    folder.run("validator rekey --member 3 --new-key new.key").done();
     folder.await_status(|status| status["epoch"] == 2);
     processes.kill(ValidatorId(3));
     std::fs::rename(folder.path("new.key"), folder.path("validator-3/validator.key")).unwrap();

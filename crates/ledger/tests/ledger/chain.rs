@@ -21,6 +21,11 @@ pub fn key(number: u32) -> PublicKey {
     KEYS[number as usize % KEYS.len()]
 }
 
+/// The ledger is given only checked batches, so it reads no signature.
+pub fn rekey_validator(key: PublicKey) -> MemberOrder {
+    MemberOrder::RekeyValidator { key, possession: Signature([0; 64]) }
+}
+
 pub fn genesis(accounts: u32) -> Genesis {
     let account = |a: u32| Account {
         member: ValidatorId(a as u16 % MEMBERS),

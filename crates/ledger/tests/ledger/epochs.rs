@@ -131,7 +131,7 @@ fn a_replaced_validator_key_can_no_longer_rejoin() {
     let mut chain = Chain::new(4);
     chain.wait(EPOCH_SPAN_MIN);
     let anothers = chain.genesis.members[2].validator_key;
-    let batch = [WEAK_KEY, anothers, key(7)].map(|key| chain.order(1, MemberOrder::RekeyValidator { key }));
+    let batch = [WEAK_KEY, anothers, key(7)].map(|key| chain.order(1, rekey_validator(key)));
     let closing = chain.settle(&batch);
     assert_eq!(closing.outcomes, [Outcome::WeakKey, Outcome::WeakKey, Outcome::Settled]);
     assert_eq!(next_epoch(&closing).unwrap().validators[1], key(7));
@@ -144,7 +144,7 @@ fn a_replaced_validator_key_can_no_longer_rejoin() {
 fn rejoining_with_a_stolen_key_does_not_put_off_its_replacement() {
     let mut chain = Chain::new(4);
     chain.wait(EPOCH_SPAN_MIN);
-    let (rejoin, rekey) = (chain.rejoin(1, 10), chain.order(1, MemberOrder::RekeyValidator { key: key(7) }));
+    let (rejoin, rekey) = (chain.rejoin(1, 10), chain.order(1, rekey_validator(key(7))));
     assert!(next_epoch(&chain.settle(&[rejoin])).is_some());
     assert_eq!(chain.outcome(&rekey), Outcome::Settled);
 }

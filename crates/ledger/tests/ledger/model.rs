@@ -264,7 +264,9 @@ impl Model {
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Result<(), Outcome> {
         use MemberOrder::*;
         match *order {
-            OpenAccount { key } | RekeyAccount { key, .. } | RekeyValidator { key } if key == WEAK_KEY => {
+            OpenAccount { key } | RekeyAccount { key, .. } | RekeyValidator { key, .. }
+                if key == WEAK_KEY =>
+            {
                 return Err(Outcome::WeakKey);
             }
             OpenAccount { key } => {
@@ -273,13 +275,13 @@ impl Model {
             }
             FreezeAccount { account, frozen } => self.held(member, account)?.frozen = frozen,
             RekeyAccount { account, key } => self.held(member, account)?.key = key,
-            RekeyValidator { key }
+            RekeyValidator { key, .. }
                 if self.epoch.validators.iter().chain(self.new_keys.values()).any(|k| *k == key) =>
             {
                 return Err(Outcome::WeakKey);
             }
             RekeyValidator { .. } if self.is_resting(member, "key") => return Err(Outcome::TooSoon),
-            RekeyValidator { key } => drop(self.new_keys.insert(member, key)),
+            RekeyValidator { key, .. } => drop(self.new_keys.insert(member, key)),
             Switch(ref approved) => self.consider(member, approved)?,
         }
         Ok(())

@@ -123,7 +123,7 @@ impl Workload {
         let key = if self.one_in(10) { WEAK_KEY } else { key(self.random.random()) };
         let account = self.account(model);
         let order = match self.random.random_range(0..12) {
-            0 => MemberOrder::RekeyValidator { key },
+            0 => rekey_validator(key),
             1..4 => MemberOrder::RekeyAccount { account, key },
             4..8 => MemberOrder::FreezeAccount { account, frozen: self.one_in(3) },
             _ => MemberOrder::OpenAccount { key },

@@ -87,7 +87,7 @@ fn a_switch_out_of_a_crash_epoch_waits_for_a_byzantine_quorum() {
 fn a_validator_votes_with_its_new_key_in_the_next_epoch() {
     on_every_protocol(4, |cluster| {
         let key = SecretKey::from_seed(&[7; 32]);
-        let order = cluster.order(2, MemberOrder::RekeyValidator { key: key.public_key() });
+        let order = cluster.order(2, MemberOrder::rekey_validator(&cluster.genesis.id(), id(2), &key));
         cluster.submit(0, &order);
         cluster.expect("a new epoch begins", SOON, |cluster| cluster.epoch().config.number.0 == 2);
         cluster.settle(0, &[0, 1, 3], SOON);

@@ -62,3 +62,15 @@ fn an_entry_has_one_hash_however_it_is_computed() {
         Entry::hash_parts(&encode(&entry.submission), entry.index, &entry.outcomes, &mut vec![1, 2]);
     assert_eq!(from_parts, entry.hash());
 }
+
+#[test]
+fn a_new_validator_key_must_sign_for_the_member_that_claims_it() {
+    let network = network();
+    let (id, key) = (network.genesis.id(), SecretKey::from_seed(&[9; 32]));
+    let order = MemberOrder::rekey_validator(&id, ValidatorId(1), &key);
+    for (member, is_good) in [(ValidatorId(1), true), (ValidatorId(2), false)] {
+        let submission = network.submission(0, Action::Member { member, order: order.clone() });
+        assert_eq!(submission.is_signed_for(&id), is_good);
+        assert_eq!(Batch::of(&[network.payment(1), submission]).unwrap().check(&id).is_some(), is_good);
+    }
+}

@@ -61,7 +61,7 @@ fn submissions_of_every_kind() {
         MemberOrder::OpenAccount { key },
         MemberOrder::FreezeAccount { account, frozen: true },
         MemberOrder::RekeyAccount { account, key },
-        MemberOrder::RekeyValidator { key },
+        MemberOrder::rekey_validator(&network.genesis.id(), member, &SecretKey::from_seed(&[3; 32])),
         MemberOrder::Switch(Box::new(network.motion(3))),
     ];
     let others = [network.payment(1).content.action, Action::Rejoin(Rejoin { validator: member, nonce: 4 })];

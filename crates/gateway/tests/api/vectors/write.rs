@@ -45,11 +45,12 @@ fn submissions(chain: &mut Chain) -> Value {
     ];
     let (account, key) = (AccountId(4), account_key(1_000).public_key());
     let rejoin = chain.content(None, Action::Rejoin(Rejoin { validator: ValidatorId(1), nonce: u128::MAX }));
+    let rekey = MemberOrder::rekey_validator(&chain.genesis.id(), ValidatorId(0), &account_key(1_000));
     let orders = [
         ("open an account", chain.order(MemberOrder::OpenAccount { key })),
         ("freeze an account", chain.order(MemberOrder::FreezeAccount { account, frozen: true })),
         ("re-key an account", chain.order(MemberOrder::RekeyAccount { account, key })),
-        ("re-key the validator", chain.order(MemberOrder::RekeyValidator { key })),
+        ("re-key the validator", chain.order(rekey)),
         ("switch", chain.switch("pbft")),
         ("rejoin", chain.sign(&TEST.key(TestKey::Validator(ValidatorId(1))), rejoin)),
     ];
