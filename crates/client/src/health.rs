@@ -13,6 +13,8 @@ const PATIENCE_MIN: Duration = Duration::from_millis(250);
 const PATIENCE_MAX: Duration = Duration::from_secs(3);
 /// The normal wait is the mean of about this many recent ones.
 const SAMPLES_MAX: u64 = 256;
+/// Validators whose waits differ by less than about this are equally good stand-ins.
+const EQUAL_WAITS: Duration = Duration::from_millis(30);
 /// A suspect is probed this often at first, and half as often for each relapse.
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(250);
 const RELAPSES_MAX: u32 = 6;
@@ -36,7 +38,8 @@ pub(crate) struct Health {
 #[derive(Default)]
 struct Standing {
     suspected: AtomicBool,
-    has_answered: AtomicBool,
+    /// Its recent waits; zero until it has answered.
+    wait_ns: AtomicU64,
     suspicion: Mutex<Option<Suspicion>>,
 }
 
@@ -69,7 +72,9 @@ impl Health {
         let sample = wait.min(2 * self.patience()).as_nanos() as u64;
         self.normal_wait_ns
             .store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
-        self.standings[validator.index()].has_answered.store(true, Relaxed);
+        let its = &self.standings[validator.index()].wait_ns;
+        let before = Some(its.load(Relaxed)).filter(|&wait| wait > 0).unwrap_or(sample);
+        its.store(((before * 7 + sample) / 8).max(1), Relaxed);
     }
 
     pub fn is_suspected(&self, validator: ValidatorId) -> bool {
@@ -101,7 +106,8 @@ impl Health {
     pub fn pick(&self, asked: &ValidatorSet) -> Option<ValidatorId> {
         let rank = |validator: &ValidatorId| {
             let standing = &self.standings[validator.index()];
-            (standing.suspected.load(Relaxed), !standing.has_answered.load(Relaxed))
+            let wait_ns = standing.wait_ns.load(Relaxed);
+            (standing.suspected.load(Relaxed), wait_ns == 0, wait_ns / EQUAL_WAITS.as_nanos() as u64)
         };
         let size = self.committee.size();
         let from_random = self.committee.validators().cycle().skip(rand::random_range(0..size)).take(size);
