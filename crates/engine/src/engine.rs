@@ -82,7 +82,7 @@ impl Engine {
     /// The least time to leave between two batches that are not full.
     pub fn batch_interval(&self) -> std::time::Duration {
         let to_leader = self.core.leader.map(|leader| self.core.peers.distance(leader));
-        self.core.pace.batch(to_leader.unwrap_or_default())
+        self.core.pace.batch(to_leader.unwrap_or_default(), &self.core.cadence)
     }
 
     fn timer(&self) -> Option<Time> {

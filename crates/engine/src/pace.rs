@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use switchyard_types::Committee;
+use switchyard_types::{Committee, Time};
 
 const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(150);
 /// Queueing up to this much is noise.
@@ -33,8 +33,23 @@ impl Pace {
     }
 
     /// Between one validator's batches, unless they are full. Those far from the leader have the slowest
-    /// transfers, so they get the most packets.
-    pub fn batch(&self, to_leader: Duration) -> Duration {
-        (self.proposal * 5 / 4).saturating_sub(to_leader / 11).max(self.proposal / 4)
+    /// transfers, so they get the most packets. Slow rounds gain nothing from many small batches.
+    pub fn batch(&self, to_leader: Duration, cadence: &Cadence) -> Duration {
+        (self.proposal * 5 / 4).saturating_sub(to_leader / 11).max(self.proposal.max(cadence.mean_gap) / 4)
+    }
+}
+
+/// How often proposals come.
+#[derive(Default)]
+pub struct Cadence {
+    last: Time,
+    mean_gap: Duration,
+}
+
+impl Cadence {
+    /// A gap longer than a round trip is idleness.
+    pub fn record(&mut self, now: Time, round_trip: Duration) {
+        self.mean_gap = (self.mean_gap * 3 + (now - self.last).min(round_trip)) / 4;
+        self.last = now;
     }
 }

@@ -25,7 +25,7 @@ pub enum Lane {
 impl Lane {
     pub const fn frame_bytes_max(self) -> usize {
         match self {
-            Self::Votes => 64 << 10,
+            Self::Votes => 96 << 10,
             Self::Bulk => BATCH_BYTES_MAX + (16 << 10),
         }
     }

@@ -11,7 +11,7 @@ pub const PROTOCOL_NAME_BYTES_MAX: usize = 32;
 
 /// Holds the largest submission.
 pub const BATCH_BYTES_MAX: usize = 128 << 10;
-pub const PROPOSAL_BATCHES_MAX: usize = 512;
+pub const PROPOSAL_BATCHES_MAX: usize = 1024;
 /// The most bytes of batches that one proposal names.
 pub const PROPOSAL_BYTES_MAX: usize = 2 << 20;
 pub const MEMO_BYTES_MAX: usize = 1 << 10;

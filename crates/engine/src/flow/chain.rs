@@ -119,6 +119,7 @@ impl Core {
             let (epoch, batches) = (self.epoch_number(), self.batches_of(&proposal));
             self.outbox.log(Record::Proposal { epoch, proposal: proposal.clone(), batches });
             self.steer(proposal.id());
+            self.cadence.record(self.now, self.peers.round_trip());
             self.epoch.events.push_back(Event::Ready(proposal));
         }
         if self.epoch.tree.is_incomplete() {

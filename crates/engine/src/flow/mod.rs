@@ -20,7 +20,7 @@ use crate::checker::Checker;
 use crate::fetcher::Fetcher;
 use crate::guard::Guard;
 use crate::outbox::Outbox;
-use crate::pace::Pace;
+use crate::pace::{Cadence, Pace};
 use crate::peers::Peers;
 use crate::pool::Pool;
 use crate::reads::Reads;
@@ -85,6 +85,7 @@ pub struct Core {
     pub now: Time,
     pub config: Config,
     pub pace: Pace,
+    pub cadence: Cadence,
     pub epochs: EpochChain,
     /// The newest certified header.
     pub tip: Header,

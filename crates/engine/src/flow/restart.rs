@@ -49,6 +49,7 @@ impl Core {
         let mut core = Self {
             now,
             pace,
+            cadence: Cadence::default(),
             tip: tip.header,
             epoch: EpochState { saved_module: saved.module, ..EpochState::new(tip.anchor, committee) },
             outbox: Outbox::default(),
