@@ -250,7 +250,9 @@ impl Tree {
                 (node.stage, node.since) = (Stage::Ready, now);
                 ready.push(node.proposal.clone());
             } else if !awaits_check {
-                awaits_check = held.any(|held| held.is_some_and(|held| !held.checked));
+                // Hurrying before the last batch has come would only make many small jobs.
+                awaits_check = held.clone().all(|held| held.is_some())
+                    && held.any(|held| held.is_some_and(|held| !held.checked));
             }
         }
         for proposal in &ready {

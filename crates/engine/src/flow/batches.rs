@@ -119,9 +119,7 @@ impl Core {
         match self.pool.add(self.now, batch, source) {
             Arrival::New => {
                 self.checker.add(id, from);
-                if self.pool.is_pinned(id) {
-                    self.checker.hurry();
-                }
+                self.chain_stirred |= self.pool.is_pinned(id);
                 let claimers = self.watchdog.take_stray(id);
                 if !claimers.is_empty() {
                     claimers.iter().for_each(|claimer| self.take_claim(claimer, id));
