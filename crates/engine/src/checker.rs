@@ -8,8 +8,8 @@ use switchyard_types::*;
 use crate::pool::Pool;
 use crate::{Map, Output};
 
-/// Beyond this a larger job saves nothing, so it need not wait.
-const JOB_BYTES_AMPLE: usize = 32 << 10;
+/// Beyond this a larger job saves little, so it need not wait.
+const JOB_BYTES_AMPLE: usize = 64 << 10;
 const JOB_BYTES_MAX: usize = 128 << 10;
 
 pub struct Checker {

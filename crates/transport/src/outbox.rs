@@ -1,7 +1,7 @@
 //! One connection's frames that wait to be written, or to cross the emulated network.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -10,6 +10,8 @@ use crate::wan::Path;
 struct Waiting {
     frame: Bytes,
     due: Instant,
+    /// How long past `due` it may wait to share another frame's packet.
+    patience: Duration,
     lost: bool,
 }
 
@@ -35,7 +37,13 @@ impl Outbox {
     }
 
     /// Tells `wake_at` of each time at which something may become due.
-    pub fn push(&mut self, now: Instant, frame: Bytes, mut wake_at: impl FnMut(Instant)) {
+    pub fn push(
+        &mut self,
+        now: Instant,
+        frame: Bytes,
+        mut patience: Duration,
+        mut wake_at: impl FnMut(Instant),
+    ) {
         if let Some(previous) = self.waiting.back_mut().filter(|previous| previous.lost) {
             previous.due = previous.due.min(now + self.path.fast_recovery());
             wake_at(previous.due);
@@ -43,15 +51,17 @@ impl Outbox {
         let lost = self.path.loses(frame.len());
         let mut due = now + self.path.delay();
         if lost {
-            due += self.path.timeout_recovery();
+            (due, patience) = (due + self.path.timeout_recovery(), Duration::ZERO);
         }
-        wake_at(due);
+        wake_at(due + patience);
         self.bytes += Self::charge(&frame);
-        self.waiting.push_back(Waiting { frame, due, lost });
+        self.waiting.push_back(Waiting { frame, due, patience, lost });
     }
 
-    pub fn has_due(&self, by: Instant) -> bool {
-        self.waiting.front().is_some_and(|first| first.due <= by)
+    /// Whether a frame that is due can wait no longer.
+    pub fn is_pressing(&self, by: Instant) -> bool {
+        let mut due = self.waiting.iter().take_while(|waiting| waiting.due <= by);
+        due.any(|waiting| waiting.due + waiting.patience <= by)
     }
 
     pub fn pop_due(&mut self, by: Instant) -> Option<Bytes> {
@@ -63,8 +73,6 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use switchyard_types::ValidatorId;
 
     use super::*;
@@ -78,7 +86,7 @@ mod tests {
         for ms in 0..500 * gap_ms {
             let now = start + Duration::from_millis(ms);
             if ms % gap_ms == 0 {
-                outbox.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()), |_| {});
+                outbox.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()), Duration::ZERO, |_| {});
             }
             while let Some(frame) = outbox.pop_due(now) {
                 let sent = u64::from_le_bytes(frame[..].try_into().unwrap());
@@ -93,6 +101,16 @@ mod tests {
     fn a_frame_takes_half_the_round_trip_plus_jitter() {
         assert!(delays("", 3).iter().all(|&delay| delay == 40));
         assert!(delays("jitter_ms = 20", 3).iter().all(|delay| (40..=50).contains(delay)));
+    }
+
+    #[test]
+    fn a_patient_frame_waits_for_company_or_for_its_patience_to_end() {
+        let (mut outbox, now, patience) =
+            (Outbox::new(Path::default()), Instant::now(), Duration::from_millis(5));
+        outbox.push(now, Bytes::new(), patience, |wake| assert_eq!(wake, now + patience));
+        assert!(!outbox.is_pressing(now) && outbox.is_pressing(now + patience));
+        outbox.push(now, Bytes::new(), Duration::ZERO, |_| {});
+        assert!(outbox.is_pressing(now));
     }
 
     #[test]

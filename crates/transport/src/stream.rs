@@ -122,7 +122,7 @@ impl Stream {
 
     /// Writes one turn's worth of the frames that are due `by`. Returns whether more could be written now.
     pub fn write(&mut self, now: Instant, by: Instant, scratch: &mut Vec<u8>) -> io::Result<bool> {
-        if !self.tls.wants_write() {
+        if !self.tls.wants_write() && self.outbox.is_pressing(by) {
             scratch.clear();
             while scratch.len() < TURN_BYTES
                 && let Some(frame) = self.outbox.pop_due(by)
@@ -144,7 +144,7 @@ impl Stream {
             }
         }
         self.unwritten_bytes = 0;
-        Ok(self.outbox.has_due(by))
+        Ok(self.outbox.is_pressing(by))
     }
 
     pub fn outbound_bytes(&self) -> usize {

@@ -1,6 +1,7 @@
 //! All of a validator's links, driven by one thread.
 
 mod receiving;
+mod riders;
 mod sending;
 
 use std::io;
@@ -127,7 +128,7 @@ impl Transport {
             arrivals,
             links: Links { committee, open, lost: Vec::new(), counters: Counters::default() },
             receiving: Receiving::new(now, committee),
-            sending: Sending::new(budget),
+            sending: Sending::new(budget, committee),
             next_inspection: now,
             woke: now,
         })
@@ -166,12 +167,15 @@ impl Transport {
             "{} bytes do not fit a frame of {lane:?}",
             frame.len()
         );
-        let (now, committee) = (Instant::now(), self.links.committee);
-        let mut queue = |peer| self.sending.queue(now, &mut self.links, peer, lane, frame);
         match to {
-            Recipient::One(peer) => queue(peer),
-            Recipient::Others => committee.validators().for_each(queue),
+            Recipient::One(peer) => self.sending.queue(Instant::now(), &mut self.links, peer, lane, frame),
+            Recipient::Others => self.sending.broadcast(Instant::now(), &mut self.links, lane, frame),
         }
+    }
+
+    /// Small bulk broadcasts wait a moment for a vote to share a packet with, but not those to the leader.
+    pub fn set_leader(&mut self, leader: Option<ValidatorId>) {
+        self.sending.riders.leader = leader;
     }
 
     /// Writes all votes that are due and a slice of the bulk data. The next poll does not wait if any is left.

@@ -28,6 +28,15 @@ fn frames_of_every_size_arrive_whole_and_in_order() {
 }
 
 #[test]
+fn a_small_batch_arrives_although_no_vote_comes_to_take_it() {
+    let network = Network::new(2);
+    let mut nodes = [network.start(0), network.start(1)];
+    link(&mut nodes);
+    nodes[0].transport.send(Recipient::Others, Lane::Bulk, &Bytes::from_static(b"batch"));
+    run_until(&mut nodes, |[_, b]| b.frames == [(0, b"batch".to_vec())]);
+}
+
+#[test]
 fn a_restarted_peer_is_reported_down_and_then_up() {
     let network = Network::new(2);
     let mut nodes = [network.start(0), network.start(1)];

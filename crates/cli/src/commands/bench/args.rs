@@ -14,8 +14,9 @@ use crate::failure::Failure;
 use crate::options::{NetOptions, seconds};
 
 const WARM_UP_DEFAULT_MAX: Duration = Duration::from_secs(5);
-/// What one thread sends and checks while staying prompt. A submission costs as much as 20 of its transfers.
-const TRANSFER_COSTS_PER_THREAD: f64 = 500_000.0;
+/// What one thread sends and checks while staying prompt on a machine that it shares with the validators.
+/// A submission costs as much as 20 of its transfers.
+const TRANSFER_COSTS_PER_THREAD: f64 = 150_000.0;
 const TRANSFER_COSTS_PER_SUBMISSION: f64 = 20.0;
 
 /// Measure a test network under the reference workload or a trace, and check every answer
