@@ -3,14 +3,14 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use switchyard_harness::testnet::{Spec, validator_folder};
-use switchyard_node::Listen;
-use switchyard_types::{FaultModel, ValidatorId};
+use switchyard_node::{Config, Listen};
+use switchyard_types::{FaultModel, Genesis, ValidatorId};
 use tempfile::TempDir;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_switchyard");
@@ -38,6 +38,37 @@ impl Validator {
             (TempDir::new().unwrap(), Spec::local(validators, 10, "pbft", FaultModel::Byzantine).unwrap());
         spec.write(net.path()).unwrap();
         Self { home: validator_folder(net.path(), ValidatorId(0)), net, listen: spec.hosts[0].listen() }
+    }
+
+    /// Founds the network again, under a genesis in which this member has another name.
+    fn rename(&self, name: &str) {
+        let (genesis_file, config_file) =
+            (self.net.path().join("genesis.json"), self.home.join("config.toml"));
+        let mut genesis: Genesis = serde_json::from_slice(&fs::read(&genesis_file).unwrap()).unwrap();
+        genesis.members[0].name = name.into();
+        fs::write(genesis_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
+        let config = Config::load(&config_file).unwrap();
+        fs::remove_dir_all(&config.data).unwrap();
+        fs::remove_file(self.home.join("mark")).unwrap();
+        fs::remove_file(config_file).unwrap();
+        switchyard_node::set_up(&self.home, &config, &genesis).unwrap();
+    }
+
+    /// The status page after its script has run.
+    fn browse(&self) -> String {
+        let (profile, mut browser) = (TempDir::new().unwrap(), Command::new("chromium"));
+        browser.args(["--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking"]);
+        browser.args([
+            "--disable-component-update",
+            "--disable-sync",
+            "--virtual-time-budget=900",
+            "--dump-dom",
+        ]);
+        // Chromium does not start its sandbox as root.
+        browser.args((profile.path().metadata().unwrap().uid() == 0).then_some("--no-sandbox"));
+        browser.arg(format!("--user-data-dir={}", profile.path().display()));
+        String::from_utf8(browser.arg(format!("http://{}/", self.listen.http)).output().unwrap().stdout)
+            .unwrap()
     }
 
     /// `preamble` is for the shell that becomes the validator.
@@ -191,4 +222,23 @@ fn metrics_time_a_transfer_and_hold_all_that_the_alerts_use() {
     for name in words.filter(|word| word.starts_with("switchyard_")) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name} is missing");
     }
+}
+
+#[test]
+#[ignore = "needs chromium"]
+fn a_browser_shows_the_status_page_and_a_name_stays_text() {
+    let validator = Validator::among(1);
+    validator.rename("<img src=x>");
+    let _running = validator.start("");
+    validator.await_page("/readyz", "200 OK");
+    assert_eq!(validator.transfer().end().0, Some(0));
+    validator.await_page("/metrics", "switchyard_transfers_total 1\n");
+    validator.await_page("/status.json", "transfers_per_s");
+    let page = validator.browse();
+    for words in
+        [">Ready<", ">pbft (byzantine)<", ">1 of 1, need 1<", "of 256.0 MiB", "<path d=\"M", "; leader<"]
+    {
+        assert!(page.contains(words), "{words} is missing from {page}");
+    }
+    assert!(page.contains(">&lt;img src=x&gt;</td>") && !page.contains("<img"), "{page}");
 }

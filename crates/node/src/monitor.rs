@@ -64,6 +64,8 @@ impl From<switchyard_gateway::Stage> for Stage {
 pub struct Snapshot {
     taken: Instant,
     engine: EngineStatus,
+    /// Of the newest certified block.
+    tip_time: Timestamp,
     totals: Totals,
     links: switchyard_transport::Counters,
     /// Why dialling failed, for each peer.

@@ -123,7 +123,7 @@ impl Validator {
         let (storage, verifiers) =
             (Storage { executor, writer, reader, chores }, self.config.verifiers.get());
         let workers = Workers::start(&self.genesis, verifiers, storage, mailbox.clone(), monitor.clone())?;
-        let (clock, recorder) = (Clock::start(), Recorder::new(monitor.clone()));
+        let (clock, recorder) = (Clock::start(), Recorder::new(monitor.clone(), &recovered.tip.header));
         let engine = Engine::new(clock.now(), self.engine_config(vouched), recovered);
         let ending =
             Consensus { clock, engine, relay, transport, gateway, workers: &workers, mailbox, recorder }

@@ -11,6 +11,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 const WAITING_MAX: Duration = Duration::from_secs(5);
 /// A busy network is always a few blocks ahead of some of its validators.
 const LAG_BLOCKS_MAX: u64 = 200;
+/// Slow blocks make a short lag a long one.
+const LAG_MAX: Duration = Duration::from_secs(2);
+/// An idle chain's tip is old, so its next blocks are no sign of a lag.
+const LAG_BLOCKS_IGNORED: u64 = 2;
 
 /// Why the process should be restarted, if it should.
 pub fn fault(snapshot: Option<&Snapshot>) -> Option<String> {
@@ -20,7 +24,9 @@ pub fn fault(snapshot: Option<&Snapshot>) -> Option<String> {
 
 /// Empty when the validator is ready.
 pub fn reasons(snapshot: Option<&Snapshot>) -> Vec<String> {
-    let Some(Snapshot { engine, .. }) = snapshot else { return vec!["starting: reading its disk".into()] };
+    let Some(Snapshot { engine, tip_time, .. }) = snapshot else {
+        return vec!["starting: reading its disk".into()];
+    };
     let mut reasons = Vec::from_iter(fault(snapshot));
     match &engine.phase {
         Phase::Recovering { reports, reports_needed } if reports < reports_needed => {
@@ -40,7 +46,7 @@ pub fn reasons(snapshot: Option<&Snapshot>) -> Vec<String> {
             engine.voters, engine.quorum
         ));
     }
-    if engine.network_height.0.saturating_sub(engine.height.0) > LAG_BLOCKS_MAX {
+    if is_behind(engine.network_height.0.saturating_sub(engine.height.0), engine.network_time - *tip_time) {
         reasons.push(format!(
             "behind: at height {}, and the network at {}",
             engine.height, engine.network_height
@@ -51,4 +57,21 @@ pub fn reasons(snapshot: Option<&Snapshot>) -> Vec<String> {
         reasons.push(format!("stalled: work has waited {} s with nothing certified", waiting.as_secs()));
     }
     reasons
+}
+
+fn is_behind(lag_blocks: u64, tip_age: Duration) -> bool {
+    lag_blocks > LAG_BLOCKS_MAX || (lag_blocks > LAG_BLOCKS_IGNORED && tip_age > LAG_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lag_counts_in_blocks_or_in_time_but_idleness_does_not() {
+        assert!(is_behind(170, Duration::from_secs(12)));
+        assert!(is_behind(500, Duration::from_secs(1)));
+        assert!(!is_behind(20, Duration::from_millis(200)));
+        assert!(!is_behind(1, Duration::from_secs(3_600)));
+    }
 }

@@ -28,6 +28,7 @@ pub struct Recorder {
     monitor: Arc<Monitor>,
     allocations: Allocations,
     own_batches: HashMap<BatchId, Journey>,
+    tip_time: Timestamp,
     totals: Totals,
     next_snapshot: Instant,
     /// When the last sample was taken, and the total of transfers then.
@@ -36,12 +37,13 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(monitor: Arc<Monitor>) -> Self {
+    pub fn new(monitor: Arc<Monitor>, tip: &Header) -> Self {
         let now = Instant::now();
         Self {
             allocations: monitor.allocations("consensus"),
             monitor,
             own_batches: HashMap::new(),
+            tip_time: tip.time,
             totals: Totals::default(),
             next_snapshot: now,
             sampled: (now, 0),
@@ -78,6 +80,7 @@ impl Recorder {
     pub fn committed(&mut self, commit: &Commit) {
         let now = Instant::now();
         for header in commit.headers() {
+            self.tip_time = header.time;
             self.totals.blocks += 1;
             self.totals.transfers += u64::from(header.transfers);
         }
@@ -104,6 +107,7 @@ impl Recorder {
         let snapshot = Arc::new(Snapshot {
             taken: now,
             engine,
+            tip_time: self.tip_time,
             totals: self.totals,
             links: transport.counters(),
             link_failures: peers.map(|peer| transport.connector().failure(peer)).collect(),
