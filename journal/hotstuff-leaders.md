@@ -40,3 +40,42 @@ for 16 in a row.
 **Cost.** Up to 133 bytes a proposal. The bench starts empty in each epoch. A slow leader that stays inside the timeout is
 never benched. On paper, a liar can also trip its successor, by getting a quorum for data that the successor must then
 fetch; the leader after that has had the time, so the chain goes on. That attack has not been measured.
+
+## Many dead leaders at once
+
+**Problem.** The drill froze every third of 49 processes at 20,000 transfers/s, and saw waits of 2.3 to 3.9 s for 8 s.
+Each of the 16 cost a failed round of its own, although every engine had known them dead since 0.4 s.
+
+**Options.** The first two were ruled out on paper.
+
+1. A proposer benches all whom it finds dead. Unchecked, it lets a liar pick a liar to follow it. Checked against each
+   voter's own opinion, one differing opinion sinks the round when all 33 votes are needed.
+2. Bench whom 17 successive proposers name. The dead have had most of their turns by then.
+3. Each timeout signs the set of those that its signer finds unfit, and the next proposal benches whom 17 of its 33
+   timeouts name. Voters check that from the note alone, and 16 liars bench nobody. The set takes the place of the lock's
+   id in the statement, which nothing read, so a timeout is no longer than before.
+4. A timeout gives up a whole run of rounds with unfit leaders.
+
+The third needs a live leader to write the bench, and the fourth reaches one in a single exchange, so both are in. Only
+the first round after a quorum starts a run, and a validator that joins others' timeouts adds none. Otherwise validators
+with different opinions could pass over every leader between them.
+
+Virtual time, 49 validators, 10 s, one run each. "In turn" is the 16 that would lead one after another (`stride`).
+
+| p99, and longest gap between commits, in ms | Before | After |
+|---|---|---|
+| Every third frozen | 514, 372 | 480, 373 |
+| 16 in turn frozen | 1,037, 994 | 581, 539 |
+| 16 in turn frozen, from 5 s later | 405, 144 | 406, 144 |
+| A switch from `pbft`, every third frozen | 588, 490 | 560, 490 |
+| A switch from `pbft`, 16 in turn frozen | 1,490, 1,368 | 566, 499 |
+| The first 16 mute, the first 20 s | 719, 611 | 719, 611 |
+| Every third mute | 998, 938 | 998, 938 |
+| 16 in turn mute | 4,512, 4,519 | 4,512, 4,519 |
+
+**A wrong guess.** Virtual time was expected to show the drill's waits, and does not: every third frozen gave a p99 of
+514 ms before the change. So failed rounds alone do not explain waits of seconds on a shared machine.
+
+**Not solved.** A mute liar keeps in touch, so nobody finds it unfit, and each costs a full timeout. The order of leaders
+is public, so 16 that hold consecutive turns stall the chain for 4.5 s before all are benched. Drawing the turns after a
+failure from `Start::succession` might mend that, and has not been tried.

@@ -31,7 +31,9 @@
 //!   its own round. With rule 4, one good round is enough to commit.
 //! - A timeout counts for earlier rounds too, and only once the receiver's own lock covers its claim. So a
 //!   validator keeps one timeout for each peer, and only a leader passes a quorum of them on.
-//! - Leaders that miss their round sit out for a while: see `rota.rs`.
+//! - Leaders that miss their round sit out for a while: see `rota.rs`. So do those whom enough timeouts name
+//!   as unfit, without a round of their own.
+//! - One timeout can give up several rounds whose leaders are all unfit. Rule 3 makes it bind in each.
 //! - With nothing to order and nothing uncertified, no round runs and no timer is set.
 
 mod notes;

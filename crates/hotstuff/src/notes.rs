@@ -57,6 +57,8 @@ impl Place {
 pub struct Timeout {
     pub round: Round,
     pub claim: Round,
+    /// Whom the signer finds unfit to lead. The set fills the statement's subject.
+    pub unfit: ValidatorSet,
 }
 
 impl Timeout {
@@ -65,11 +67,16 @@ impl Timeout {
             Statement {
                 slot: Slot { kind: TIMEOUT, round, .. },
                 claim: Claim::Lock { round: claim, .. },
-                ..
-            } => Some(Self { round, claim }),
+                subject,
+            } => Some(Self { round, claim, unfit: borsh::from_slice(&subject.0).ok()? }),
             _ => None,
         }
     }
+}
+
+/// The subject of a timeout that names `unfit`.
+pub fn naming(unfit: ValidatorSet) -> Digest {
+    Digest(encode(&unfit).try_into().expect("a set of validators is as long as a digest"))
 }
 
 /// The note's quorum of votes, if it carries a quorum.

@@ -7,7 +7,7 @@ use switchyard_protocol::*;
 
 use crate::notes::{Body, Timeout};
 use crate::replica::Replica;
-use crate::rules;
+use crate::{rota, rules};
 
 /// Outlasts a disk's stall. Every liar's turn can cost this much more, so it is no larger.
 const ROUND_SLACK: Duration = Duration::from_millis(200);
@@ -65,7 +65,7 @@ impl Replica {
         if self.timed_out() >= self.round {
             self.send_timeout(host);
         } else if is_over {
-            self.time_out(host);
+            self.give_up(host);
         } else {
             self.nudge(host);
         }
@@ -86,13 +86,37 @@ impl Replica {
         }
     }
 
-    pub fn time_out(&mut self, host: &mut dyn Host) {
+    /// Times out on this validator's own judgement.
+    pub fn give_up(&mut self, host: &mut dyn Host) {
+        self.time_out(self.end_of_unfit_run(host).unwrap_or(self.round), host);
+    }
+
+    /// The last of the rounds in a row, from this one, whose leaders are all unfit. Only the first round after
+    /// a quorum starts such a run: otherwise differing opinions could together pass over every leader.
+    fn end_of_unfit_run(&self, host: &dyn Host) -> Option<Round> {
+        let parent = self.highest();
+        if self.round != parent.round.next() || self.voted >= self.round {
+            return None;
+        }
+        let (rota, unfit) = (self.rota_after(parent.id, host)?, self.unfit(host));
+        let rounds = (self.round.0..).map(Round).take(unfit.len());
+        rounds.take_while(|round| unfit.contains(rota.leader(*round))).last()
+    }
+
+    /// Empty if they would overfill the bench: then the fault is more likely this validator's own.
+    fn unfit(&self, host: &dyn Host) -> ValidatorSet {
+        let is_unfit = |peer: &ValidatorId| *peer != self.me && host.standing(*peer) == Standing::Unfit;
+        let unfit: ValidatorSet = self.committee.validators().filter(is_unfit).collect();
+        if unfit.len() <= rota::seats(self.committee) { unfit } else { ValidatorSet::default() }
+    }
+
+    fn time_out(&mut self, round: Round, host: &mut dyn Host) {
         if self.timed_out() >= self.round {
             return;
         }
-        let lock = self.locked();
-        let Some(vote) = host.sign(rules::timeout(self.round, lock)) else { return };
-        self.timeouts.record(Timeout { round: self.round, claim: lock.round }, vote.clone());
+        let (lock, unfit) = (self.locked(), self.unfit(host));
+        let Some(vote) = host.sign(rules::timeout(round, lock, unfit)) else { return };
+        self.timeouts.record(Timeout { round, claim: lock.round, unfit }, vote.clone());
         self.timeout = Some(vote);
         self.send_timeout(host);
     }
@@ -106,7 +130,7 @@ impl Replica {
     pub fn follow_timeouts(&mut self, host: &mut dyn Host) {
         let Some(abandoned) = self.timeouts.abandoned(self.round) else { return };
         self.enter(abandoned);
-        self.time_out(host);
+        self.time_out(abandoned, host);
         if let Some((ended, _)) = self.timeouts.ended(self.round, self.highest().round) {
             self.enter(ended.next());
         }

@@ -149,7 +149,7 @@ impl Module for Replica {
             Event::Timer if !std::mem::replace(&mut self.resumed, true) => self.resume(now, host),
             Event::Timer => self.on_timer(now, host),
             Event::Suspect(leader) if Some(leader) == self.current.leader && self.voted < self.round => {
-                self.time_out(host);
+                self.give_up(host);
             }
             Event::Suspect(_) | Event::Ready(_) | Event::Work => {}
         }

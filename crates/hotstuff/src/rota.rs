@@ -4,6 +4,9 @@
 //! rounds that failed in between, and voters check it. So the leader of a round depends only on the proposal
 //! that it extends, never on how much a validator has seen certified. Nobody can bench another at will,
 //! but a leader far from the others benches itself, because its rounds are the slow ones.
+//!
+//! A proposal after a failed round also benches all whom more of its timeouts find unfit than can lie.
+//! So any number of dead validators cost one failed round together.
 
 use std::time::Duration;
 
@@ -33,7 +36,7 @@ struct Memo {
     understudy: ValidatorId,
     /// Longest sitting first.
     bench: Vec<(ValidatorId, Reason)>,
-    /// The leader's round trip to a quorum, if it offers to sit out. All else follows from the parent.
+    /// The leader's round trip to a quorum, if it offers to sit out. All else is checked.
     remote_ms: Option<u16>,
 }
 
@@ -60,28 +63,31 @@ impl Rota {
         self.turns().nth(self.failed_before(round)).unwrap_or(plain)
     }
 
-    /// Whether `proposal` is by its round's leader, with a memo that follows from the parent's.
-    pub fn allows(&self, proposal: &Proposal) -> bool {
+    /// Whether `proposal` is by its round's leader, with a memo that follows from the parent's and from
+    /// whom its timeouts find `unfit`.
+    pub fn allows(&self, proposal: &Proposal, unfit: ValidatorSet) -> bool {
         let Ok(Memo { remote_ms, .. }) = borsh::from_slice(&proposal.memo) else { return false };
         proposal.proposer == self.leader(proposal.round)
-            && proposal.memo == self.next_memo(proposal.round, remote_ms)
+            && proposal.memo == self.next_memo(proposal.round, unfit, remote_ms)
     }
 
     /// The memo of `round`'s proposal. A `remote` leader gives its round trip.
-    pub fn memo(&self, round: Round, remote: Option<Duration>) -> Vec<u8> {
-        self.next_memo(round, remote.map(|round_trip| round_trip.as_millis().try_into().unwrap_or(u16::MAX)))
+    pub fn memo(&self, round: Round, unfit: ValidatorSet, remote: Option<Duration>) -> Vec<u8> {
+        let remote_ms = remote.map(|round_trip| round_trip.as_millis().try_into().unwrap_or(u16::MAX));
+        self.next_memo(round, unfit, remote_ms)
     }
 
-    fn next_memo(&self, round: Round, remote_ms: Option<u16>) -> Vec<u8> {
+    fn next_memo(&self, round: Round, unfit: ValidatorSet, remote_ms: Option<u16>) -> Vec<u8> {
         let leader = self.leader(round);
         let is_parole = self.sequence.next().0.is_multiple_of(PAROLE_PROPOSALS);
         let still_benched = self.memo.bench.iter().copied().skip(usize::from(is_parole));
         let failed = self.turns().take(self.failed_before(round)).map(|failed| (failed, Reason::Failed));
         let mut bench: Vec<_> =
-            still_benched.chain(failed).filter(|(benched, _)| *benched != leader).collect();
+            still_benched.chain(failed).filter(|(benched, _)| !unfit.contains(*benched)).collect();
+        bench.extend(unfit.iter().map(|unfit| (unfit, Reason::Failed)));
+        bench.retain(|(benched, _)| *benched != leader);
         bench.extend(remote_ms.map(|round_trip_ms| (leader, Reason::Remote { round_trip_ms })));
-        // More than can lie stay off the bench.
-        while bench.len() > self.committee.size() / 2 {
+        while bench.len() > seats(self.committee) {
             let least_pressing = (0..bench.len()).min_by_key(|seat| bench[*seat].1);
             bench.remove(least_pressing.expect("the bench is full"));
         }
@@ -118,6 +124,11 @@ impl Rota {
     fn successor(&self, validator: ValidatorId) -> ValidatorId {
         ValidatorId(((validator.index() + stride(self.committee)) % self.committee.size()) as u16)
     }
+}
+
+/// The size of the bench. More than can lie stay off it.
+pub fn seats(committee: Committee) -> usize {
+    committee.size() / 2
 }
 
 /// About three eighths of the way round, so that neighbours, which tend to fail together, lead far apart.

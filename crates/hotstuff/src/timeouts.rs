@@ -6,6 +6,16 @@ use switchyard_protocol::*;
 
 use crate::notes::Timeout;
 
+/// Those whom so many of `timeouts` name that an honest signer is among them.
+pub fn found_unfit(committee: Committee, timeouts: &[Verified<Vote>]) -> ValidatorSet {
+    let named: Vec<_> =
+        timeouts.iter().filter_map(|vote| Some((vote.signer, Timeout::of(vote)?.unfit))).collect();
+    let witnesses = |validator| -> ValidatorSet {
+        named.iter().filter(|(_, unfit)| unfit.contains(validator)).map(|(signer, _)| *signer).collect()
+    };
+    committee.validators().filter(|validator| witnesses(*validator).len() > committee.liars_max()).collect()
+}
+
 /// Each validator's newest timeout, however far ahead.
 pub struct Timeouts {
     committee: Committee,

@@ -5,6 +5,7 @@ use switchyard_protocol::*;
 use crate::notes::{self, Body, Place};
 use crate::replica::Replica;
 use crate::rules;
+use crate::timeouts::found_unfit;
 
 /// A proposal, with what its note proved.
 #[derive(Clone)]
@@ -13,6 +14,7 @@ pub struct Offer {
     /// The subject of the quorum that came with it.
     backed: Option<Place>,
     floor: Round,
+    unfit: ValidatorSet,
     is_accepted: bool,
 }
 
@@ -26,7 +28,7 @@ impl Replica {
         let Some(timeouts) = self.reason_to_extend(parent, host) else { return };
         let Some(rota) = self.rota_after(parent.id, host) else { return };
         let remote = (host.standing(self.me) != Standing::Central).then(|| host.round_trip());
-        let memo = rota.memo(self.round, remote);
+        let memo = rota.memo(self.round, found_unfit(self.committee, &timeouts), remote);
         let Some(proposal) = host.propose(parent.id, self.round, memo) else { return };
         let note = Note {
             votes: timeouts,
@@ -73,7 +75,8 @@ impl Replica {
             .as_ref()
             .is_none_or(|known| known.proposal.round < proposal.round || known.proposal == *proposal)
         {
-            *newest = Some(Offer { proposal: proposal.clone(), backed, floor, is_accepted: false });
+            let unfit = found_unfit(self.committee, &note.votes);
+            *newest = Some(Offer { proposal: proposal.clone(), backed, floor, unfit, is_accepted: false });
         }
         Ok(())
     }
@@ -101,13 +104,13 @@ impl Replica {
     }
 
     /// Whether this is the current round's proposal, by its rightful leader, and still lacks a vote.
-    fn is_valid(&self, Offer { proposal, backed, floor, .. }: &Offer, host: &dyn Host) -> bool {
+    fn is_valid(&self, Offer { proposal, backed, floor, unfit, .. }: &Offer, host: &dyn Host) -> bool {
         if proposal.round != self.round || self.voted >= self.round {
             return false;
         }
         let mut parents = backed.iter().copied().chain([self.locked(), Place::of_anchor(&self.anchor)]);
         parents.any(|parent| rules::extends(proposal, parent, *floor))
-            && self.rota_after(proposal.parent, host).is_some_and(|rota| rota.allows(proposal))
+            && self.rota_after(proposal.parent, host).is_some_and(|rota| rota.allows(proposal, *unfit))
     }
 
     pub fn on_quorum(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {

@@ -10,6 +10,8 @@ use switchyard_sim::*;
 use switchyard_types::{Submission, Time, ValidatorId};
 
 const VALIDATORS: usize = 49;
+const HOTSTUFF_STRIDE: usize = 18;
+const SWITCH_NOTICE_BLOCKS: u64 = 100;
 const WARM_UP: Duration = Duration::from_secs(8);
 const PAYMENT_GAP: Duration = Duration::from_millis(5);
 const POLL: Duration = Duration::from_millis(1);
@@ -23,6 +25,9 @@ struct Args {
     /// Seconds between the fault and the first measured payment.
     #[arg(long, default_value_t = 0)]
     after: u64,
+    /// Starts with this protocol, and orders the switch as the measuring begins.
+    #[arg(long)]
+    from: Option<String>,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
     #[arg(long, default_value_t = 0)]
@@ -51,6 +56,8 @@ enum Victims {
     Row,
     /// Every third, 16 in all.
     Third,
+    /// The 16 that follow one another in HotStuff's order of leaders, from the first.
+    Stride,
     /// The first 24.
     Half,
 }
@@ -58,13 +65,14 @@ enum Victims {
 fn main() {
     let args = Args::parse();
     let protocol = protocol(&args.protocol).name;
+    let first_protocol = args.from.as_deref().map_or(protocol, |name| switchyard_sim::protocol(name).name);
     let setup = Setup {
         seed: args.seed,
         delay_max: Duration::ZERO,
         job_max: POLL,
         segment_bytes: 1 << 20,
         snapshot_every_transfers: u64::MAX,
-        ..Setup::new(protocol, VALIDATORS)
+        ..Setup::new(first_protocol, VALIDATORS)
     };
     let mut cluster = Cluster::start(setup, None);
     impose_wan(&mut cluster);
@@ -76,12 +84,18 @@ fn main() {
         Victims::Leader => cluster.leader().into_iter().collect(),
         Victims::Row => (0..16).collect(),
         Victims::Third => (0..48).step_by(3).collect(),
+        Victims::Stride => (0..16).map(|turn| turn * HOTSTUFF_STRIDE % VALIDATORS).collect(),
         Victims::Half => (0..24).collect(),
     };
     victims.iter().for_each(|victim| afflict(&mut cluster, *victim, args.fault));
     let rest = cluster.others(&victims);
     load(&mut cluster, &rest, Duration::from_secs(args.after));
+    if first_protocol != protocol {
+        let order = cluster.switch_order(protocol, SWITCH_NOTICE_BLOCKS);
+        cluster.submit(rest[0], &order);
+    }
     let (mut waits, gap) = load(&mut cluster, &rest, Duration::from_secs(args.seconds));
+    assert_eq!(cluster.epoch().config.protocol, protocol, "the switch needs more --seconds");
     waits.sort();
     let percentile = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_millis();
     println!(

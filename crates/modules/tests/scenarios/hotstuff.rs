@@ -9,6 +9,13 @@ fn rounds(network: &Network) -> Vec<u64> {
     network.chain().iter().map(|proposal| proposal.round.0).collect()
 }
 
+/// Has the validators `by` suspect validator 0 while they find `unfit` so.
+fn suspect_first(network: &mut Network, unfit: &[usize], by: &[usize]) {
+    unfit.iter().for_each(|index| network.world.standings[*index] = Standing::Unfit);
+    network.suspect(0, by.iter().copied());
+    network.world.standings.fill(Standing::Central);
+}
+
 #[test]
 fn every_round_has_a_new_leader() {
     let mut network = Network::new(PROTOCOL, 7);
@@ -34,6 +41,46 @@ fn a_proven_leader_comes_between_two_silent_ones() {
     network.run(1000);
     assert_eq!(network.proposers(), [0, 2, 0, 2, 1]);
     assert_eq!(rounds(&network), [1, 2, 4, 6, 7]);
+}
+
+#[test]
+fn one_failed_round_benches_all_who_are_found_unfit() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.cut_off(&[0, 6]);
+    suspect_first(&mut network, &[0, 6], &[1, 2, 3, 4, 5]);
+    network.submit(5);
+    assert_eq!(network.proposers(), [2, 4, 1, 3, 5, 2]);
+    assert_eq!(rounds(&network), [2, 3, 4, 5, 6, 7]);
+}
+
+#[test]
+fn one_timeout_passes_over_unfit_leaders_in_a_row() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.cut_off(&[0, 2]);
+    suspect_first(&mut network, &[0, 2], &[1, 3, 4, 5, 6]);
+    assert_eq!(network.proposers(), [4]);
+    assert_eq!(rounds(&network), [3]);
+}
+
+#[test]
+fn as_many_as_can_lie_neither_bench_nor_pass_over_a_leader() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.lose(|packet| packet.from == 0 && packet.is_proposal());
+    suspect_first(&mut network, &[0, 2, 6], &[1, 3]);
+    suspect_first(&mut network, &[], &[2, 4, 5, 6]);
+    network.submit(2);
+    assert_eq!(network.proposers(), [2, 4, 6]);
+}
+
+#[test]
+fn a_needed_validator_that_passed_over_fit_leaders_is_waited_for() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.cut_off(&[0, 5]);
+    suspect_first(&mut network, &[0, 2, 4], &[1]);
+    suspect_first(&mut network, &[0, 5], &[2, 3, 4, 6]);
+    network.run(2000);
+    assert_eq!(network.proposers(), [6]);
+    assert_eq!(rounds(&network), [4]);
 }
 
 #[test]
