@@ -32,6 +32,9 @@ transfers/s and `wan5.toml`. Each figure is one run, and other work shared the m
 | 24 frozen under `raft` | Steady p99 1,006 ms, against 1,000 | The same, and 24 validators catching up at once | 772 ms |
 | 16 down through six switches | The slowest voted again after 10.2 s, against 10 | The machine was 98% busy, and a laggard's verifier ran 0.6 s of every 3 s. A quarter of a laggard's time was rescanning and sorting queues. | 11.8 s, after a longer absence: not cured |
 
+When the machine's disk really filled, some validators aborted instead of exiting with their error: the log was on that
+disk, and `eprintln!` panics. The `full-disk` fault had left room for the log, and so had missed it.
+
 ## Wrong guesses
 
 - We took slow catch-up to be round trips, since each epoch took about a second. Per-thread times showed the processor.

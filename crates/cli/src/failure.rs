@@ -1,6 +1,7 @@
 //! How a command ends when it cannot do its job.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -79,7 +80,8 @@ impl Failure {
         if json {
             print_line(serde_json::json!(self));
         } else {
-            eprintln!("error: {}", self.message);
+            // `eprintln!` would panic if the log is on the disk whose filling is being reported.
+            writeln!(std::io::stderr(), "error: {}", self.message).ok();
         }
         self.exit.into()
     }

@@ -197,6 +197,14 @@ fn a_failed_write_stops_it_and_says_why() {
 }
 
 #[test]
+fn it_stops_cleanly_when_its_log_cannot_be_written_either() {
+    let validator = Validator::among(1);
+    let running = validator.start("trap '' XFSZ; ulimit -f 1; exec 2>/dev/full;");
+    let _transfer = validator.transfer();
+    assert_eq!(running.end().0, Some(1));
+}
+
+#[test]
 fn without_a_quorum_it_is_alive_but_not_ready() {
     let validator = Validator::among(4);
     let _running = validator.start("");

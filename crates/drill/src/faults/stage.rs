@@ -1,5 +1,6 @@
 //! The validators' processes, and the recorded steps from which faults are made.
 
+use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -34,7 +35,8 @@ impl Stage {
     pub fn note(&self, began: Time, validators: &[ValidatorId], kind: IncidentKind) {
         let (span, validators) = (self.scene.recorder.since(began), validators.to_vec());
         let list: Vec<_> = validators.iter().map(ValidatorId::to_string).collect();
-        eprintln!("{:7.2} s  {kind:?} {}", began.0 as f64 / 1e6, list.join(","));
+        // A panic here, as on a full disk, would leave the validators running.
+        writeln!(std::io::stderr(), "{:7.2} s  {kind:?} {}", began.0 as f64 / 1e6, list.join(",")).ok();
         let honest = validators.iter().filter(|validator| self.scene.honest.contains(validator));
         *self.scene.victims.lock() = honest.copied().collect();
         for &validator in &validators {
