@@ -16,6 +16,10 @@ const ASKED_BYTES_PER_PEER_MAX: usize = 2 * FETCH_BYTES_MAX;
 /// Each batch counts as at least this much, which bounds the number of requests too.
 const ASKED_BYTES_MIN: usize = 1 << 10;
 
+/// A small request that has failed goes to this many more peers, since a third of them may never answer.
+const HEDGES: usize = 2;
+const HEDGED_BYTES_MAX: u32 = 32 << 10;
+
 struct Asked {
     peer: ValidatorId,
     until: Time,
@@ -141,7 +145,11 @@ impl Fetcher {
                 *asked_bytes.entry(peer).or_default() += (id.bytes as usize).max(ASKED_BYTES_MIN);
                 self.batches.insert(*id, Asked { peer, until, attempts: attempts + 1 });
             }
-            context.outbox.send_to(peer, &Message::Request(Request::Batches { epoch, sequence, batches }));
+            let hedged = attempts > 0 && batches.iter().map(|id| id.bytes).sum::<u32>() <= HEDGED_BYTES_MAX;
+            let others =
+                (0..HEDGES).filter(|_| hedged).filter_map(|_| context.peers.pick(now, |id, _| id != peer));
+            let request = Message::Request(Request::Batches { epoch, sequence, batches });
+            others.chain([peer]).for_each(|peer| context.outbox.send_to(peer, &request));
         }
         true
     }

@@ -18,6 +18,8 @@ const SHUN: Duration = ms(10_000);
 const CHECKS_PER_SECOND: u64 = 48_000;
 /// A convicted peer's checks cost it this many times more of its allowance.
 const CONVICT_SURCHARGE: u32 = 16;
+/// 2^16 over the golden ratio, whose multiples spread evenly.
+const GOLDEN_TURN: u16 = 40_503;
 /// A longer round trip is a pause, not a distance.
 const ROUND_TRIP_MAX: Duration = ms(2000);
 
@@ -61,6 +63,8 @@ pub struct Peers {
     good_reach: Option<Duration>,
     clock_offset_us: i64,
     knows_time: bool,
+    /// The order in which peers are asked. Neighbours, which tend to fail together, are far apart in it.
+    rotation: Vec<ValidatorId>,
     next_to_ask: usize,
 }
 
@@ -79,6 +83,8 @@ impl Peers {
     pub fn new(now: Time, me: ValidatorId, committee: Committee, wall_clock: Timestamp) -> Self {
         let mut peers = vec![Peer::default(); committee.size()];
         let clock_offset_us = offset_us(wall_clock, now);
+        let mut rotation: Vec<_> = committee.validators().collect();
+        rotation.sort_by_key(|validator| validator.0.wrapping_mul(GOLDEN_TURN));
         let zero = Some(Duration::ZERO);
         peers[me.index()] = Peer {
             round_trip: zero,
@@ -95,6 +101,7 @@ impl Peers {
             good_reach: None,
             clock_offset_us,
             knows_time: false,
+            rotation,
             next_to_ask: me.index(),
         }
     }
@@ -315,10 +322,12 @@ impl Peers {
     /// The next live peer in rotation that is `suitable`, preferring those that have answered before.
     pub fn pick(&mut self, now: Time, suitable: impl Fn(ValidatorId, &Peer) -> bool) -> Option<ValidatorId> {
         let count = self.peers.len();
-        let rotation = (1..=count).map(|step| ValidatorId(((self.next_to_ask + step) % count) as u16));
-        let able = rotation.filter(|&v| v != self.me && self.is_live(now, v) && suitable(v, &self[v]));
-        let picked = able.min_by_key(|&v| self[v].shunned_until.max(self[v].convicted_until).max(now))?;
-        self.next_to_ask = picked.index();
+        let place = |step: usize| (self.next_to_ask + step) % count;
+        let rotation = (1..=count).map(|step| (place(step), self.rotation[place(step)]));
+        let able = rotation.filter(|&(_, v)| v != self.me && self.is_live(now, v) && suitable(v, &self[v]));
+        let (place, picked) =
+            able.min_by_key(|&(_, v)| self[v].shunned_until.max(self[v].convicted_until).max(now))?;
+        self.next_to_ask = place;
         Some(picked)
     }
 
