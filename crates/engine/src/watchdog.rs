@@ -18,6 +18,8 @@ use crate::{Map, Set, ms};
 const ROUND_TRIP_MIN: Duration = ms(50);
 /// How much longer everything may take while this validator can see that the network is saturated.
 const LOADED_FACTOR: u32 = 8;
+const IDLING_SLACK: Duration = ms(500);
+const IDLING_ROUND_TRIPS: u32 = 6;
 pub const CLAIMS_MAX: usize = 512;
 /// Claims are made once, but for each sender's oldest, in case one was lost.
 const CLAIMS_REPEATED_PER_SOURCE: usize = 2;
@@ -197,6 +199,12 @@ impl Watchdog {
 
     pub fn committed(&mut self) {
         self.takeovers = self.takeovers.min(1);
+    }
+
+    /// Whether this leader has had ample time for a block that no batch calls for.
+    pub fn is_idling(&self, now: Time, last_commit: Time, deadlines: &Deadlines) -> bool {
+        let patience = IDLING_SLACK + deadlines.round_trip * IDLING_ROUND_TRIPS;
+        self.leader.is_some_and(|(_, leading_since)| now - last_commit.max(leading_since) > patience)
     }
 
     /// True if the leader has changed.

@@ -16,7 +16,7 @@ const TIME_AHEAD_MAX: Duration = ms(1000);
 const TIME_BEHIND_MAX: Duration = ms(4000);
 
 impl Core {
-    fn ends_epoch(&self, header: &Header) -> bool {
+    pub(super) fn ends_epoch(&self, header: &Header) -> bool {
         header.next_epoch.is_some() && header.epoch == self.epoch_number()
     }
 

@@ -141,6 +141,14 @@ impl Core {
         settled && leader != self.me() && !self.peers.is_voter(self.now, leader)
     }
 
+    /// Whether the epoch is due to end, and its last block has yet to be proposed.
+    fn awaits_empty_block(&self) -> bool {
+        let mut executed = self.epoch.tree.ready().filter_map(|node| node.executed.as_ref());
+        self.tip.wants_successor()
+            && !self.is_behind()
+            && !executed.any(|(_, newest)| self.ends_epoch(newest))
+    }
+
     fn watch_leader(&mut self) {
         let Some(leader) = self.leader else { return };
         if leader == self.me() {
@@ -159,8 +167,11 @@ impl Core {
         }
         let absent = self.is_absent(leader);
         let convicted = self.peers.is_convicted(now, leader);
-        if absent || convicted || neglectful || misplaced {
-            tracing::debug!(%leader, absent, convicted, neglectful, misplaced, "suspecting the leader");
+        let idling = calm
+            && self.awaits_empty_block()
+            && self.watchdog.is_idling(now, self.last_commit, &self.deadlines());
+        if absent || convicted || neglectful || misplaced || idling {
+            tracing::debug!(%leader, absent, convicted, neglectful, misplaced, idling, "suspecting the leader");
             self.epoch.events.push_back(Event::Suspect(leader));
         }
     }

@@ -100,3 +100,20 @@ fn a_validator_votes_with_its_new_key_in_the_next_epoch() {
         all_settle(cluster, &[0, 1, 2]);
     });
 }
+
+#[test]
+fn an_idle_network_reaches_its_switch_past_a_leader_that_stops_proposing() {
+    on_every_protocol(4, |cluster| {
+        let to = if cluster.setup.protocol == "pbft" { "hotstuff" } else { "pbft" };
+        let order = cluster.switch_order(to, 20);
+        cluster.submit(1, &order);
+        assert!(cluster.run_until(SOON, |cluster| cluster.is_final(&order)));
+        let mute = cluster.leader().unwrap();
+        cluster.impose(Rule::one_way(&[mute], &cluster.everyone(), Effect::Lose).only(&[
+            Topic::Proposal,
+            Topic::Vote,
+            Topic::Note,
+        ]));
+        cluster.expect("it switches", SOON, |cluster| cluster.epoch().config.protocol == to);
+    });
+}
