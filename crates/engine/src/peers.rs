@@ -22,6 +22,8 @@ const CONVICT_SURCHARGE: u32 = 16;
 const GOLDEN_TURN: u16 = 40_503;
 /// A longer round trip is a pause, not a distance.
 const ROUND_TRIP_MAX: Duration = ms(2000);
+const CLOCK_JITTER_US: i64 = 100_000;
+const CLOCK_SAMPLE_LIFETIME: Duration = ms(1000);
 
 #[derive(Clone, Default)]
 pub struct Peer {
@@ -43,6 +45,7 @@ pub struct Peer {
     reach: Option<Duration>,
     /// Its wall clock less this process's monotonic one.
     clock_offset_us: Option<i64>,
+    clock_sampled: Time,
     offences: u64,
     convicted_until: Time,
     exposed_until: Time,
@@ -51,6 +54,17 @@ pub struct Peer {
     shunned_until: Time,
     /// When its allowance of signature checks is whole again.
     checks_repaid: Time,
+}
+
+impl Peer {
+    /// A delay only ever makes a clock look slow, so a slower sample must wait for the last to grow old.
+    fn take_clock(&mut self, now: Time, offset_us: i64) {
+        let is_slower =
+            self.clock_offset_us.is_some_and(|old| offset_us < old.saturating_sub(CLOCK_JITTER_US));
+        if !is_slower || now - self.clock_sampled > CLOCK_SAMPLE_LIFETIME {
+            (self.clock_offset_us, self.clock_sampled) = (Some(offset_us), now);
+        }
+    }
 }
 
 pub struct Peers {
@@ -150,7 +164,7 @@ impl Peers {
             peer.distance = Some(peer.distance.map_or(sample, |old| crept(old).min(sample)));
         }
         let travel = peer.distance.unwrap_or_default() / 2;
-        peer.clock_offset_us = Some(offset_us(heartbeat.wall_clock + travel, now));
+        peer.take_clock(now, offset_us(heartbeat.wall_clock + travel, now));
         if !self.knows_time {
             self.estimate_time(now);
         }
