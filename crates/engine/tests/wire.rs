@@ -12,14 +12,18 @@ fn samples() -> Vec<Message> {
     let statement = |claim| Statement { slot: Slot { kind: 1, round, sequence }, subject, claim };
     let sealed = statement(Claim::Block { height, hash: Digest([9; 32]), needs: FaultModel::Byzantine });
     let quorum = Quorum { statement: sealed, signatures: vec![(signer, signature)] };
-    let votes = vec![Vote { statement: statement(Claim::Lock { round, sequence }), signer, signature }];
+    let vote = Vote { statement: statement(Claim::Lock { round, sequence }), signer, signature };
     let mark = SignedMark { mark: Mark { epoch, serial: 10 }, signature };
     let (batch, time) = (Batch::new(vec![11; 3].into()).unwrap(), Timestamp(12));
     let (memo, batches) = (vec![13], vec![BatchRef { id: batch.id(), source: signer }]);
     let content = ProposalContent { parent: subject, sequence, round, proposer: signer, time, memo, batches };
     let (proposals, position) = (vec![Proposal::new(content)], Position { epoch, sequence, height });
-    let note =
-        WireNote { body: vec![14], votes, quorums: vec![quorum.clone()], proposals: proposals.clone() };
+    let note = WireNote {
+        body: vec![14],
+        votes: vec![vote],
+        quorums: vec![quorum.clone()],
+        proposals: proposals.clone(),
+    };
     let (version, protocols) = ("1".into(), vec!["p".into()]);
     let report = Report { nonce, intact: true, position, your_mark: Some(mark), version, protocols };
     vec![
@@ -39,6 +43,11 @@ fn samples() -> Vec<Message> {
         Message::Sealed { nonce, height },
         Message::Snapshot(vec![16]),
         Message::Fetched(batch),
+        Message::Evidence(Box::new(Equivocation {
+            epoch,
+            first: vote,
+            second: Vote { statement: sealed, ..vote },
+        })),
     ]
 }
 
