@@ -5,15 +5,37 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use p256::pkcs8::EncodePrivateKey;
-use rcgen::{CertificateParams, DnType, KeyPair};
+use p256::ecdsa::signature::Signer;
+use p256::ecdsa::{Signature, SigningKey};
+use p256::pkcs8::{DecodePrivateKey, EncodePrivateKey};
+use rcgen::{CertificateParams, DnType, KeyPair, PublicKeyData, SignatureAlgorithm};
 use switchyard_client::FileError;
 
 /// Keys are P-256, which every gRPC library supports.
 pub enum KeySource {
     Random,
-    /// Certificates made from one seed and subject on different machines vouch for each other.
+    /// Certificates made from one seed and subject on different machines are the same.
     Seed([u8; 32]),
+}
+
+/// Signs by RFC 6979, since some clients trust a self-signed certificate only if they hold the very same bytes.
+struct Repeatable<'a>(SigningKey, &'a KeyPair);
+
+impl PublicKeyData for Repeatable<'_> {
+    fn der_bytes(&self) -> &[u8] {
+        self.1.der_bytes()
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        self.1.algorithm()
+    }
+}
+
+impl rcgen::SigningKey for Repeatable<'_> {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        let signature: Signature = self.0.sign(message);
+        Ok(signature.to_der().as_bytes().to_vec())
+    }
 }
 
 /// Writes a certificate that is valid for `hosts`, and its key for the owner alone. Never replaces a file.
@@ -25,15 +47,16 @@ pub fn write_identity(
     source: KeySource,
 ) -> Result<(), FileError> {
     let make = || -> Result<_, Box<dyn std::error::Error>> {
-        let key = match source {
-            KeySource::Random => KeyPair::generate()?,
-            KeySource::Seed(seed) => {
-                KeyPair::try_from(p256::SecretKey::from_slice(&seed)?.to_pkcs8_der()?.as_bytes())?
-            }
-        };
         let mut params = CertificateParams::new(hosts.iter().map(ToString::to_string).collect::<Vec<_>>())?;
         params.distinguished_name.push(DnType::CommonName, subject);
-        Ok((params.self_signed(&key)?.pem(), key.serialize_pem()))
+        let key = match source {
+            KeySource::Random => KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?,
+            KeySource::Seed(seed) => {
+                KeyPair::try_from(SigningKey::from_slice(&seed)?.to_pkcs8_der()?.as_bytes())?
+            }
+        };
+        let signer = Repeatable(SigningKey::from_pkcs8_der(key.serialized_der())?, &key);
+        Ok((params.self_signed(&signer)?.pem(), key.serialize_pem()))
     };
     let (certificate, key) = make().map_err(|error| FileError::new(certificate_path, error))?;
     create(key_path, &key, 0o600)?;
@@ -43,4 +66,20 @@ pub fn write_identity(
 fn create(path: &Path, text: &str, mode: u32) -> Result<(), FileError> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(|error| FileError::new(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_seed_gives_one_certificate() {
+        let certificate = || {
+            let folder = tempfile::tempdir().unwrap();
+            let (path, key) = (folder.path().join("certificate"), folder.path().join("key"));
+            write_identity(&path, &key, "test", &["example.org"], KeySource::Seed([1; 32])).unwrap();
+            std::fs::read(path).unwrap()
+        };
+        assert_eq!(certificate(), certificate());
+    }
 }
