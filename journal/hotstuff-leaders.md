@@ -73,8 +73,19 @@ Virtual time, 49 validators, 10 s, one run each. "In turn" is the 16 that would 
 | Every third mute | 998, 938 | 998, 938 |
 | 16 in turn mute | 4,512, 4,519 | 4,512, 4,519 |
 
-**A wrong guess.** Virtual time was expected to show the drill's waits, and does not: every third frozen gave a p99 of
-514 ms before the change. So failed rounds alone do not explain waits of seconds on a shared machine.
+**A wrong guess.** Failed rounds were not the main cause of the drill's waits. Virtual time never showed those waits,
+and on processes this change alone saved the rounds but not the time. The chain was also held to about 14,000 transfers/s
+by the limit of 512 batches a proposal. These are single runs of `full/hotstuff-silence`, seed 2258566067, on a shared
+32-core machine. The last also has other changes, among them a stricter `/readyz`, which delays the second freeze.
+
+| | Rounds lost | Steady p99, ms | Longest wait, ms |
+|---|---|---|---|
+| Before | 30 | 1,719 | 8,533 |
+| With this change | 5 | 2,253 | 8,090 |
+| With fewer batches and a limit of 1,024 too | 2 | 540 | 4,829 |
+
+Some transfers still wait 2 to 5 s in the first 5 s of a freeze, although no gap between commits exceeds 677 ms. The cause
+has not been traced.
 
 **Not solved.** A mute liar keeps in touch, so nobody finds it unfit, and each costs a full timeout. The order of leaders
 is public, so 16 that hold consecutive turns stall the chain for 4.5 s before all are benched. Drawing the turns after a
