@@ -164,7 +164,10 @@ impl Peers {
             peer.distance = Some(peer.distance.map_or(sample, |old| crept(old).min(sample)));
         }
         let travel = peer.distance.unwrap_or_default() / 2;
-        peer.take_clock(now, offset_us(heartbeat.wall_clock + travel, now));
+        let is_delayed = echo.is_some_and(|echo| now - echo > CLOCK_SAMPLE_LIFETIME);
+        if !is_delayed || peer.clock_offset_us.is_none() {
+            peer.take_clock(now, offset_us(heartbeat.wall_clock + travel, now));
+        }
         if !self.knows_time {
             self.estimate_time(now);
         }

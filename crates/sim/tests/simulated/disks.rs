@@ -169,3 +169,13 @@ fn stale_heartbeats_do_not_tip_the_time_towards_a_slow_clock() {
         }
     });
 }
+
+#[test]
+fn a_long_delay_on_every_link_does_not_slow_the_time() {
+    run(Setup::new("raft", 4), |cluster| {
+        cluster.run_for(seconds(1));
+        cluster.impose(Rule::one_way(&[1, 2, 3], &[0], Effect::Delay(seconds(8))));
+        cluster.run_for(seconds(12));
+        assert!(cluster.true_wall_clock() - cluster.status(0).unwrap().network_time < seconds(1));
+    });
+}
