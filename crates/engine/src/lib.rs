@@ -13,6 +13,7 @@ mod guard;
 mod io;
 mod outbox;
 mod pace;
+mod patience;
 mod peers;
 mod pool;
 mod reads;

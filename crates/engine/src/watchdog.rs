@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
+use crate::patience::Patience;
 use crate::peers::{HEARTBEAT_INTERVAL, Peers};
 use crate::pool::{Held, Pool};
 use crate::tree::Tree;
@@ -30,8 +31,10 @@ const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
 const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
 /// A new leader gets a round trip to take over, and one more for each before it that committed nothing.
 const TAKEOVER_ROUND_TRIPS_MAX: u32 = 8;
-const MISPLACED_PATIENCE_FIRST: Duration = ms(3000);
-const MISPLACED_PATIENCE_MAX: Duration = ms(3_600_000);
+const REMOTE_PATIENCE_FIRST: Duration = ms(3000);
+const DAWDLING_PATIENCE_FIRST: Duration = ms(1000);
+/// A leader that lasts this long shows that the network can keep up, so dawdling is again the leader's fault.
+const LONG_LEAD: Duration = ms(60_000);
 
 /// A batch that peers have claimed and this validator lacks.
 struct Stray {
@@ -59,9 +62,8 @@ pub struct Watchdog {
     leader: Option<(ValidatorId, Time)>,
     /// How many have taken over since the last commit.
     takeovers: u32,
-    misplaced_since: Option<Time>,
-    /// Grows each time that it is used, so that liars about their place gain few changes of leader.
-    misplaced_patience: Duration,
+    pub remote: Patience,
+    pub dawdling: Patience,
 }
 
 /// The times after which a batch is late.
@@ -100,8 +102,8 @@ impl Watchdog {
             senders: vec![Sender::default(); committee.size()],
             leader: None,
             takeovers: 0,
-            misplaced_since: None,
-            misplaced_patience: MISPLACED_PATIENCE_FIRST,
+            remote: Patience::new(REMOTE_PATIENCE_FIRST, 4),
+            dawdling: Patience::new(DAWDLING_PATIENCE_FIRST, 2),
         }
     }
 
@@ -212,18 +214,14 @@ impl Watchdog {
         if leader == self.leader.map(|(leader, _)| leader) {
             return false;
         }
-        if self.misplaced_since.take().is_some_and(|since| now - since > self.misplaced_patience) {
-            self.misplaced_patience = (self.misplaced_patience * 4).min(MISPLACED_PATIENCE_MAX);
+        self.remote.start_again(now);
+        self.dawdling.start_again(now);
+        if self.leader.is_some_and(|(_, since)| now - since > LONG_LEAD) {
+            self.dawdling = Patience::new(DAWDLING_PATIENCE_FIRST, 2);
         }
         self.leader = leader.map(|leader| (leader, now));
         self.takeovers = TAKEOVER_ROUND_TRIPS_MAX.min(self.takeovers + u32::from(leader.is_some()));
         leader.is_some()
-    }
-
-    /// Whether the leader has been `poor`, that is remote or dawdling, for long enough to be worth a change.
-    pub fn is_misplaced(&mut self, now: Time, poor: bool) -> bool {
-        self.misplaced_since = poor.then(|| self.misplaced_since.unwrap_or(now));
-        self.misplaced_since.is_some_and(|since| now - since > self.misplaced_patience)
     }
 
     pub fn name_withholder(&mut self, now: Time, source: ValidatorId) {

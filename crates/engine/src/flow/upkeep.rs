@@ -156,10 +156,10 @@ impl Core {
         }
         let now = self.now;
         let calm = !self.is_loaded() && self.peers.voters(now) >= self.epochs.current().quorum();
-        let can_tell = !self.is_behind() && !self.peers.is_congested();
-        let dawdling = || can_tell && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
-        let poor = calm && (self.peers.is_remote(leader) || dawdling());
-        let misplaced = self.watchdog.is_misplaced(now, poor);
+        let misplaced = self.watchdog.remote.runs_out(now, calm && self.peers.is_remote(leader));
+        let can_tell = calm && !self.is_behind() && !self.peers.is_congested();
+        let late = can_tell && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
+        let dawdling = self.watchdog.dawdling.runs_out(now, late);
         let neglectful =
             !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, || self.deadlines());
         if neglectful {
@@ -170,8 +170,8 @@ impl Core {
         let idling = calm
             && self.awaits_empty_block()
             && self.watchdog.is_idling(now, self.last_commit, &self.deadlines());
-        if absent || convicted || neglectful || misplaced || idling {
-            tracing::debug!(%leader, absent, convicted, neglectful, misplaced, idling, "suspecting the leader");
+        if absent || convicted || neglectful || dawdling || misplaced || idling {
+            tracing::debug!(%leader, absent, convicted, neglectful, dawdling, misplaced, idling, "suspecting the leader");
             self.epoch.events.push_back(Event::Suspect(leader));
         }
     }
