@@ -39,8 +39,13 @@ committed batches handed back by a losing fork and ordered again. A fourth came 
 depose any leader by sending a committed batch to everyone else. The first fix for that, never to claim such a batch, let a
 leader leave retries out, and the demand that every batch be answered caught it at seed 69.
 
-Clock faults found two more. A restarted Raft leader with a clock an hour fast moved block time for ever (3 of the first
-490 seeds), and a silent peer's last, delayed heartbeat stayed in the median.
+Clock faults and long delays found three more. A restarted Raft leader with a clock an hour fast moved block time for ever
+(3 of the first 490 seeds). A silent peer's last, delayed heartbeat stayed in the median. Heartbeats that were seconds old
+slowed block time, so that new payments were not included (4 of 12,000 seeds). The first scenario written for that last one
+passed without the fix, by luck of timing, so it now looks at the network's time directly.
+
+Stopping the load before the demands matters too. On an idle chain a silent PBFT leader neglects no batch, and could hold
+up a switch or a rejoin until the next payment (1 of 12,000 seeds).
 
 ## The cost
 

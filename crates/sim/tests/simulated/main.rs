@@ -3,6 +3,7 @@
 
 mod ambition;
 mod catch_up;
+mod clocks;
 mod disks;
 mod fixture;
 mod floods;
