@@ -8,7 +8,8 @@ use switchyard_types::{Committee, Time};
 
 const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(150);
 /// Queueing up to this much is noise.
-const QUEUEING_IGNORED: Duration = crate::ms(1);
+const QUEUEING_IGNORED: Duration = Duration::from_micros(1500);
+const QUEUEING_WEIGHT: u32 = 5;
 const SLOWDOWN_MAX: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
@@ -27,8 +28,8 @@ impl Pace {
     /// `queueing` is how much longer a typical round trip takes than its distance explains.
     pub fn new(committee: Committee, queueing: Duration) -> Self {
         let quickest = PROPOSAL_PER_VALIDATOR * committee.size() as u32;
-        let proposal =
-            (quickest + 2 * queueing.saturating_sub(QUEUEING_IGNORED)).min(quickest * SLOWDOWN_MAX);
+        let proposal = (quickest + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
+            .min(quickest * SLOWDOWN_MAX);
         Self { proposal, leader_check: proposal / 8, follower_check: proposal * 3 / 4, probe: quickest * 8 }
     }
 
