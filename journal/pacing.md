@@ -1,0 +1,36 @@
+# The pace follows queueing
+
+**Problem.** A proposal costs each of 49 validators about 3 ms of processor time whatever it holds, and a batch costs a
+packet to each peer. Shorter intervals cut the wait for the next batch and the next proposal, but only while there are
+cores to spare. One setting has to serve a machine for each validator, and all 49 on one.
+
+**Options.**
+
+1. *Fixed* (a45639c): a proposal every 12 ms and a batch every 10 ms at 49 validators.
+2. *Following the load* (162f5fa, b9f64ab): 7.4 ms, plus a multiple of the queueing that heartbeats show, up to 29 ms.
+   Queueing is a peer's smoothed round trip less its least, and the median over peers keeps liars from moving it.
+
+p99 in ms at 20,000 transfers/s with the reference round trips. Runs are 5 to 15 s long, with different seeds.
+
+| | 49 separate machines | All on one 32-core machine |
+|---|---|---|
+| Fixed, 12 ms | 221 | 249 |
+| Fixed, 20 ms, with small batches riding on votes | not run | 227 |
+| Following, queueing times 2 | 224 | 271, 279, 293, 296, 299, 309 |
+| The same, but batches at most 12 ms apart | not run | 322, 348 (the second overlapped other work) |
+| Following, queueing times 5 | see docs/performance.md | 260, 264 |
+
+**Choice.** Following, with a weight of 5. The evidence for it is weak. The fixed runs on one machine were made half an
+hour before the others, on older code and one seed, and that machine's speed drifted; the two designs were never timed
+alternately there. A fixed 20 ms might be better on one machine, and would add about 10 ms on separate ones, where there
+is no such margin. Timing the two alternately on a quiet machine is the next thing to do.
+
+**Wrong guesses.**
+
+- That shorter intervals would gain 5 ms on separate machines. The median moved by 1 ms. A validator there spends most of
+  a core on packets, so what is saved in waiting is lost in queueing. Moving the writes off the consensus thread is untried.
+- That small batches were harmless. Under HotStuff, with 12 rounds a second, the shorter interval made more batches a
+  round than the 512 that a proposal could name. Busy members starved, and the p99 went past 2 s. Batches now slow down
+  with the rounds, and a proposal may name 1,024.
+- That the p99 of 420 ms with 16 silent came from the protocol. It came from clients, which failed over to a random
+  validator, often an ocean away. Choosing the quickest brought it to 297 ms.
