@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
-const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(150);
+const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(160);
 /// Queueing up to this much is noise.
-const QUEUEING_IGNORED: Duration = Duration::from_micros(1500);
-const QUEUEING_WEIGHT: u32 = 5;
+const QUEUEING_IGNORED: Duration = crate::ms(3);
+const QUEUEING_WEIGHT: u32 = 8;
 const SLOWDOWN_MAX: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
+    quickest: Duration,
     /// Between one leader's proposals.
     pub proposal: Duration,
     /// Between a leader's signature checks, which delay its next proposal.
@@ -30,13 +31,21 @@ impl Pace {
         let quickest = PROPOSAL_PER_VALIDATOR * committee.size() as u32;
         let proposal = (quickest + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
             .min(quickest * SLOWDOWN_MAX);
-        Self { proposal, leader_check: proposal / 8, follower_check: proposal * 3 / 4, probe: quickest * 8 }
+        Self {
+            quickest,
+            proposal,
+            leader_check: proposal / 8,
+            follower_check: proposal * 3 / 4,
+            probe: quickest * 8,
+        }
     }
 
     /// Between one validator's batches, unless they are full. Those far from the leader have the slowest
     /// transfers, so they get the most packets. Slow rounds gain nothing from many small batches.
     pub fn batch(&self, to_leader: Duration, cadence: &Cadence) -> Duration {
-        (self.proposal * 5 / 4).saturating_sub(to_leader / 11).max(self.proposal.max(cadence.mean_gap) / 4)
+        // A slow machine in a quick network must not make its own clients wait longer still.
+        let pace = self.proposal.min(cadence.mean_gap.max(self.quickest));
+        (pace * 5 / 4).saturating_sub(to_leader / 11).max(pace.max(cadence.mean_gap) / 4)
     }
 }
 
