@@ -9,7 +9,8 @@ use switchyard_node::Listen;
 
 pub const PORTS_PER_VALIDATOR: u16 = 3;
 /// Below the ports that systems give to outgoing connections, one of which could take a stopped validator's.
-const SPARE_PORTS: Range<u16> = 20_000..32_000;
+/// Those start at 32,768 on most systems, but at 16,384 on some.
+const SPARE_PORTS: Range<u16> = 2_000..15_000;
 
 /// A validator's host and the first of its three ports.
 #[derive(Clone, Debug, PartialEq, Eq)]
