@@ -57,8 +57,10 @@ impl CatchUp {
         }
         let full =
             tree.pinned_bytes() > PINNED_BYTES_MAX || reach.0 - position.sequence.0 > AHEAD_SEQUENCES_MAX;
-        let stuck = reach > position.sequence && now - self.moved > STUCK;
-        if self.asked.is_some() || (full && !stuck) {
+        // Room that only undecided forks fill is no reason to wait: a certificate is what frees it.
+        let gathering = reach > position.sequence;
+        let stuck = gathering && now - self.moved > STUCK;
+        if self.asked.is_some() || (gathering && full && !stuck) {
             return;
         }
         let after = if stuck { position.sequence } else { reach };

@@ -77,7 +77,10 @@ impl Fetcher {
             *asked_bytes.entry(asked.peer).or_default() += (id.bytes as usize).max(ASKED_BYTES_MIN);
         }
         let (mut missing, mut room_left) = (self.fetch_proposals(context), true);
-        for node in tree.gathering() {
+        // Peers that have committed a batch find it by its final proposal only, so a lost fork that names
+        // it too must not take its turn.
+        let (certain, open): (Vec<_>, Vec<_>) = tree.gathering().partition(|node| node.is_final());
+        for node in certain.into_iter().chain(open) {
             missing = true;
             if room_left && (node.is_final() || now - node.since >= grace(context.peers)) {
                 room_left = self.fetch_batches(context, node, &mut asked_bytes);

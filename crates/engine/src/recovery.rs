@@ -56,8 +56,10 @@ impl Recovery {
         self.reports[peer.index()].is_some()
     }
 
+    /// The lowest counts: a peer may have crashed since, and lost a certificate that it alone held.
     pub fn take_report(&mut self, peer: ValidatorId, position: Position) {
-        self.reports[peer.index()].get_or_insert(position);
+        let known = self.reports[peer.index()].get_or_insert(position);
+        *known = position.min(*known);
     }
 
     pub fn follow(&mut self, reason: String) {
