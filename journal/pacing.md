@@ -18,9 +18,9 @@ p99 in ms at 20,000 transfers/s with the reference round trips. Runs are 5 to 15
 | Fixed, 20 ms, with small batches riding on votes | not run | 227 |
 | Following, queueing times 2 | 224 | 271, 279, 293, 296, 299, 309 |
 | The same, but batches at most 12 ms apart | not run | 322, 348 (the second overlapped other work) |
-| Following, queueing times 5 | see docs/performance.md | 260, 264 |
+| Following, queueing times 5 (60 s on separate machines) | 232, 233, 223 | 260, 264 |
 
-**Choice.** Following, with a weight of 5. The evidence for it is weak. The fixed runs on one machine were made half an
+**Choice.** Following, with the last correction below. The evidence for it is weak. The fixed runs on one machine were made half an
 hour before the others, on older code and one seed, and that machine's speed drifted; the two designs were never timed
 alternately there. A fixed 20 ms might be better on one machine, and would add about 10 ms on separate ones, where there
 is no such margin. Timing the two alternately on a quiet machine is the next thing to do.
@@ -34,3 +34,7 @@ is no such margin. Timing the two alternately on a quiet machine is the next thi
   with the rounds, and a proposal may name 1,024.
 - That the p99 of 420 ms with 16 silent came from the protocol. It came from clients, which failed over to a random
   validator, often an ocean away. Choosing the quickest brought it to 297 ms.
+- That every validator should slow its batches by its own queueing. On separate machines, b9f64ab gave 232, 233 and 223 ms
+  over 60 s. The stage metrics showed one slow machine of a busy member with an `intake` of 13 ms, where its neighbours
+  had 2. Since d50f3ad a validator slows its batches only as far as the leader has slowed its proposals, and queueing
+  counts from 3 ms, eightfold. The next three whole runs gave 221, 220 and 262 ms, so that was not the only cause.
