@@ -25,6 +25,9 @@ wrong outcome, a stale read or a lost transfer.
 from three causes that 0848c14 mends. In the sixth, seed 55789, an idle HotStuff network keeps timing out rounds and
 certifying empty proposals. That one is open.
 
+On 0848c14 the same seeds were run again, and 101,999 pass. So do the 36 `small/` drills other than `pruning`, with new
+seeds. The drills at 49 validators were not repeated after those three fixes.
+
 **A test that got weaker:** 2477a68 narrowed the drill's `flip` to the newest segment of the log, since a validator does not
 mend an old one.
 
