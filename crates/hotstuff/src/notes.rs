@@ -24,34 +24,6 @@ pub struct Saved {
     pub voted: Round,
 }
 
-/// A proposal, with the round that it was made in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
-    pub round: Round,
-    pub sequence: Sequence,
-    pub id: ProposalId,
-}
-
-impl Place {
-    pub fn of(proposal: &Proposal) -> Self {
-        Self { round: proposal.round, sequence: proposal.sequence, id: proposal.id() }
-    }
-
-    pub fn of_anchor(anchor: &Anchor) -> Self {
-        Self { round: anchor.round, sequence: anchor.sequence, id: anchor.id }
-    }
-
-    pub fn of_quorum(quorum: &Quorum) -> Self {
-        let Statement { slot, subject, .. } = quorum.statement;
-        Self { round: slot.round, sequence: slot.sequence, id: subject }
-    }
-
-    pub fn vote(self) -> Statement {
-        let slot = Slot { kind: VOTE, round: self.round, sequence: self.sequence };
-        Statement { slot, subject: self.id, claim: Claim::None }
-    }
-}
-
 /// What a signed timeout says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeout {

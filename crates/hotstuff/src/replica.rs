@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Body, Place, Saved, Timeout};
+use crate::notes::{self, Body, Saved, Timeout};
 use crate::pacemaker::{Pace, Wait};
 use crate::rota::Rota;
 use crate::timeouts::Timeouts;
@@ -65,8 +65,7 @@ impl Replica {
     }
 
     pub fn locked(&self) -> Place {
-        let origin = Place { round: Round(0), sequence: Sequence(0), id: self.origin };
-        self.lock.as_ref().map_or(origin, |lock| Place::of_quorum(lock))
+        Place::of_lock(self.lock.as_ref(), self.origin)
     }
 
     /// The highest proposal known to have a quorum: the one to extend.

@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Place, TIMEOUT, Timeout};
+use crate::notes::{self, TIMEOUT, Timeout};
 
 /// Rule 1.
 pub fn may_vote_in(round: Round, voted: Round, timed_out: Round) -> bool {

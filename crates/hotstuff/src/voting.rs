@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Body, Place};
+use crate::notes::{self, Body, VOTE};
 use crate::replica::Replica;
 use crate::rules;
 use crate::timeouts::found_unfit;
@@ -98,7 +98,7 @@ impl Replica {
                 && host.is_timely(&proposal)
             {
                 self.voted = proposal.round;
-                host.vote(Place::of(&proposal).vote());
+                host.vote(Place::of(&proposal).vote(VOTE));
             }
         }
     }

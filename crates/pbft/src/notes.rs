@@ -32,52 +32,15 @@ pub struct Saved {
     pub wished: Round,
 }
 
-/// A proposal, with the view that it was made in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Place {
-    pub view: Round,
-    pub sequence: Sequence,
-    pub id: ProposalId,
-}
-
-impl Place {
-    pub fn of(proposal: &Proposal) -> Self {
-        Self { view: proposal.round, sequence: proposal.sequence, id: proposal.id() }
-    }
-
-    pub fn of_anchor(anchor: &Anchor) -> Self {
-        Self { view: anchor.round, sequence: anchor.sequence, id: anchor.id }
-    }
-
-    pub fn of_quorum(quorum: &Quorum) -> Self {
-        let Statement { slot, subject, .. } = quorum.statement;
-        Self { view: slot.round, sequence: slot.sequence, id: subject }
-    }
-
-    /// A validator without a lock is locked on the epoch's origin.
-    pub fn of_lock(lock: Option<&Verified<Quorum>>, origin: ProposalId) -> Self {
-        lock.map_or(Self { view: Round(0), sequence: Sequence(0), id: origin }, |lock| Self::of_quorum(lock))
-    }
-
-    pub fn rank(self) -> (Round, Sequence) {
-        (self.view, self.sequence)
-    }
-
-    pub fn vote(self, kind: u8) -> Statement {
-        let slot = Slot { kind, round: self.view, sequence: self.sequence };
-        Statement { slot, subject: self.id, claim: Claim::None }
-    }
-}
-
 pub fn complaint(wished: Round, origin: ProposalId) -> Statement {
-    Place { view: wished, sequence: Sequence(0), id: origin }.vote(COMPLAINT)
+    Place { round: wished, sequence: Sequence(0), id: origin }.vote(COMPLAINT)
 }
 
 pub fn view_change(view: Round, lock: Place) -> Statement {
     Statement {
         slot: Slot { kind: VIEW_CHANGE, round: view, sequence: Sequence(0) },
         subject: lock.id,
-        claim: Claim::Lock { round: lock.view, sequence: lock.sequence },
+        claim: Claim::Lock { round: lock.round, sequence: lock.sequence },
     }
 }
 

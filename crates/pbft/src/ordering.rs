@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Body, PREPARE, Place};
+use crate::notes::{self, Body, PREPARE};
 use crate::replica::Replica;
 use crate::rules;
 
@@ -14,7 +14,7 @@ impl Replica {
         let Some(tip) = self.tip.filter(|_| self.leader() == self.me && self.offers.is_empty()) else {
             return;
         };
-        let opens_view = tip.view < self.view;
+        let opens_view = tip.round < self.view;
         if (opens_view || host.is_due(tip.id))
             && let Some(proposal) = host.propose(tip.id, self.view, Vec::new())
         {
@@ -94,7 +94,7 @@ impl Replica {
     }
 
     fn next_offered(&self, tip: Place, host: &dyn Host) -> Option<Place> {
-        if tip.view == self.view && tip.sequence.0 >= self.anchor.sequence.0 + WINDOW {
+        if tip.round == self.view && tip.sequence.0 >= self.anchor.sequence.0 + WINDOW {
             return None;
         }
         let child = self.offers.get(&tip.sequence.next())?;
@@ -114,10 +114,10 @@ impl Replica {
     pub fn on_prepared(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {
         let prepared = Place::of_quorum(&quorum);
         // An older view's quorum must not raise the lock: the claim for this view is already signed.
-        if prepared.view < self.view || prepared.sequence <= self.anchor.sequence {
+        if prepared.round < self.view || prepared.sequence <= self.anchor.sequence {
             return;
         }
-        if prepared.view > self.view || self.tip.is_none() {
+        if prepared.round > self.view || self.tip.is_none() {
             self.follow(now, prepared);
         }
         if prepared.rank() > self.locked().rank() {
@@ -132,7 +132,7 @@ impl Replica {
     /// Moves the tip to a proposal that is known to have a prepare quorum.
     pub fn follow(&mut self, now: Time, prepared: Place) {
         if rules::may_follow(self.view, self.tip, prepared) {
-            self.start_view(now, prepared.view, prepared);
+            self.start_view(now, prepared.round, prepared);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_protocol::*;
 
 use crate::complaints::Complaints;
-use crate::notes::{Body, Place, Saved};
+use crate::notes::{Body, Saved};
 use crate::view_change::ViewChange;
 
 /// Generous, because the core reports a dead or idle leader sooner.
@@ -115,7 +115,7 @@ impl Replica {
     fn on_certified(&mut self, now: Time, anchor: Place) {
         self.anchor = anchor;
         self.follow(now, anchor);
-        if anchor.view == self.view {
+        if anchor.round == self.view {
             self.failures = 0;
             self.wait = None;
         }
@@ -159,7 +159,7 @@ impl Replica {
     }
 
     fn watch(&mut self, now: Time, host: &dyn Host) {
-        let is_certified = |tip: Place| tip.view == self.view && tip.sequence <= self.anchor.sequence;
+        let is_certified = |tip: Place| tip.round == self.view && tip.sequence <= self.anchor.sequence;
         // An offer counts although it has no vote: it may be too old to get one, and block all after it.
         if self.tip.is_some_and(is_certified) && self.offers.is_empty() {
             self.wait = None;

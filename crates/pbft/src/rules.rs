@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, COMPLAINT, Place, VIEW_CHANGE};
+use crate::notes::{self, COMPLAINT, VIEW_CHANGE};
 
 /// Rule 1.
 pub fn may_prepare(view: Round, leader: ValidatorId, tip: Place, proposal: &Proposal) -> bool {
@@ -14,12 +14,13 @@ pub fn may_prepare(view: Round, leader: ValidatorId, tip: Place, proposal: &Prop
 
 /// Rule 2.
 pub fn may_follow(view: Round, tip: Option<Place>, prepared: Place) -> bool {
-    prepared.view > view || (prepared.view == view && tip.is_none_or(|tip| prepared.sequence >= tip.sequence))
+    prepared.round > view
+        || (prepared.round == view && tip.is_none_or(|tip| prepared.sequence >= tip.sequence))
 }
 
 /// Rule 3.
 pub fn may_commit(view: Round, lock: Place, prepared: Place) -> bool {
-    prepared.view == view && lock.rank() >= prepared.rank()
+    prepared.round == view && lock.rank() >= prepared.rank()
 }
 
 /// Rule 4.
@@ -30,7 +31,7 @@ pub fn is_summons(committee: Committee, view: Round, complaints: &[Verified<Vote
 
 /// Rule 5.
 pub fn is_proved_claim(claim: &Statement, lock: Place) -> bool {
-    *claim == notes::view_change(claim.slot.round, lock) && lock.view < claim.slot.round
+    *claim == notes::view_change(claim.slot.round, lock) && lock.round < claim.slot.round
 }
 
 /// Rule 6.
@@ -39,7 +40,7 @@ pub fn may_start_view(committee: Committee, view: Round, claims: &[Verified<Vote
         (slot.kind, slot.round) == (VIEW_CHANGE, view)
             && matches!(claim, Claim::Lock { round, sequence } if (round, sequence) <= base.rank())
     };
-    base.view < view
+    base.round < view
         && claims.iter().all(|vote| is_covered(vote.statement))
         && signers(claims) >= committee.quorum(FaultModel::Byzantine)
 }

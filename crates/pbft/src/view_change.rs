@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Body, Place};
+use crate::notes::{self, Body};
 use crate::replica::Replica;
 use crate::rules;
 
@@ -101,7 +101,7 @@ impl Replica {
     }
 
     fn enter(&mut self, now: Time, view: Round) {
-        let was_poor = self.anchor.view < self.view || now - self.entered_at < SHORT_VIEW;
+        let was_poor = self.anchor.round < self.view || now - self.entered_at < SHORT_VIEW;
         self.poor_views = if was_poor { self.poor_views.saturating_add(1) } else { 0 };
         self.failures = self.failures.saturating_add(1);
         self.entered_at = now;

@@ -17,6 +17,45 @@ impl Note {
     }
 }
 
+/// A proposal, with the round that it was made in: a view of PBFT, or a term of Raft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    pub round: Round,
+    pub sequence: Sequence,
+    pub id: ProposalId,
+}
+
+impl Place {
+    pub fn of(proposal: &Proposal) -> Self {
+        Self { round: proposal.round, sequence: proposal.sequence, id: proposal.id() }
+    }
+
+    pub fn of_anchor(anchor: &Anchor) -> Self {
+        Self { round: anchor.round, sequence: anchor.sequence, id: anchor.id }
+    }
+
+    pub fn of_quorum(quorum: &Quorum) -> Self {
+        let Statement { slot, subject, .. } = quorum.statement;
+        Self { round: slot.round, sequence: slot.sequence, id: subject }
+    }
+
+    /// A validator without a lock is locked on the epoch's origin.
+    pub fn of_lock(lock: Option<&Verified<Quorum>>, origin: ProposalId) -> Self {
+        let origin = Self { round: Round(0), sequence: Sequence(0), id: origin };
+        lock.map_or(origin, |lock| Self::of_quorum(lock))
+    }
+
+    pub fn rank(self) -> (Round, Sequence) {
+        (self.round, self.sequence)
+    }
+
+    /// The statement that backs it, in a vote of this kind.
+    pub fn vote(self, kind: u8) -> Statement {
+        let slot = Slot { kind, round: self.round, sequence: self.sequence };
+        Statement { slot, subject: self.id, claim: Claim::None }
+    }
+}
+
 /// Blames a note's sender for breaking `rule` unless it `holds`.
 pub fn require(holds: bool, rule: &'static str) -> Result<(), Misbehaviour> {
     if holds { Ok(()) } else { Err(Misbehaviour::BrokenRule { rule }) }

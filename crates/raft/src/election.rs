@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use switchyard_protocol::*;
 
-use crate::notes::{Ballot, Body, Entry};
+use crate::notes::{Ballot, Body};
 use crate::rules;
 use crate::server::{Role, Server};
 
@@ -107,7 +107,7 @@ impl Server {
         now: Time,
         candidate: ValidatorId,
         ballot: Ballot,
-        log: Entry,
+        log: Place,
         host: &mut dyn Host,
     ) {
         if ballot.binding {
@@ -160,15 +160,15 @@ impl Server {
         }
     }
 
-    pub fn on_better_log(&mut self, log: Entry, host: &mut dyn Host) {
-        self.observe_term(log.term);
-        if !matches!(self.role, Role::Candidate(_)) || log.index <= self.anchor.index {
+    pub fn on_better_log(&mut self, log: Place, host: &mut dyn Host) {
+        self.observe_term(log.round);
+        if !matches!(self.role, Role::Candidate(_)) || log.sequence <= self.anchor.sequence {
             return;
         }
         if host.is_ready(log.id) {
             self.on_ready(log, host);
         } else {
-            host.fetch(log.id, log.index);
+            host.fetch(log.id, log.sequence);
         }
     }
 }

@@ -20,14 +20,14 @@ pub enum Body {
     },
     Request {
         ballot: Ballot,
-        log: Entry,
+        log: Place,
     },
     Grant {
         ballot: Ballot,
     },
     /// The sender refuses its vote because of this log.
     BetterLog {
-        log: Entry,
+        log: Place,
     },
 }
 
@@ -44,37 +44,5 @@ pub struct Saved {
     pub term: Round,
     pub voted_for: Option<ValidatorId>,
     pub leader: Option<ValidatorId>,
-    pub log: Entry,
-}
-
-/// A proposal, and so the log that ends with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Entry {
-    pub term: Round,
-    pub index: Sequence,
-    pub id: ProposalId,
-}
-
-impl Entry {
-    pub fn of(proposal: &Proposal) -> Self {
-        Self { term: proposal.round, index: proposal.sequence, id: proposal.id() }
-    }
-
-    pub fn of_anchor(anchor: &Anchor) -> Self {
-        Self { term: anchor.round, index: anchor.sequence, id: anchor.id }
-    }
-
-    pub fn of_quorum(quorum: &Quorum) -> Self {
-        let Statement { slot, subject, .. } = quorum.statement;
-        Self { term: slot.round, index: slot.sequence, id: subject }
-    }
-
-    pub fn rank(self) -> (Round, Sequence) {
-        (self.term, self.index)
-    }
-
-    pub fn acknowledgement(self) -> Statement {
-        let slot = Slot { kind: ACKNOWLEDGE, round: self.term, sequence: self.index };
-        Statement { slot, subject: self.id, claim: Claim::None }
-    }
+    pub log: Place,
 }

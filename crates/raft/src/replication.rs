@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{ACKNOWLEDGE, Body, Entry};
+use crate::notes::{ACKNOWLEDGE, Body};
 use crate::rules;
 use crate::server::{Role, Server};
 
@@ -16,11 +16,11 @@ impl Server {
             return;
         }
         // Entries of older terms are committed only by way of one of this term.
-        let opens_term = log.term < term;
+        let opens_term = log.round < term;
         if (opens_term || host.is_due(log.id))
             && let Some(proposal) = host.propose(log.id, term, Vec::new())
         {
-            *proposed = Some(Entry::of(&proposal));
+            *proposed = Some(Place::of(&proposal));
             if *release == Release::WhenDurable {
                 host.persist();
             }
@@ -53,15 +53,15 @@ impl Server {
         if note.quorums.iter().any(|quorum| quorum.statement.slot.kind != ACKNOWLEDGE) {
             return Err(Misbehaviour::Malformed);
         }
-        let entry = Entry::of(proposal);
-        self.on_leader(now, sender, entry.term, host);
-        if entry.term == self.state.term && entry.index > self.anchor.index {
+        let entry = Place::of(proposal);
+        self.on_leader(now, sender, entry.round, host);
+        if entry.round == self.state.term && entry.sequence > self.anchor.sequence {
             if host.is_ready(entry.id) {
                 self.on_ready(entry, host);
             } else {
                 host.accept(proposal.clone());
                 // A leader is trusted, so its entries need not wait for the room that older terms' hold.
-                host.fetch(entry.id, entry.index);
+                host.fetch(entry.id, entry.sequence);
             }
         }
         for commit in &note.quorums {
@@ -82,30 +82,30 @@ impl Server {
         }
     }
 
-    pub fn on_ready(&mut self, entry: Entry, host: &mut dyn Host) {
+    pub fn on_ready(&mut self, entry: Place, host: &mut dyn Host) {
         if rules::may_adopt(&self.state, entry) {
             self.state.log = entry;
         }
         self.acknowledge(entry, host);
     }
 
-    pub fn acknowledge(&self, entry: Entry, host: &mut dyn Host) {
+    pub fn acknowledge(&self, entry: Place, host: &mut dyn Host) {
         if rules::may_acknowledge(&self.state, entry) && entry != self.anchor {
-            host.vote(entry.acknowledgement());
+            host.vote(entry.vote(ACKNOWLEDGE));
         }
     }
 
     pub fn on_committed(&mut self, quorum: Verified<Quorum>, host: &mut dyn Host) {
-        let entry = Entry::of_quorum(&quorum);
-        self.observe_term(entry.term);
+        let entry = Place::of_quorum(&quorum);
+        self.observe_term(entry.round);
         if let Role::Leader { release, .. } = &mut self.role {
             *release = Release::Now;
         }
-        if entry.index > self.anchor.index {
-            host.fetch(entry.id, entry.index);
+        if entry.sequence > self.anchor.sequence {
+            host.fetch(entry.id, entry.sequence);
             host.seal(entry.id, SEAL_ROUND);
         }
-        if self.commit.as_ref().is_none_or(|known| Entry::of_quorum(known).index < entry.index) {
+        if self.commit.as_ref().is_none_or(|known| Place::of_quorum(known).sequence < entry.sequence) {
             self.commit = Some(quorum);
         }
     }

@@ -2,10 +2,10 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{Entry, Saved};
+use crate::notes::Saved;
 
 /// Rule 1.
-pub fn may_vote(state: &Saved, term: Round, candidate: ValidatorId, log: Entry) -> bool {
+pub fn may_vote(state: &Saved, term: Round, candidate: ValidatorId, log: Place) -> bool {
     term == state.term
         && state.voted_for.is_none_or(|voted| voted == candidate)
         && log.rank() >= state.log.rank()
@@ -22,11 +22,11 @@ pub fn leads_unelected(start: &Start) -> bool {
 }
 
 /// Rule 3.
-pub fn may_adopt(state: &Saved, log: Entry) -> bool {
-    log.rank() > state.log.rank() && log.term <= state.term
+pub fn may_adopt(state: &Saved, log: Place) -> bool {
+    log.rank() > state.log.rank() && log.round <= state.term
 }
 
 /// Rule 4.
-pub fn may_acknowledge(state: &Saved, entry: Entry) -> bool {
-    entry == state.log && entry.term == state.term
+pub fn may_acknowledge(state: &Saved, entry: Place) -> bool {
+    entry == state.log && entry.round == state.term
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use switchyard_protocol::*;
 
 use crate::election::Campaign;
-use crate::notes::{Body, Entry, Saved};
+use crate::notes::{Body, Saved};
 use crate::rules;
 
 /// Generous, because the core reports a dead or idle leader sooner.
@@ -19,7 +19,7 @@ pub struct Server {
     pub committee: Committee,
     pub state: Saved,
     pub role: Role,
-    pub anchor: Entry,
+    pub anchor: Place,
     /// The acknowledgements of the newest entry known to be committed.
     pub commit: Option<Verified<Quorum>>,
     /// Until when this validator would help to replace its leader.
@@ -40,7 +40,7 @@ pub enum Role {
     Candidate(Campaign),
     /// Its entries wait for the disk until it knows that its leadership is saved.
     Leader {
-        proposed: Option<Entry>,
+        proposed: Option<Place>,
         release: Release,
     },
 }
@@ -53,7 +53,7 @@ pub struct Wait {
 
 impl Server {
     pub fn new(start: Start) -> Self {
-        let anchor = Entry::of_anchor(&start.anchor);
+        let anchor = Place::of_anchor(&start.anchor);
         let state = match &start.saved {
             Some(note) => note.read().expect("the checkpoint is this module's own"),
             None => Saved { term: Round(0), voted_for: None, leader: Some(start.first_leader), log: anchor },
@@ -117,9 +117,9 @@ impl Server {
         Ok(())
     }
 
-    fn on_certified(&mut self, anchor: Entry) {
+    fn on_certified(&mut self, anchor: Place) {
         self.anchor = anchor;
-        self.observe_term(anchor.term);
+        self.observe_term(anchor.round);
         if rules::may_adopt(&self.state, anchor) {
             self.state.log = anchor;
         }
@@ -158,8 +158,8 @@ impl Module for Server {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
             Event::Quorum(quorum) => self.on_committed(quorum, host),
-            Event::Ready(proposal) => self.on_ready(Entry::of(&proposal), host),
-            Event::Certified(anchor) => self.on_certified(Entry::of_anchor(&anchor)),
+            Event::Ready(proposal) => self.on_ready(Place::of(&proposal), host),
+            Event::Certified(anchor) => self.on_certified(Place::of_anchor(&anchor)),
             Event::Timer => self.on_timer(now, host),
             Event::Suspect(leader) if Some(leader) == self.state.leader => {
                 self.doubt_until = self.doubt_until.max(now + DOUBT);
