@@ -3,6 +3,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 use std::str::FromStr;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use switchyard_client::Addresses;
 use switchyard_node::Listen;
@@ -46,9 +48,12 @@ impl Host {
         (0..validators).map(host).collect()
     }
 
-    /// Loopback ports that are free now, from a random place so that parallel tests do not collide.
+    /// Loopback ports that are free now. A process starts at a random place and moves on with each call, so
+    /// that parallel tests do not choose the same ports before either listens.
     pub fn free_on_loopback(validators: usize) -> Option<Vec<Self>> {
-        let candidates = std::iter::repeat_with(|| rand::random_range(SPARE_PORTS)).take(100);
+        static NEXT: LazyLock<AtomicUsize> = LazyLock::new(|| usize::from(rand::random::<u16>()).into());
+        let take = || NEXT.fetch_add(validators * usize::from(PORTS_PER_VALIDATOR), Ordering::Relaxed);
+        let candidates = (0..100).map(|_| SPARE_PORTS.start + (take() % SPARE_PORTS.len()) as u16);
         Self::first_free(validators, candidates)
     }
 
