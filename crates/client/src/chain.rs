@@ -14,6 +14,7 @@ use crate::setback::{Setback, decode};
 
 /// Enough for the slowest validator's answers to find a header that the fastest has proved.
 const HEADERS_KEPT: usize = 4096;
+const CHECKING_LOCKS: usize = 31;
 
 /// A header that is final, and the proof of it.
 #[derive(Debug)]
@@ -41,7 +42,8 @@ pub(crate) struct Chain {
     /// Held while a certificate is checked. Every stream brings one for the same block at about the same
     /// time, and all but the first then find the header proved. It blocks for that fraction of a millisecond:
     /// an async lock would pass from stream to stream through the runtime's queue, behind every waiting request.
-    checking: Mutex<()>,
+    /// The height picks the lock, so that different blocks are checked side by side.
+    checking: [Mutex<()>; CHECKING_LOCKS],
     highest: AtomicU64,
 }
 
@@ -50,7 +52,7 @@ impl Chain {
         Self {
             epochs: RwLock::new(EpochChain::new(genesis)),
             recent: RwLock::default(),
-            checking: Mutex::default(),
+            checking: Default::default(),
             highest: AtomicU64::new(0),
         }
     }
@@ -74,12 +76,12 @@ impl Chain {
     }
 
     pub async fn prove_decoded(&self, finality: Finality, source: &Api) -> Result<Vec<Arc<Sealed>>, Setback> {
-        let epoch = finality.headers.last().ok_or(ProofError::BrokenChain)?.epoch;
+        let &Header { epoch, height, .. } = finality.headers.last().ok_or(ProofError::BrokenChain)?;
         if let Some(known) = self.known(&finality.headers) {
             return Ok(known);
         }
         self.learn_epoch(epoch, source).await?;
-        let _turn = self.checking.lock();
+        let _turn = self.checking[height.0 as usize % CHECKING_LOCKS].lock();
         if let Some(known) = self.known(&finality.headers) {
             return Ok(known);
         }

@@ -1,10 +1,11 @@
 //! Following the chain, block by block, with no gaps.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_api::{BlockReply, Span};
-use switchyard_types::Height;
+use switchyard_types::{Height, ValidatorId};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
@@ -20,6 +21,9 @@ const REOPEN_PAUSE: Duration = Duration::from_millis(100);
 pub struct Follower {
     client: Client,
     next_height: Height,
+    until: Option<Height>,
+    /// Asked first, and then never preferred again.
+    prefer: Option<ValidatorId>,
     source: Option<Source>,
 }
 
@@ -28,7 +32,25 @@ type Source = (Arc<Link>, Streaming<BlockReply>);
 impl Client {
     /// Follows from block `from`, or from block 1 if that is 0.
     pub fn follow(&self, from: Height) -> Follower {
-        Follower { client: self.clone(), next_height: from.max(Height(1)), source: None }
+        let next_height = from.max(Height(1));
+        Follower { client: self.clone(), next_height, until: None, prefer: None, source: None }
+    }
+
+    /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
+    pub async fn blocks(
+        &self,
+        heights: RangeInclusive<Height>,
+        prefer: ValidatorId,
+    ) -> Result<Vec<FinalBlock>, Error> {
+        let (from, until) = heights.into_inner();
+        let mut follower = Follower { until: Some(until), prefer: Some(prefer), ..self.follow(from) };
+        let mut blocks = Vec::new();
+        while follower.next_height <= until {
+            let height = follower.next_height;
+            let unserved = |_| Error::Unavailable { detail: format!("no validator serves block {height}") };
+            blocks.push(timeout(self.timeout, follower.next()).await.map_err(unserved)??);
+        }
+        Ok(blocks)
     }
 }
 
@@ -66,14 +88,14 @@ impl Follower {
     }
 
     /// Tries the stream of a validator picked at random. None if it stays quiet.
-    async fn open(&self) -> Result<Option<(Source, FinalBlock)>, Error> {
-        let height = self.next_height;
+    async fn open(&mut self) -> Result<Option<(Source, FinalBlock)>, Error> {
+        let (height, until_height) = (self.next_height, self.until.map(|until| until.0));
+        let first = self.prefer.take().unwrap_or_else(|| self.client.any_validator());
         let open = |link: Arc<Link>| async move {
-            let blocks =
-                link.api.clone().follow_blocks(Span { from_height: height.0, until_height: None }).await?;
+            let blocks = link.api.clone().follow_blocks(Span { from_height: height.0, until_height }).await?;
             Ok((link, blocks.into_inner()))
         };
-        let mut source = self.client.read(Some(self.client.any_validator()), open).await?;
+        let mut source = self.client.read(Some(first), open).await?;
         match timeout(SILENCE_MAX, receive(&mut source, height)).await {
             Ok(Ok(block)) => Ok(Some((source, block))),
             Err(_) => Ok(None),

@@ -91,8 +91,8 @@ impl Bench {
         Ok(Self { client: client.clone(), plan, checker, signed, start: instant_of(start), progress })
     }
 
-    /// Sends the load, shows each answer to `observe`, and then checks them all.
-    pub async fn run(self, observe: impl Fn(&Answer) + Send + Sync + 'static) -> Tally {
+    /// Sends the load, and shows each answer to `observe`.
+    pub async fn send(self, observe: impl Fn(&Answer) + Send + Sync + 'static) -> Sent {
         let Self { client, plan, mut checker, signed, start, progress } = self;
         let shared = progress.clone();
         let record = move |answer: Answer| {
@@ -111,6 +111,23 @@ impl Bench {
             never = checker.follow(), if plan.replay_live => never,
         }
         let Progress { mut tally, cited } = std::mem::take(&mut *progress.lock());
+        tally.findings.unchecked = Some("the run ended before its answers were checked".into());
+        Sent { tally, cited, checker }
+    }
+}
+
+/// A run whose load is over.
+pub struct Sent {
+    /// Complete but for the check, which it says is unfinished.
+    pub tally: Tally,
+    cited: Cited,
+    checker: Checker,
+}
+
+impl Sent {
+    pub async fn check(self) -> Tally {
+        let Self { mut tally, cited, checker } = self;
+        tally.findings.unchecked = None;
         tally.findings.merge(checker.finish(cited).await);
         tally
     }

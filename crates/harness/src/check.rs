@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use switchyard_client::{Client, Confirmation, Error, Proofs};
+use switchyard_client::{Client, Confirmation, Error, FinalBlock, Proofs};
 use switchyard_types::*;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +23,8 @@ const SAMPLE_ACCOUNTS: usize = 1_000;
 /// A validator that takes longer is left out of the comparison.
 const COMPARISON_PATIENCE: Duration = Duration::from_secs(3);
 const CLOSING_PATIENCE: Duration = Duration::from_secs(20);
+/// A validator that stops answering in the middle of the check holds it up for this long at most.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -86,7 +88,11 @@ pub struct Checker {
 impl Checker {
     /// Reads every account as it stands now. Call it before anything is sent.
     pub async fn open(client: &Client, test: TestNetwork) -> Result<Self, Error> {
-        let near = Nearby::find(client).await?;
+        crate::on_every_core(Self::read_opening(client.clone(), test)).await
+    }
+
+    async fn read_opening(client: Client, test: TestNetwork) -> Result<Self, Error> {
+        let near = Nearby::find(&client).await?;
         let height = near.height;
         let (header, accounts) = if height == Height(0) {
             let opening = Holding { balance: test.opening_balance, frozen: false };
@@ -100,7 +106,7 @@ impl Checker {
             findings.wrong(format!("the balances at height {height} add up to {money}, unlike the genesis"));
         }
         Ok(Self {
-            client: client.clone(),
+            client: client.with_timeout(READ_PATIENCE),
             replay: Replay::new(header, accounts),
             hashes: BTreeMap::new(),
             findings,
@@ -109,18 +115,24 @@ impl Checker {
 
     /// Replays blocks as they come, for networks that prune them. It never ends, and may be cancelled.
     pub async fn follow(&mut self) -> ! {
+        let mut blocks = self.client.follow(self.replay.newest.height.next());
         loop {
-            let client = self.client.clone();
-            // `finish` takes up whatever is missed here, and reports a failure that lasts.
-            let _ = self.replay_to(&client, Height(u64::MAX)).await;
-            sleep(RETRY_PAUSE).await;
+            match blocks.next().await {
+                Ok(block) => self.apply(&block),
+                // `finish` takes up whatever is missed here, and reports a failure that lasts.
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
         }
     }
 
     /// Keeps trying for a while, since validators may be failing or restarting.
-    pub async fn finish(mut self, cited: Cited) -> Findings {
+    pub async fn finish(self, cited: Cited) -> Findings {
+        crate::on_every_core(self.persist(cited)).await
+    }
+
+    async fn persist(mut self, cited: Cited) -> Findings {
         let mut give_up_at = None;
-        while let Err(error) = self.close(&cited, give_up_at.is_some()).await {
+        while let Err(error) = self.close(&cited).await {
             if let Error::Wrong { detail } = &error {
                 self.findings.wrong(detail.clone());
             }
@@ -134,11 +146,9 @@ impl Checker {
         self.findings
     }
 
-    /// Takes the blocks from the nearest validator, or `again` from whichever holds them.
-    async fn close(&mut self, cited: &Cited, again: bool) -> Result<(), Error> {
+    async fn close(&mut self, cited: &Cited) -> Result<(), Error> {
         let first = Nearby::find(&self.client).await?;
-        let source = if again { self.client.clone() } else { first.nearest().clone() };
-        self.replay_to(&source, first.height).await?;
+        first.blocks(self.replay.newest.height, |block| self.apply(block)).await?;
         // Others may have gone on sending meanwhile, and only recent balances are quick to read.
         let mut near = Nearby::find(&self.client).await?;
         if near.height < cited.newest() {
@@ -148,12 +158,14 @@ impl Checker {
                 cited.newest()
             ));
         }
-        self.replay_to(&source, near.height.max(cited.newest())).await?;
+        near.height = near.height.max(cited.newest());
+        near.blocks(self.replay.newest.height, |block| self.apply(block)).await?;
         near.height = self.replay.newest.height;
         let touched = (0..).map(AccountId).zip(&self.replay.touched).filter(|(_, touched)| **touched);
         let touched: Vec<_> = touched.map(|(account, _)| account).collect();
-        self.compare_balances(&touched, &holdings(near.accounts(&touched).await?));
-        self.compare_validators(&touched[..touched.len().min(SAMPLE_ACCOUNTS)]).await;
+        let sample = &touched[..touched.len().min(SAMPLE_ACCOUNTS)];
+        let (balances, ()) = tokio::join!(near.accounts(&touched), self.compare_validators(sample));
+        self.compare_balances(&touched, &holdings(balances?));
         for (height, _) in cited.blocks.iter().filter(|(height, hash)| self.hashes.get(height) != Some(hash))
         {
             self.findings
@@ -162,16 +174,11 @@ impl Checker {
         Ok(())
     }
 
-    async fn replay_to(&mut self, source: &Client, height: Height) -> Result<(), Error> {
-        let mut blocks = source.follow(self.replay.newest.height.next());
-        while self.replay.newest.height < height {
-            let block = blocks.next().await?.block;
-            self.replay.apply(&block).into_iter().for_each(|fault| self.findings.wrong(fault.to_string()));
-            self.hashes.insert(block.header.height, block.header.hash());
-            self.findings.blocks += 1;
-            self.findings.largest_block = self.findings.largest_block.max(block.header.transfers);
-        }
-        Ok(())
+    fn apply(&mut self, FinalBlock { block, hash, .. }: &FinalBlock) {
+        self.replay.apply(block).into_iter().for_each(|fault| self.findings.wrong(fault.to_string()));
+        self.hashes.insert(block.header.height, *hash);
+        self.findings.blocks += 1;
+        self.findings.largest_block = self.findings.largest_block.max(block.header.transfers);
     }
 
     fn compare_balances(&mut self, accounts: &[AccountId], found: &[Holding]) {
@@ -195,6 +202,7 @@ impl Checker {
                 Ok::<_, Error>((validator, header, holdings(read.accounts)))
             })
         };
+        self.findings.validators_compared = 0;
         let asked: JoinSet<_> = self.client.network().committee().validators().map(ask).collect();
         for answer in asked.join_all().await.into_iter().flatten() {
             match answer {

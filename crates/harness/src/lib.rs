@@ -29,6 +29,16 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// Runs `work`, and the tasks that it spawns, on threads of their own. The caller's are sized for sending.
+async fn on_every_core<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    let (done, result) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Runtime::new().expect("the system has threads to spare");
+        done.send(runtime.block_on(work)).ok();
+    });
+    result.await.expect("the work does not panic")
+}
+
 /// The member that holds `account` on a test network, or would if it existed.
 pub fn holder(committee: Committee, account: AccountId) -> ValidatorId {
     ValidatorId((account.0 as usize % committee.size()) as u16)

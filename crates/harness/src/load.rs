@@ -25,6 +25,7 @@ pub enum Routing {
 /// How one submission ended. Times count from the start of the run.
 pub struct Answer {
     pub submission: Submission,
+    pub forged: bool,
     /// Its place in a trace.
     pub row: usize,
     /// The member that holds the payer.
@@ -80,7 +81,7 @@ pub async fn drive(
     let committee = client.network().committee();
     let mut turn = 0;
     while let Some(slice) = schedule.next().await {
-        for Signed { due, row, submission } in slice {
+        for Signed { due, row, submission, forged } in slice {
             if start + due > Instant::now() {
                 tokio::time::sleep_until(start + due).await;
             }
@@ -98,7 +99,7 @@ pub async fn drive(
                     Ok(_) => client.submit(&submission, Some(first)).await.map_err(Some),
                     Err(_) => Err(None),
                 };
-                record(Answer { submission, row, member, due, sent, ended: start.elapsed(), result });
+                record(Answer { submission, forged, row, member, due, sent, ended: start.elapsed(), result });
             });
         }
         // A sender that has fallen behind never sleeps, and would starve the tasks on its thread.

@@ -1,19 +1,23 @@
-//! Reads of very many accounts. Each validator limits its reads, so they are shared out among several.
+//! Reads of very many accounts or blocks. Each validator limits its reads, so they are shared out among several.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use switchyard_client::{Cause, Client, Error, Proofs};
+use switchyard_client::{Cause, Client, Error, FinalBlock, Proofs};
 use switchyard_types::*;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, timeout_at};
 
 /// How much later than the first a validator may answer and still count as near.
 const GRACE: Duration = Duration::from_millis(50);
+/// Blocks are fetched and checked in runs of this length, so many runs at once.
+const RUN_BLOCKS: u64 = 64;
+const RUNS_AT_ONCE: usize = 12;
 
 /// The validators that were quickest to answer a read of the latest state. Their word is not proved.
 pub(crate) struct Nearby {
-    /// Each asks one validator. The quickest comes first.
-    clients: Vec<Client>,
+    client: Client,
+    validators: Vec<ValidatorId>,
     /// The lowest that they gave, at which accounts are read.
     pub height: Height,
 }
@@ -22,38 +26,52 @@ impl Nearby {
     pub async fn find(client: &Client) -> Result<Self, Error> {
         let ask = |validator| {
             let client = client.only(validator);
-            async move { client.accounts(&[], None, Proofs::Checked).await.map(|read| (client, read.height)) }
+            async move { client.accounts(&[], None, Proofs::Checked).await.map(|read| (validator, read.height)) }
         };
         let mut asked: JoinSet<_> = client.network().committee().validators().map(ask).collect();
         let mut near = loop {
             match asked.join_next().await.expect("a network has a validator").expect("a read does not panic")
             {
-                Ok((client, height)) => break Self { clients: vec![client], height },
+                Ok((first, height)) => {
+                    break Self { client: client.clone(), validators: vec![first], height };
+                }
                 Err(error) if asked.is_empty() => return Err(error),
                 Err(_) => {}
             }
         };
         let deadline = Instant::now() + GRACE;
         while let Ok(Some(answer)) = timeout_at(deadline, asked.join_next()).await {
-            if let Ok(Ok((client, height))) = answer {
-                near.clients.push(client);
+            if let Ok(Ok((validator, height))) = answer {
+                near.validators.push(validator);
                 near.height = near.height.min(height);
             }
         }
         Ok(near)
     }
 
-    pub fn nearest(&self) -> &Client {
-        &self.clients[0]
+    /// Shows `visit` the blocks after `known` and up to [`Self::height`], in order.
+    pub async fn blocks(&self, known: Height, mut visit: impl FnMut(&FinalBlock)) -> Result<(), Error> {
+        let fetch = |(first, &validator): (u64, &ValidatorId)| {
+            let (client, last) = (self.client.clone(), self.height.min(Height(first + RUN_BLOCKS - 1)));
+            tokio::spawn(async move { client.blocks(Height(first)..=last, validator).await })
+        };
+        let firsts = (known.0 + 1..=self.height.0).step_by(RUN_BLOCKS as usize);
+        let mut unasked = firsts.zip(self.validators.iter().cycle());
+        let mut asked = VecDeque::<JoinHandle<_>>::new();
+        loop {
+            asked.extend(unasked.by_ref().take(RUNS_AT_ONCE - asked.len()).map(fetch));
+            let Some(run) = asked.pop_front() else { return Ok(()) };
+            run.await.expect("a read does not panic")?.iter().for_each(&mut visit);
+        }
     }
 
     pub async fn accounts(&self, accounts: &[AccountId]) -> Result<Vec<Account>, Error> {
-        let read = |(client, share): (&Client, &[AccountId])| {
-            let (client, share, height) = (client.clone(), share.to_vec(), self.height);
+        let read = |(&validator, share): (&ValidatorId, &[AccountId])| {
+            let (client, share, height) = (self.client.only(validator), share.to_vec(), self.height);
             tokio::spawn(async move { client.accounts(&share, Some(height), Proofs::Skipped).await })
         };
-        let shares = accounts.chunks(accounts.len().div_ceil(self.clients.len()).max(1));
-        let reads: Vec<_> = self.clients.iter().zip(shares).map(read).collect();
+        let shares = accounts.chunks(accounts.len().div_ceil(self.validators.len()).max(1));
+        let reads: Vec<_> = self.validators.iter().zip(shares).map(read).collect();
         let mut all = Vec::with_capacity(accounts.len());
         for read in reads {
             all.extend(read.await.expect("a read does not panic")?.accounts);

@@ -18,6 +18,8 @@ pub struct Planned {
     pub row: usize,
     /// All from one account.
     pub transfers: Vec<Transfer>,
+    /// It gets a bad signature, and must be refused.
+    pub forged: bool,
 }
 
 pub trait Schedule: Send + Sync {

@@ -18,6 +18,7 @@ pub struct Signed {
     pub due: Duration,
     pub row: usize,
     pub submission: Submission,
+    pub forged: bool,
 }
 
 /// Signs for any account of a test network.
@@ -43,11 +44,12 @@ impl Signer {
         let content = Content { id, name: None, action: Action::Transfers(planned.transfers) };
         let derive = || self.test.key(TestKey::Account(payer));
         let slot = &self.keys[payer.0 as usize % self.keys.len()];
+        let network = if planned.forged { &Digest::ZERO } else { &self.network };
         let submission = match &**slot.get_or_init(|| Box::new((payer, derive()))) {
-            (owner, key) if *owner == payer => Submission::sign(&self.network, key, content),
-            _ => Submission::sign(&self.network, &derive(), content),
+            (owner, key) if *owner == payer => Submission::sign(network, key, content),
+            _ => Submission::sign(network, &derive(), content),
         };
-        Signed { due: planned.due, row: planned.row, submission }
+        Signed { due: planned.due, row: planned.row, submission, forged: planned.forged }
     }
 
     /// Signs a sample, to size the signing ahead.

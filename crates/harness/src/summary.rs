@@ -1,5 +1,6 @@
 //! The figures that a run reports.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 
@@ -25,6 +26,9 @@ pub struct Summary {
     pub max_ms: f64,
     pub worst_member: Option<ValidatorId>,
     pub worst_member_p99_ms: f64,
+    pub p99_ms_by_member: BTreeMap<ValidatorId, f64>,
+    /// From the start, the warm-up included. Zero where nothing was due.
+    pub p99_ms_by_second: Vec<f64>,
     pub longest_gap_ms: usize,
     pub send_delay_p99_ms: f64,
     pub sent: u64,
@@ -32,6 +36,7 @@ pub struct Summary {
     pub declined: u64,
     pub refused: u64,
     pub unanswered: u64,
+    pub forged: u64,
     pub wrong: u64,
     /// Whether the replay and the comparisons ran to their end.
     pub checked: bool,
@@ -50,9 +55,10 @@ impl Summary {
         let mut all = Waits::default();
         tally.waits.values().for_each(|waits| all.merge(waits));
         let member_p99s = tally.waits.iter().map(|(member, waits)| (*member, waits.quantile_ms(0.99)));
-        let worst = member_p99s.max_by(|a, b| a.1.total_cmp(&b.1));
+        let worst = member_p99s.clone().max_by(|a, b| a.1.total_cmp(&b.1));
         let seconds = (tally.run.window.end - tally.run.window.start).as_secs_f64();
         let if_any = |waits: &Waits, quantile| (waits.count() > 0).then(|| waits.quantile_ms(quantile));
+        let p99_in = |second| tally.seconds.get(&second).map_or(0.0, |waits| waits.quantile_ms(0.99));
         let findings = &tally.findings;
         Self {
             seed: tally.run.seed,
@@ -67,6 +73,8 @@ impl Summary {
             max_ms: all.quantile_ms(1.0),
             worst_member: worst.map(|worst| worst.0),
             worst_member_p99_ms: worst.map_or(0.0, |worst| worst.1),
+            p99_ms_by_member: member_p99s.collect(),
+            p99_ms_by_second: (0..tally.run.window.end.as_secs_f64().ceil() as u64).map(p99_in).collect(),
             longest_gap_ms: tally.longest_gap_ms(),
             send_delay_p99_ms: tally.send_delays.quantile_ms(0.99),
             sent: tally.sent,
@@ -74,6 +82,7 @@ impl Summary {
             declined: tally.declined,
             refused: tally.refused,
             unanswered: tally.unanswered,
+            forged: tally.forged,
             wrong: findings.wrong,
             checked: findings.unchecked.is_none(),
             blocks: findings.blocks,
@@ -116,6 +125,9 @@ impl fmt::Display for Summary {
                 Wait(self.worst_member_p99_ms)
             )?;
         }
+        if let Some((p99, second)) = self.p99_ms_by_second.iter().zip(0..).max_by(|a, b| a.0.total_cmp(b.0)) {
+            writeln!(f, "           p99 {} in second {second} from the start, the worst", Wait(*p99))?;
+        }
         writeln!(f, "gap        {} ms at most between receipts", self.longest_gap_ms)?;
         if let Some((p50, p99)) = self.read_p50_ms.zip(self.read_p99_ms) {
             writeln!(f, "reads      {}: p50 {}, p99 {}", self.reads, Wait(p50), Wait(p99))?;
@@ -140,4 +152,15 @@ pub fn write_timeline(path: &Path, tally: &Tally) -> Result<(), FileError> {
         (at_ms, moment.receipts, moment.waits.count(), quantile(0.5), quantile(0.99), quantile(1.0))
     });
     crate::trace::write_csv(path, &["at_ms", "receipts", "due", "p50_ms", "p99_ms", "max_ms"], rows)
+}
+
+/// A row for each member and each second in which transfers of its were due.
+pub fn write_tails(path: &Path, tally: &Tally) -> Result<(), FileError> {
+    let rows = tally.members_seconds.iter().flat_map(|(member, seconds)| {
+        seconds.iter().map(move |(second, waits)| {
+            let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| waits.quantile_ms(quantile));
+            (member, second, waits.count(), p50, p99, max)
+        })
+    });
+    crate::trace::write_csv(path, &["member", "second", "due", "p50_ms", "p99_ms", "max_ms"], rows)
 }

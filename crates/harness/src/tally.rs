@@ -25,10 +25,16 @@ pub struct Tally {
     pub declined: u64,
     pub refused: u64,
     pub unanswered: u64,
+    /// Sent with a bad signature. They are in no other count, and have no waits.
+    pub forged: u64,
     /// The first reason that the client gave for each way to end without a receipt.
     pub reasons: Vec<String>,
     pub receipts_in_window: u64,
     pub waits: BTreeMap<ValidatorId, Waits>,
+    /// The waits again, by the second of the run in which they were due, the warm-up included.
+    pub seconds: BTreeMap<u64, Waits>,
+    /// The same for each member. Kept only with a timeline.
+    pub members_seconds: BTreeMap<ValidatorId, BTreeMap<u64, Waits>>,
     /// How late submissions left this process, which is part of their waits.
     pub send_delays: Waits,
     /// One bit for each millisecond of the window, set if a receipt arrived in it.
@@ -76,6 +82,13 @@ impl Tally {
 
     pub fn record(&mut self, answer: &Answer) {
         let transfers = answer.submission.content.weight() as u64;
+        if answer.forged {
+            if answer.result.is_ok() {
+                self.findings
+                    .wrong(format!("{} has a bad signature and a receipt", answer.submission.content.id));
+            }
+            return self.forged += transfers;
+        }
         self.sent += transfers;
         match &answer.result {
             Ok(receipt) => self.record_receipt(answer.ended, receipt.outcomes()),
@@ -89,8 +102,12 @@ impl Tally {
             self.waits.entry(answer.member).or_default().record(wait, transfers);
             self.send_delays.record(Some(answer.sent.saturating_sub(answer.due)), 1);
         }
+        let second = answer.due.as_secs();
+        self.seconds.entry(second).or_default().record(wait, transfers);
         if let Some(moment) = self.moment(answer.due) {
             moment.waits.record(wait, transfers);
+            let seconds = self.members_seconds.entry(answer.member).or_default();
+            seconds.entry(second).or_default().record(wait, transfers);
         }
     }
 
@@ -151,11 +168,17 @@ impl Tally {
         self.declined += other.declined;
         self.refused += other.refused;
         self.unanswered += other.unanswered;
+        self.forged += other.forged;
         if self.reasons.is_empty() {
             self.reasons = other.reasons;
         }
         self.receipts_in_window += other.receipts_in_window;
         self.waits.extend(other.waits);
+        other
+            .seconds
+            .iter()
+            .for_each(|(second, waits)| self.seconds.entry(*second).or_default().merge(waits));
+        self.members_seconds.extend(other.members_seconds);
         self.send_delays.merge(&other.send_delays);
         self.arrivals.iter_mut().zip(other.arrivals).for_each(|(ours, theirs)| *ours |= theirs);
         self.timeline.resize_with(self.timeline.len().max(other.timeline.len()), Moment::default);

@@ -29,6 +29,19 @@ pub struct Shape {
     /// The share of transfers that pay the busiest account, and of its member's that it pays.
     pub hot_share: f64,
     pub bursts: Option<Bursts>,
+    pub mishaps: Mishaps,
+}
+
+/// Shares of the submissions.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mishaps {
+    /// Sent a second time, `retry_after` later.
+    pub retried: f64,
+    pub retry_after: Duration,
+    /// For more than any account holds, which the ledger declines.
+    pub overdrawn: f64,
+    /// With a bad signature, which the validators refuse.
+    pub forged: f64,
 }
 
 /// The rate is `factor` times as high for the last `length` of each `period`.
@@ -49,6 +62,7 @@ impl Shape {
             dominant_share: None,
             hot_share: 0.0,
             bursts: None,
+            mishaps: Mishaps::default(),
         }
     }
 
@@ -154,8 +168,25 @@ impl Schedule for Workload {
         self.shape.duration
     }
 
-    /// Poisson arrivals have no memory, so each slice can be drawn on its own.
     fn slice(&self, index: u32) -> Vec<Planned> {
+        let Mishaps { retried, retry_after, .. } = self.shape.mishaps;
+        let mut planned = self.first_attempts(index);
+        let lag = retry_after.div_duration_f64(SLICE).round() as u32;
+        if let Some(earlier) = index.checked_sub(lag).filter(|_| retried > 0.0) {
+            // A serial is a random number.
+            let chosen = |first: &Planned| first.serial as f64 <= retried * u64::MAX as f64;
+            let retry = |first: Planned| Planned { due: first.due + SLICE * lag, ..first };
+            let retries = self.first_attempts(earlier).into_iter().filter(chosen).map(retry);
+            planned.extend(retries.filter(|retry| retry.due < self.shape.duration));
+            planned.sort_by_key(|planned| planned.due);
+        }
+        planned
+    }
+}
+
+impl Workload {
+    /// Poisson arrivals have no memory, so each slice can be drawn on its own.
+    fn first_attempts(&self, index: u32) -> Vec<Planned> {
         let (start, end) = (SLICE * index, (SLICE * (index + 1)).min(self.shape.duration));
         let count = self.shape.transfers_per_signature;
         let gaps = Exp::new(self.shape.rate_at(start) * self.share() / count as f64)
@@ -168,8 +199,13 @@ impl Schedule for Workload {
                 return planned;
             }
             let (due, from) = (Duration::from_secs_f64(time), self.payer(&mut rng));
-            let transfers = (0..count).map(|_| self.transfer(from, &mut rng)).collect();
-            planned.push(Planned { due, first_due: due, serial: rng.random(), row: 0, transfers });
+            let mut transfers: Vec<_> = (0..count).map(|_| self.transfer(from, &mut rng)).collect();
+            let mut befalls = |share| share > 0.0 && rng.random_bool(share);
+            if befalls(self.shape.mishaps.overdrawn) {
+                transfers.iter_mut().for_each(|transfer| transfer.amount = u64::MAX);
+            }
+            let forged = befalls(self.shape.mishaps.forged);
+            planned.push(Planned { due, first_due: due, serial: rng.random(), row: 0, transfers, forged });
         }
     }
 }

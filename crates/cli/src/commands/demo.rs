@@ -104,7 +104,7 @@ impl Demo {
         say(format!("Sending {rate} signed transfers a second, and checking every receipt."));
         let start = bench.start;
         tokio::spawn(show_progress(bench.progress.clone(), start));
-        let load = async { Ok(bench.run(|_| {}).await) };
+        let load = async { Ok(bench.send(|_| {}).await.check().await) };
         let (tally, (killed, switch_height)) = tokio::try_join!(load, self.disturb(start))?;
         let receipt_signatures = self.check_a_receipt_offline().await?;
         say("Auditing: executing the whole chain again, and comparing the validators.");

@@ -11,10 +11,12 @@ fn every_option_at_once_checks_out_on_a_network_that_has_been_used() {
     assert!(number(&first["settled"]) > 0 && number(&first["declined"]) > 0, "{first}");
 
     let options = "--per-signature 10 --dominant-member 0.5 --hot-account 0.3 --burst 3 --burst-period 0.5 \
-                   --reads 50 --file-lines 4500 --spread --replay-live --timeline timeline.csv";
+                   --reads 50 --file-lines 4500 --spread --replay-live \
+                   --retries 0.3 --retry-after 0.2 --overdrafts 0.1 --bad-signatures 0.2 --timeline timeline.csv";
     let second = net.folder.run(&format!("bench --rate 500 --seconds 1 {options}")).done();
     assert_eq!((&second["wrong"], &second["largest_block"]), (&json!(0), &json!(2000)));
     assert!(number(&second["reads"]) > 0 && second["file_clear_ms"].is_number(), "{second}");
+    assert!(number(&second["forged"]) > 0, "{second}");
     let timeline = net.folder.read("timeline.csv");
     let receipts = timeline.lines().skip(1).map(|row| row.split(',').nth(1).unwrap().parse::<u64>().unwrap());
     assert_eq!(receipts.sum::<u64>(), number(&second["sent"]));
@@ -39,10 +41,29 @@ fn the_results_of_two_machines_merge() {
         net.folder.spawn(&format!("bench --rate 400 --seconds 1 {options}"))
     };
     let sent = [share("0,3"), share("1-2")].map(|bench| number(&Ran::of(bench).done()["sent"]));
-    let merged = net.folder.run("bench merge 0,3.json 1-2.json").done();
+    let merged = net.folder.run("bench merge 0,3.json 1-2.json --tails tails.csv").done();
     assert_eq!((number(&merged["settled"]), &merged["members"]), (sent[0] + sent[1], &json!(4)));
+    assert!(merged["p99_ms_by_member"]["3"].is_number() && merged["p99_ms_by_second"][1].is_number());
+    let tails = net.folder.read("tails.csv");
+    let due = tails.lines().skip(1).map(|row| row.split(',').nth(2).unwrap().parse::<u64>().unwrap());
+    assert_eq!(due.sum::<u64>(), sent[0] + sent[1]);
     assert_eq!(net.folder.run("audit").done()["transfers"], merged["settled"]);
     net.folder.run("bench merge 1-2.json 1-2.json").fails(2, "member 1 is in two");
+}
+
+#[test]
+fn the_record_is_saved_although_the_check_reaches_nobody() {
+    let Net { processes, folder } = &mut Net::start(1 << 40);
+    let mut bench = folder.spawn("bench --rate 300 --seconds 3 --timeout 1 --save run.json");
+    folder.await_status(|status| number(&status["height"]) > 5);
+    (0..4).for_each(|validator| processes.kill(ValidatorId(validator)));
+    while !folder.read("run.json").ends_with("}}") {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    assert!(bench.try_wait().unwrap().is_none(), "the check still tries");
+    bench.kill().and_then(|()| bench.wait()).unwrap();
+    let saved = folder.run("bench merge run.json").json;
+    assert!(number(&saved["settled"]) > 0 && saved["checked"] == false, "{saved}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::value_parser;
-use switchyard_harness::workload::{Bursts, Shape};
+use switchyard_harness::workload::{Bursts, Mishaps, Shape};
 use switchyard_types::limits::{SUBMISSION_TRANSFERS_MAX, VALIDATORS_MAX};
 use switchyard_types::*;
 
@@ -92,6 +92,18 @@ pub struct WorkloadOptions {
     /// The time from one burst's start to the next
     #[arg(long, value_name = "SECONDS", default_value_t = 2.0, value_parser = within(0.01..=1e6))]
     burst_period: f64,
+    /// The share of submissions that are sent a second time
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0..=1.0))]
+    retries: f64,
+    /// How long after the first time
+    #[arg(long, value_name = "SECONDS", default_value_t = 1.0, value_parser = within(0.0..=1e6))]
+    retry_after: f64,
+    /// The share of submissions that the ledger must decline for insufficient funds
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0..=1.0))]
+    overdrafts: f64,
+    /// The share of submissions that validators must refuse for a bad signature
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = within(0.0..=1.0))]
+    bad_signatures: f64,
     /// Also read this many latest balances a second
     #[arg(long, value_name = "RATE", default_value_t = 0.0, value_parser = within(0.0..=1e6))]
     pub reads: f64,
@@ -134,6 +146,15 @@ pub struct ResultFiles {
     /// Write the receipts and the waits of each 100 ms
     #[arg(long, value_name = "CSV")]
     pub timeline: Option<PathBuf>,
+    /// Write the waits of each member in each second
+    #[arg(long, value_name = "CSV")]
+    pub tails: Option<PathBuf>,
+}
+
+impl ResultFiles {
+    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.save, &self.timeline, &self.tails].into_iter().flatten()
+    }
 }
 
 impl WorkloadOptions {
@@ -155,6 +176,12 @@ impl WorkloadOptions {
             dominant_share: self.dominant_member,
             hot_share: self.hot_account,
             bursts: self.burst.map(|factor| Bursts { factor, length, period }),
+            mishaps: Mishaps {
+                retried: self.retries,
+                retry_after: Duration::from_secs_f64(self.retry_after),
+                overdrawn: self.overdrafts,
+                forged: self.bad_signatures,
+            },
         }
     }
 }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use switchyard_client::{Client, Error, Network, Options, now};
-use switchyard_harness::bench::{Bench, Plan, Progress};
+use switchyard_harness::bench::{Bench, Plan, Progress, Sent};
 use switchyard_harness::extras::Extras;
 use switchyard_harness::load::{Answer, Routing};
-use switchyard_harness::summary::{Summary, write_timeline};
+use switchyard_harness::summary::{Summary, write_tails, write_timeline};
 use switchyard_harness::tally::Tally;
 use switchyard_harness::trace::{self, Trace};
 use switchyard_harness::workload::Workload;
@@ -26,24 +26,26 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// Starts a runtime of its own, sized to the load.
 pub fn run(args: Args) -> Result<Report, Failure> {
     let net = match (&args.action, &args.net) {
-        (Some(Action::Merge { saved, files }), _) => return report(&merge(saved)?, files),
+        (Some(Action::Merge { saved, files }), _) => {
+            let tally = merge(saved)?;
+            return write_results(&tally, files).map(|()| report(&tally));
+        }
         (None, net) => net.as_ref().ok_or_else(|| Failure::input("usage", "bench needs --net DIR"))?,
     };
     let network = Network::load(&net.net)?;
     let (plan, trace, threads) = plan(&args, &network)?;
     // A path that cannot be written must not cost a whole run.
-    let outputs = [&args.files.save, &args.files.timeline, &args.trace.outcomes, &args.trace.balances];
-    for path in outputs.into_iter().flatten() {
+    for path in args.files.paths().chain(&args.trace.outcomes).chain(&args.trace.balances) {
         std::fs::write(path, "").map_err(|error| Failure::file(path, error))?;
     }
     let tally = super::block_on_threads(args.threads.map_or(threads, usize::from), async {
         let client = Client::new(network, Options { only: net.validator, timeout: net.timeout })?;
         match trace {
             Some(trace) => replay_trace(&client, plan, trace, &args).await,
-            None => measure(&client, plan, |_| {}).await,
+            None => check(measure(&client, plan, |_| {}).await?, &args.files).await,
         }
     })?;
-    report(&tally, &args.files)
+    Ok(report(&tally))
 }
 
 /// Also returns the trace, if there is one, and how many threads the load takes.
@@ -57,8 +59,8 @@ fn plan(args: &Args, network: &Network) -> Result<(Plan, Option<Arc<Trace>>, usi
         let shape = args.workload.shape(args.sharing.start_at);
         let workload = Arc::new(Workload::new(shape.clone(), committee, test.accounts, members));
         let (reads_per_s, file_lines) = (args.workload.reads, args.workload.file_lines as usize);
-        let threads =
-            threads_for((shape.rate + reads_per_s) * workload.share(), shape.transfers_per_signature);
+        let rate = shape.rate * (1.0 + shape.mishaps.retried) + reads_per_s;
+        let threads = threads_for(rate * workload.share(), shape.transfers_per_signature);
         let extras = Some(Extras { workload: workload.clone(), reads_per_s, file_lines });
         let (warm_up, seed) = (args.workload.warm_up(), shape.seed);
         (Plan { warm_up, seed, extras, ..Plan::new(test, committee, workload) }, None, threads)
@@ -71,7 +73,7 @@ fn plan(args: &Args, network: &Network) -> Result<(Plan, Option<Arc<Trace>>, usi
         return Err(Failure::input("usage", format!("--start-at passed {:.1?} ago", now() - start)));
     }
     plan.members = members;
-    plan.with_timeline = args.files.timeline.is_some() || args.files.save.is_some();
+    plan.with_timeline = args.files.paths().next().is_some();
     plan.replay_live = args.replay_live;
     Ok((plan, trace, threads))
 }
@@ -80,14 +82,23 @@ async fn measure(
     client: &Client,
     plan: Plan,
     observe: impl Fn(&Answer) + Send + Sync + 'static,
-) -> Result<Tally, Failure> {
+) -> Result<Sent, Failure> {
     eprintln!("reading the opening balances and signing ahead");
     let duration = plan.schedule.duration();
     let bench = Bench::prepare(client, plan).await?;
+    eprintln!("ready, {:.1?} before the start", bench.start.saturating_duration_since(Instant::now()));
     let progress = tokio::spawn(show_progress(bench.progress.clone(), bench.start, duration));
-    let tally = bench.run(observe).await;
+    let sent = bench.send(observe).await;
     progress.abort();
-    Ok(tally)
+    Ok(sent)
+}
+
+/// The results are written first too, so that a check that is slow or is interrupted loses none.
+async fn check(sent: Sent, files: &ResultFiles) -> Result<Tally, Failure> {
+    write_results(&sent.tally, files)?;
+    eprintln!("checking every answer");
+    let tally = sent.check().await;
+    write_results(&tally, files).map(|()| tally)
 }
 
 async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant, duration: Duration) {
@@ -101,17 +112,16 @@ async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant, duration:
             settled + declined
         );
     }
-    tokio::time::sleep_until(start + duration).await;
-    eprintln!("waiting for the last receipts, then checking every answer");
 }
 
 async fn replay_trace(client: &Client, plan: Plan, trace: Arc<Trace>, args: &Args) -> Result<Tally, Failure> {
     let outcomes = Arc::new(Mutex::new(Vec::new()));
     let (recorded, rows) = (outcomes.clone(), trace.clone());
-    let tally = measure(client, plan, move |answer| recorded.lock().push(rows.outcome(answer))).await?;
+    let sent = measure(client, plan, move |answer| recorded.lock().push(rows.outcome(answer))).await?;
     if let Some(path) = &args.trace.outcomes {
         trace::write_outcomes(path, std::mem::take(&mut outcomes.lock()))?;
     }
+    let tally = check(sent, &args.files).await?;
     if let Some(path) = &args.trace.balances {
         let balances = trace.closing_balances(client, args.sharing.members.is_some()).await;
         let unread =
@@ -134,7 +144,7 @@ fn merge(saved: &[PathBuf]) -> Result<Tally, Failure> {
     Ok(merged)
 }
 
-fn report(tally: &Tally, files: &ResultFiles) -> Result<Report, Failure> {
+fn write_results(tally: &Tally, files: &ResultFiles) -> Result<(), Failure> {
     if let Some(path) = &files.save {
         let json = serde_json::to_vec(tally).expect("a tally is plain data");
         std::fs::write(path, json).map_err(|error| Failure::file(path, error))?;
@@ -142,11 +152,18 @@ fn report(tally: &Tally, files: &ResultFiles) -> Result<Report, Failure> {
     if let Some(path) = &files.timeline {
         write_timeline(path, tally)?;
     }
+    if let Some(path) = &files.tails {
+        write_tails(path, tally)?;
+    }
+    Ok(())
+}
+
+fn report(tally: &Tally) -> Report {
     let summary = Summary::of(tally);
     let exit = match summary {
         Summary { wrong: 1.., .. } | Summary { refused: 1.., .. } => Exit::Refused,
         Summary { unanswered: 1.., .. } | Summary { checked: false, .. } => Exit::Unknown,
         _ => Exit::Done,
     };
-    Ok(Report::new(summary.to_string(), summary).exit(exit))
+    Report::new(summary.to_string(), summary).exit(exit)
 }
