@@ -70,6 +70,10 @@ impl Engine {
         self.core.status(now, self.module.as_ref().map(|module| module.status().round).unwrap_or_default())
     }
 
+    pub fn leader(&self) -> Option<ValidatorId> {
+        self.core.leader
+    }
+
     pub fn epochs(&self) -> &EpochChain {
         &self.core.epochs
     }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
+use switchyard_sim::liars::Starved;
 use switchyard_sim::*;
 use switchyard_types::{Submission, Time, ValidatorId};
 
@@ -14,6 +15,7 @@ const HOTSTUFF_STRIDE: usize = 18;
 const SWITCH_NOTICE_BLOCKS: u64 = 100;
 const WARM_UP: Duration = Duration::from_secs(8);
 const PAYMENT_GAP: Duration = Duration::from_millis(5);
+const SLOW_DELAY: Duration = Duration::from_millis(200);
 const POLL: Duration = Duration::from_millis(1);
 
 #[derive(Parser)]
@@ -39,14 +41,24 @@ enum Fault {
     None,
     Kill,
     Freeze,
-    /// Sends everything but proposals.
+    /// Sends heartbeats and batches, but never proposes, votes or answers.
     Mute,
+    /// Sends everything but proposals.
+    Shy,
     /// Sends proposals 200 ms late.
     Slow,
     /// Proposes no batches.
     Censor,
     /// Sends an empty rival of each proposal to half the validators.
     Equivocate,
+    /// Signs two votes for every slot.
+    VoteTwice,
+    /// Spoils the signature of every vote.
+    Forge,
+    /// Gives its batches only to the leader, and serves none.
+    WithholdFromFollowers,
+    /// Gives its batches to all but the leader, and serves none.
+    WithholdFromLeader,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -87,8 +99,9 @@ fn main() {
         Victims::Stride => (0..16).map(|turn| turn * HOTSTUFF_STRIDE % VALIDATORS).collect(),
         Victims::Half => (0..24).collect(),
     };
-    victims.iter().for_each(|victim| afflict(&mut cluster, *victim, args.fault));
+    victims.iter().for_each(|victim| afflict(&mut cluster, *victim, &victims, args.fault));
     let rest = cluster.others(&victims);
+    let before = cluster.status(rest[0]).expect("it is running").counters;
     load(&mut cluster, &rest, Duration::from_secs(args.after));
     if first_protocol != protocol {
         let order = cluster.switch_order(protocol, SWITCH_NOTICE_BLOCKS);
@@ -99,13 +112,14 @@ fn main() {
     waits.sort();
     let percentile = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_millis();
     println!(
-        "{protocol} {:?} {:?}: p50 {} p99 {} max {} longest gap {} ms, leader {:?}",
+        "{protocol} {:?} {:?}: p50 {} p99 {} max {} longest gap {} ms, {} changes of leader, to {:?}",
         args.fault,
         args.victims,
         percentile(50),
         percentile(99),
         percentile(100),
         gap.as_millis(),
+        cluster.status(rest[0]).expect("it is running").counters.leader_changes - before.leader_changes,
         cluster.leader(),
     );
 }
@@ -122,36 +136,52 @@ fn impose_wan(cluster: &mut Cluster) {
     }
 }
 
-fn afflict(cluster: &mut Cluster, victim: MachineId, fault: Fault) {
+fn afflict(cluster: &mut Cluster, victim: MachineId, victims: &[MachineId], fault: Fault) {
     let everyone = cluster.everyone();
-    let on_proposals = |effect| Rule::one_way(&[victim], &everyone, effect).only(&[Topic::Proposal]);
-    let empty_for = |step| {
-        let deceived = (0..VALIDATORS as u16).step_by(step).map(ValidatorId).collect();
-        liars::equivocator(deceived, |rival| rival.batches.clear())
+    let set = |machines: &[MachineId]| machines.iter().map(|machine| ValidatorId(*machine as u16)).collect();
+    let mut on_proposals = |effect| {
+        cluster.impose(Rule::one_way(&[victim], &everyone, effect).only(&[Topic::Proposal]));
+        liars::truthful()
     };
-    match fault {
-        Fault::None => {}
-        Fault::Kill => cluster.kill(victim),
-        Fault::Freeze => cluster.pause(victim),
-        Fault::Mute => drop(cluster.impose(on_proposals(Effect::Lose))),
-        Fault::Slow => drop(cluster.impose(on_proposals(Effect::Delay(Duration::from_millis(200))))),
-        Fault::Censor => cluster.corrupt(victim, empty_for(1)),
-        Fault::Equivocate => cluster.corrupt(victim, empty_for(2)),
-    }
+    let liar = match fault {
+        Fault::None => return,
+        Fault::Kill => return cluster.kill(victim),
+        Fault::Freeze => return cluster.pause(victim),
+        Fault::Mute => liars::mute(),
+        Fault::Shy => on_proposals(Effect::Lose),
+        Fault::Slow => on_proposals(Effect::Delay(SLOW_DELAY)),
+        Fault::Censor => liars::equivocator(set(&everyone), |rival| rival.batches.clear()),
+        Fault::Equivocate => {
+            let deceived: Vec<_> = (0..VALIDATORS).step_by(2).collect();
+            liars::equivocator(set(&deceived), |rival| rival.batches.clear())
+        }
+        Fault::VoteTwice => liars::double_voter(),
+        Fault::Forge => liars::forger(),
+        Fault::WithholdFromFollowers => liars::withholder(Starved::Followers, set(victims)),
+        Fault::WithholdFromLeader => liars::withholder(Starved::Leader, set(victims)),
+    };
+    cluster.corrupt(victim, liar);
+    cluster.machines[victim].is_ambitious = true;
 }
 
 /// Pays at an even rate for `span`. Returns the wait of each payment, and the longest gap between two
-/// commits. A payment that is still open counts with its wait so far.
+/// commits. A payment that is still open counts with its wait so far. Liars are paid too, so that they have
+/// batches to withhold, but those waits do not count: they end when the client turns elsewhere.
 fn load(cluster: &mut Cluster, payers: &[MachineId], span: Duration) -> (Vec<Duration>, Duration) {
     let mut open: Vec<(Time, MachineId, Submission)> = Vec::new();
     let (mut waits, mut gap) = (Vec::new(), Duration::ZERO);
     let (end, mut next_payment, mut last_commit) = (cluster.now() + span, cluster.now(), cluster.now());
+    let liars = cluster.others(&cluster.honest());
     let mut newest = cluster.newest().height;
     while cluster.now() < end {
         if cluster.now() >= next_payment {
             let (payer, payment) = (cluster.dice.pick(payers), cluster.payment(1));
             cluster.submit(payer, &payment);
             open.push((cluster.now(), payer, payment));
+            if !liars.is_empty() && cluster.dice.below(payers.len()) < liars.len() {
+                let liar = cluster.dice.pick(&liars);
+                cluster.pay(liar);
+            }
             next_payment = next_payment + PAYMENT_GAP;
         }
         cluster.run_for(POLL);

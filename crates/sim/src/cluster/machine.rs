@@ -29,6 +29,8 @@ pub struct Machine {
     pub vouched: bool,
     /// If it is faulty, it takes no notice of any quorum but a certificate, and so leads from too far back.
     pub ignores_locks: bool,
+    /// If it is a liar, it claims to be next to everybody, and hears of nobody who is closer.
+    pub is_ambitious: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,
     /// How many snapshots it has taken from its peers.
@@ -125,6 +127,7 @@ impl Machine {
             disk_hung_until: Time(0),
             vouched: false,
             ignores_locks: false,
+            is_ambitious: false,
             failure: None,
             downloads: 0,
             process: None,

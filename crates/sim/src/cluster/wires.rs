@@ -58,7 +58,8 @@ impl Cluster {
     pub fn pen(&mut self, machine: MachineId) -> Pen<'_> {
         let machine = &self.machines[machine];
         let (epochs, overheard) = (self.witness.chain.epochs(), &self.overheard);
-        Pen { me: machine.validator, key: &machine.key, epochs, overheard, dice: &mut self.dice }
+        let leader = machine.process.as_ref().and_then(|process| process.engine.leader());
+        Pen { me: machine.validator, leader, key: &machine.key, epochs, overheard, dice: &mut self.dice }
     }
 
     /// Whether every validator has left every crash epoch, which trusts them all.
@@ -79,7 +80,10 @@ impl Cluster {
         }
     }
 
-    fn lie(&mut self, machine: MachineId, to: ValidatorId, truth: Message) {
+    fn lie(&mut self, machine: MachineId, to: ValidatorId, mut truth: Message) {
+        if let (true, Message::Heartbeat(heartbeat)) = (self.machines[machine].is_ambitious, &mut truth) {
+            heartbeat.reach_us = 0;
+        }
         let mut liar = self.machines[machine].liar.take().expect("only a liar lies");
         for message in liar(&mut self.pen(machine), to, truth) {
             self.inject(machine, to, &message);
@@ -118,6 +122,9 @@ impl Cluster {
         let ignores_locks = self.machines[liar].ignores_locks && self.may_lie(&message);
         match &mut message {
             Message::Report(report) => report.your_mark = None,
+            Message::Heartbeat(heartbeat) if self.machines[liar].is_ambitious => {
+                heartbeat.reach_us = u32::MAX
+            }
             Message::Note { note, .. } if ignores_locks => note.quorums.clear(),
             Message::Vote { statement, .. } if ignores_locks && statement.slot.kind != SEAL => return None,
             _ => {}

@@ -1,9 +1,11 @@
 //! Validators that run the production engine, but rewrite what it sends and sign the result again.
 
+mod attacks;
 mod equivocator;
 mod mutator;
 mod overheard;
 
+pub use attacks::{Starved, double_voter, forger, mute, truthful, withholder};
 pub use equivocator::equivocator;
 pub use mutator::{garble, mutate, mutator};
 pub use overheard::Overheard;
@@ -18,6 +20,8 @@ pub type Liar = Box<dyn FnMut(&mut Pen, ValidatorId, Message) -> Vec<Message>>;
 /// All that a liar has: its own key, and what anyone could have overheard.
 pub struct Pen<'a> {
     pub me: ValidatorId,
+    /// In the eyes of its engine.
+    pub leader: Option<ValidatorId>,
     pub key: &'a SecretKey,
     pub epochs: &'a EpochChain,
     pub overheard: &'a Overheard,
