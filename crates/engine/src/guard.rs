@@ -63,6 +63,13 @@ impl Guard {
         Some(epoch.sign(self.me, &self.key, statement))
     }
 
+    /// Whether `quorum` holds a vote of this validator's from beyond all that it remembers signing.
+    pub fn has_forgotten(&self, quorum: &Verified<Quorum>) -> bool {
+        let slot = quorum.statement.slot;
+        let highest = self.kinds[usize::from(slot.kind)].signed.keys().next_back();
+        Some(&slot) > highest && quorum.signatures.iter().any(|(signer, _)| *signer == self.me)
+    }
+
     pub fn high_water(&self) -> HighWater {
         self.kinds.iter().filter_map(|kind| kind.signed.values().next_back().copied()).collect()
     }

@@ -75,11 +75,16 @@ impl Recovery {
         self.reports.iter().flatten().filter(|&&reported| reported <= position).count()
     }
 
-    /// A crash epoch has no margin for forgetting, unless the operator vouches for the disk.
+    /// Any quorum that this validator has been in must hold an honest reporter. In a crash epoch it is enough
+    /// that they outnumber those outside a quorum, and only the operator's word makes up for fewer.
     fn reports_needed(&self, now: Time, epoch: &Epoch) -> usize {
-        let has_margin =
-            epoch.config.model == FaultModel::Byzantine && now - self.started >= FULL_QUORUM_WAIT;
-        (epoch.quorum() - usize::from(has_margin || self.vouched)).min(self.reports.len() - 1)
+        let (validators, quorum) = (self.reports.len(), epoch.quorum());
+        let needed = match epoch.config.model {
+            _ if self.vouched => quorum - 1,
+            FaultModel::Crash => validators - quorum + 1,
+            FaultModel::Byzantine => quorum - usize::from(now - self.started >= FULL_QUORUM_WAIT),
+        };
+        needed.min(validators - 1)
     }
 
     pub fn is_complete(&self, now: Time, epoch: &Epoch, position: Position) -> bool {

@@ -86,7 +86,7 @@ impl Folder {
     }
 }
 
-/// Four validators on PBFT, with 100 accounts.
+/// Validators on PBFT, with 100 accounts.
 pub struct Net {
     /// Comes first, so that the validators die before their folder goes.
     pub processes: Processes,
@@ -95,7 +95,12 @@ pub struct Net {
 
 impl Net {
     pub fn start(opening_balance: u64) -> Self {
-        let (folder, mut spec) = (Folder::new(), Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap());
+        Self::of(4, opening_balance)
+    }
+
+    pub fn of(validators: usize, opening_balance: u64) -> Self {
+        let (folder, mut spec) =
+            (Folder::new(), Spec::local(validators, 100, "pbft", FaultModel::Byzantine).unwrap());
         spec.test.opening_balance = opening_balance;
         let network = spec.write(&folder.path("")).unwrap();
         let processes = Processes::new(BINARY.as_ref(), &folder.path(""), network.committee());

@@ -48,16 +48,17 @@ fn validators_restart_one_by_one_under_load_and_every_transfer_settles() {
 
 #[test]
 fn under_raft_a_restart_with_no_margin_waits_until_its_disk_is_vouched_for() {
-    let Net { processes, folder } = &mut Net::start(10);
+    let Net { processes, folder } = &mut Net::of(5, 10);
     folder.run("switch now --to raft --in-blocks 2").done();
     folder.run("transfer --from 0 --to 1 --amount 1").done();
     let restarted = ValidatorId(1);
     processes.kill(ValidatorId(0));
+    processes.kill(ValidatorId(2));
     processes.kill(restarted);
     processes.start(restarted).unwrap();
     let waiting =
         folder.await_status(|status| status["validators"][1]["detail"] == "2 of the 3 reports that it needs");
-    assert_eq!((&waiting["state"], &waiting["missing"]), (&json!("stalled"), &json!([0, 1])));
+    assert_eq!((&waiting["state"], &waiting["missing"]), (&json!("stalled"), &json!([0, 1, 2])));
 
     processes.kill(restarted);
     processes.start_with(restarted, &["--vouch"]).unwrap();

@@ -65,6 +65,7 @@ impl Core {
         if slot.kind != SEAL {
             return;
         }
+        self.look_for_own_seal(&certificate);
         let contradicts = |known: &&Certificate| {
             let same_place = known.statement.slot.sequence == slot.sequence;
             let rival_block = matches!((known.statement.claim, claim),

@@ -161,6 +161,13 @@ impl Core {
         }
     }
 
+    /// Peers forget marks when they restart, but not certificates.
+    pub(super) fn look_for_own_seal(&mut self, certificate: &Verified<Certificate>) {
+        if self.recovery.is_asking() && self.guard.has_forgotten(certificate) {
+            self.follow("a certificate holds its seal from beyond the end of its log".into());
+        }
+    }
+
     pub(super) fn finish_recovery(&mut self) {
         if self.recovery.is_complete(self.now, self.epochs.current(), self.position())
             && self.peers.knows_time()

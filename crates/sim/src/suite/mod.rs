@@ -55,8 +55,8 @@ fn heal_quorum(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
     let effect = cluster.dice.pick(&[Effect::Lose, Effect::Disconnect]);
     cluster.impose(Rule::between(&outside, &cluster.others(&[]), effect));
 
-    // In a crash epoch, a bare majority has no answer to spare for a validator that has restarted.
-    let bare = quorum.len() == cluster.genesis.committee().quorum(FaultModel::Crash);
+    // In a crash epoch, a majority by one has no answer to spare for a validator that has restarted.
+    let bare = 2 * quorum.len() == cluster.setup.validators + 1;
     let has_crash_epoch = plan.protocols().any(|protocol| protocol.model == FaultModel::Crash);
     for &machine in &quorum {
         if bare && has_crash_epoch && !cluster.is_voting(machine) {

@@ -107,6 +107,52 @@ fn peers_expose_a_validator_that_was_rolled_back_with_its_mark() {
 }
 
 #[test]
+fn a_certificate_exposes_a_rollback_after_every_peer_has_restarted() {
+    on_every_protocol(4, |cluster| {
+        let backup = cluster.back_up(1);
+        cluster.kill(3);
+        cluster.settle(0, &[0, 1, 2], SOON);
+        cluster.run_for(seconds(1));
+        cluster.restore_all(1, &backup);
+        (0..4).for_each(|machine| cluster.kill(machine));
+        (0..4).for_each(|machine| cluster.restart(machine));
+        expect_readmitted(cluster, 1);
+    });
+}
+
+#[test]
+fn four_validators_all_restart_with_one_disk_wiped() {
+    on_every_protocol(4, |cluster| {
+        (0..4).for_each(|machine| cluster.cut_power(machine));
+        cluster.wipe_data(2);
+        (0..4).for_each(|machine| cluster.restart(machine));
+        expect_readmitted(cluster, 2);
+    });
+}
+
+/// Every peer answers machine 0, and none can tell it from a validator whose disk is current.
+#[test]
+fn a_rolled_back_validator_waits_while_all_its_witnesses_are_wiped() {
+    for validators in [3, 4, 5] {
+        run(Setup::new("raft", validators), |cluster| {
+            let everyone = cluster.everyone();
+            let (quorum, rest) = everyone.split_at(cluster.epoch().quorum());
+            let backup = cluster.back_up(0);
+            cluster.isolate(rest);
+            cluster.settle(0, quorum, SOON);
+            cluster.restore_all(0, &backup);
+            quorum[1..].iter().for_each(|&witness| cluster.wipe_data(witness));
+            cluster.run_for(seconds(1));
+            cluster.heal_network();
+            quorum.iter().for_each(|&machine| cluster.restart(machine));
+            let rival = cluster.pay(rest[0]);
+            cluster.run_for(seconds(10));
+            assert!(!cluster.is_voting(0) && !cluster.is_final(&rival));
+        });
+    }
+}
+
+#[test]
 fn a_validator_that_has_forgotten_still_knows_it_after_a_restart() {
     on_every_protocol(4, |cluster| {
         cluster.wipe_data(0);
