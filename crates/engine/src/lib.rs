@@ -21,6 +21,7 @@ mod recovery;
 mod server;
 mod status;
 mod tally;
+mod timetable;
 mod tree;
 mod watchdog;
 pub mod wire;
@@ -30,6 +31,7 @@ pub use flow::high_water_of;
 pub use io::*;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
+pub use timetable::Leeway;
 
 /// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -40,6 +40,16 @@ impl Pace {
         }
     }
 
+    /// The longest that a message waits to share a packet.
+    pub fn leeway_max(&self) -> Duration {
+        self.proposal * 2
+    }
+
+    /// How long a small batch may wait for a vote's packet, however soon the peer needs it.
+    pub fn rider(&self) -> Duration {
+        self.quickest * 5 / 4
+    }
+
     /// Between one validator's batches, unless they are full. Those far from the leader have the slowest
     /// transfers, so they get the most packets. Slow rounds gain nothing from many small batches.
     pub fn batch(&self, to_leader: Duration, cadence: &Cadence) -> Duration {

@@ -57,6 +57,11 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// Whether it has said that it runs a release after the first, which takes an unknown message for a lie.
+    pub fn reads_additions(&self) -> bool {
+        !["", "0.1.0"].contains(&self.version.as_str())
+    }
+
     /// A delay only ever makes a clock look slow, so a slower sample must wait for the last to grow old.
     fn take_clock(&mut self, now: Time, offset_us: i64) {
         let is_slower =
@@ -87,7 +92,7 @@ fn offset_us(wall_clock: Timestamp, now: Time) -> i64 {
 }
 
 /// The `rank`th smallest, counted from 1, or the largest if there are fewer.
-fn ranked<T: Ord + Copy>(values: impl Iterator<Item = T>, rank: usize) -> Option<T> {
+pub fn ranked<T: Ord + Copy>(values: impl Iterator<Item = T>, rank: usize) -> Option<T> {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
     values.get(rank - 1).or(values.last()).copied()
@@ -135,6 +140,10 @@ impl Peers {
 
     pub fn set_link(&mut self, now: Time, peer: ValidatorId, up: bool) {
         self[peer].linked_since = up.then_some(now);
+        if up {
+            // It may have come back as another release.
+            self[peer].version.clear();
+        }
     }
 
     pub fn hear(&mut self, now: Time, peer: ValidatorId) {

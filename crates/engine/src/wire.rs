@@ -1,5 +1,7 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -83,6 +85,54 @@ pub enum Message {
     Fetched(Batch),
     /// The sender has caught a validator signing twice, which may have fooled too few to replace it.
     Evidence(Box<Equivocation>),
+    /// Not sent to release 0.1.0.
+    Timetable(Timetable),
+}
+
+/// The two rounds of voting that follow a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wave {
+    Votes,
+    Seals,
+}
+
+impl Wave {
+    /// Reads no more of the frame than it takes to tell. None if it is not a [`Message::Vote`].
+    pub fn of(frame: &[u8]) -> Option<Self> {
+        let (variant, _, slot) = <(u8, EpochNumber, Slot)>::deserialize(&mut &*frame).ok()?;
+        (variant == 0).then_some(if slot.kind == SEAL { Self::Seals } else { Self::Votes })
+    }
+}
+
+/// When things reach the sender after `leader` proposes, going by distances alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Timetable {
+    pub leader: ValidatorId,
+    proposal_us: u32,
+    /// By [`Wave`]. None until enough peers have sent their own.
+    quorum_us: [Option<u32>; 2],
+}
+
+impl Timetable {
+    pub fn new(leader: ValidatorId, proposal: Duration, quorums: [Option<Duration>; 2]) -> Self {
+        let us = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
+        Self { leader, proposal_us: us(proposal), quorum_us: quorums.map(|quorum| quorum.map(us)) }
+    }
+
+    pub fn hears(&self) -> Duration {
+        Duration::from_micros(self.proposal_us.into())
+    }
+
+    pub fn completes(&self, wave: Wave) -> Option<Duration> {
+        self.quorum_us[wave as usize].map(|us| Duration::from_micros(us.into()))
+    }
+
+    pub fn casts(&self, wave: Wave) -> Option<Duration> {
+        match wave {
+            Wave::Votes => Some(self.hears()),
+            Wave::Seals => self.completes(Wave::Votes),
+        }
+    }
 }
 
 /// A request that may need the disk.
@@ -120,7 +170,7 @@ pub struct Position {
     pub height: Height,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
     pub position: Position,
     pub voting: bool,

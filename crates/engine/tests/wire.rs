@@ -1,9 +1,11 @@
 //! One frame of each kind: pinned byte for byte, and then damaged in every place.
 
+use std::time::Duration;
+
 use switchyard_engine::wire::*;
 use switchyard_types::*;
 
-/// A change to this file is a new [`WIRE_VERSION`].
+/// A change to a line is a new [`WIRE_VERSION`]. A new line is a message that older releases must not be sent.
 const VERSION_1: &str = include_str!("wire-1.hex");
 
 fn samples() -> Vec<Message> {
@@ -48,6 +50,11 @@ fn samples() -> Vec<Message> {
             first: vote,
             second: Vote { statement: sealed, ..vote },
         })),
+        Message::Timetable(Timetable::new(
+            signer,
+            Duration::from_micros(22),
+            [Some(Duration::from_micros(23)), None],
+        )),
     ]
 }
 
@@ -69,6 +76,16 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 fn version_1_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
     assert!((WIRE_VERSION, &frames[..]) == (1, VERSION_1), "the frames are now:\n{frames}");
+}
+
+#[test]
+fn only_a_vote_belongs_to_a_wave() {
+    let Message::Vote { epoch, mut statement, signature, mark } = samples().remove(0) else { unreachable!() };
+    for (kind, wave) in [(SEAL + 1, Wave::Votes), (SEAL, Wave::Seals)] {
+        statement.slot.kind = kind;
+        assert_eq!(Wave::of(&Message::Vote { epoch, statement, signature, mark }.encode()), Some(wave));
+    }
+    assert!(samples()[1..].iter().all(|other| Wave::of(&other.encode()).is_none()));
 }
 
 #[test]

@@ -36,32 +36,35 @@ impl Outbox {
         self.bytes
     }
 
-    /// Tells `wake_at` of each time at which something may become due.
-    pub fn push(
-        &mut self,
-        now: Instant,
-        frame: Bytes,
-        mut patience: Duration,
-        mut wake_at: impl FnMut(Instant),
-    ) {
+    pub fn push(&mut self, now: Instant, frame: Bytes, mut patience: Duration) {
         if let Some(previous) = self.waiting.back_mut().filter(|previous| previous.lost) {
             previous.due = previous.due.min(now + self.path.fast_recovery());
-            wake_at(previous.due);
         }
         let lost = self.path.loses(frame.len());
         let mut due = now + self.path.delay();
         if lost {
             (due, patience) = (due + self.path.timeout_recovery(), Duration::ZERO);
         }
-        wake_at(due + patience);
         self.bytes += Self::charge(&frame);
         self.waiting.push_back(Waiting { frame, due, patience, lost });
     }
 
-    /// Whether a frame that is due can wait no longer.
+    /// When a frame can first wait no longer.
+    pub fn deadline(&self) -> Option<Instant> {
+        let first = self.waiting.front()?;
+        let (mut passable, mut deadline) = (first.due, first.due + first.patience);
+        for waiting in &self.waiting {
+            passable = passable.max(waiting.due);
+            if passable >= deadline {
+                break;
+            }
+            deadline = deadline.min(passable.max(waiting.due + waiting.patience));
+        }
+        Some(deadline)
+    }
+
     pub fn is_pressing(&self, by: Instant) -> bool {
-        let mut due = self.waiting.iter().take_while(|waiting| waiting.due <= by);
-        due.any(|waiting| waiting.due + waiting.patience <= by)
+        self.deadline().is_some_and(|deadline| deadline <= by)
     }
 
     pub fn pop_due(&mut self, by: Instant) -> Option<Bytes> {
@@ -86,7 +89,7 @@ mod tests {
         for ms in 0..500 * gap_ms {
             let now = start + Duration::from_millis(ms);
             if ms % gap_ms == 0 {
-                outbox.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()), Duration::ZERO, |_| {});
+                outbox.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()), Duration::ZERO);
             }
             while let Some(frame) = outbox.pop_due(now) {
                 let sent = u64::from_le_bytes(frame[..].try_into().unwrap());
@@ -107,9 +110,10 @@ mod tests {
     fn a_patient_frame_waits_for_company_or_for_its_patience_to_end() {
         let (mut outbox, now, patience) =
             (Outbox::new(Path::default()), Instant::now(), Duration::from_millis(5));
-        outbox.push(now, Bytes::new(), patience, |wake| assert_eq!(wake, now + patience));
+        outbox.push(now, Bytes::new(), patience);
+        assert_eq!(outbox.deadline(), Some(now + patience));
         assert!(!outbox.is_pressing(now) && outbox.is_pressing(now + patience));
-        outbox.push(now, Bytes::new(), Duration::ZERO, |_| {});
+        outbox.push(now, Bytes::new(), Duration::ZERO);
         assert!(outbox.is_pressing(now));
     }
 

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Interest, Poll, Token, Waker};
-use switchyard_engine::Recipient;
 use switchyard_engine::budget::Budget;
 use switchyard_engine::wire::Lane;
+use switchyard_engine::{Leeway, Recipient};
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 
 use self::receiving::Receiving;
@@ -173,9 +173,9 @@ impl Transport {
         }
     }
 
-    /// Small bulk broadcasts wait a moment for a vote to share a packet with, but not those to the leader.
-    pub fn set_leader(&mut self, leader: Option<ValidatorId>) {
-        self.sending.riders.leader = leader;
+    /// How long broadcast votes and small batches may wait to share a packet, for each validator.
+    pub fn set_leeways(&mut self, leeways: &[Leeway]) {
+        self.sending.leeways.copy_from_slice(leeways);
     }
 
     /// Writes all votes that are due and a slice of the bulk data. The next poll does not wait if any is left.

@@ -20,8 +20,13 @@ impl Core {
         header.next_epoch.is_some() && header.epoch == self.epoch_number()
     }
 
-    /// The batches for a child of `parent`.
+    /// The batches for a child of `parent`: the ripe ones, or any if none is ripe.
     fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
+        let ripe = self.select_aged(parent, |source| self.timetables.ripening(source));
+        if ripe.is_empty() { self.select_aged(parent, |_| Duration::ZERO) } else { ripe }
+    }
+
+    fn select_aged(&self, parent: ProposalId, age_min: impl Fn(ValidatorId) -> Duration) -> Vec<BatchRef> {
         if self.newest_after(parent).is_some_and(|newest| self.ends_epoch(newest)) {
             return Vec::new();
         }
@@ -29,7 +34,9 @@ impl Core {
         let room_bytes = PIPELINE_BYTES_MAX.saturating_sub(tree.pinned_bytes()).min(PROPOSAL_BYTES_MAX);
         let taken =
             tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
-        self.pool.select(taken, room_bytes, |source, held| self.watchdog.may_propose(source, held))
+        self.pool.select(taken, room_bytes, |source, held| {
+            self.now - held.arrived >= age_min(source) && self.watchdog.may_propose(source, held)
+        })
     }
 
     fn wants_empty_block(&self, parent: ProposalId) -> bool {

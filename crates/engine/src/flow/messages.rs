@@ -53,6 +53,7 @@ impl Core {
             Message::Fetched(batch) => self.on_fetched(from, batch),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
+            Message::Timetable(table) => self.timetables.take(from, table),
             Message::Request(request) => self.on_ask(from, Ask::Request(request)),
             Message::FetchProposal { proposal, after } => {
                 self.on_ask(from, Ask::Proposal { proposal, after })

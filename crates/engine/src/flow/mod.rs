@@ -27,6 +27,7 @@ use crate::reads::Reads;
 use crate::recovery::Recovery;
 use crate::server::Server;
 use crate::tally::Tally;
+use crate::timetable::Timetables;
 use crate::tree::{Backing, Tree};
 use crate::watchdog::Watchdog;
 use crate::wire::{Message, Position, WireNote};
@@ -103,6 +104,7 @@ pub struct Core {
     reads: Reads,
     recovery: Recovery,
     watchdog: Watchdog,
+    pub timetables: Timetables,
     own_batches: batches::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,

@@ -64,6 +64,7 @@ impl Core {
             reads: Reads::new(config.nonce, pace.probe),
             recovery: Recovery::new(now, committee, mark, config.vouched),
             watchdog: Watchdog::new(me, committee),
+            timetables: Timetables::new(me, committee),
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
             evidence,

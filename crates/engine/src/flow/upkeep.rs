@@ -26,6 +26,7 @@ impl Core {
         if now >= self.schedule.heartbeat {
             self.schedule.heartbeat = now + HEARTBEAT_INTERVAL;
             self.send_heartbeats();
+            self.send_timetable();
         }
         if now >= self.schedule.tick {
             self.schedule.tick = now + TICK;
@@ -120,6 +121,20 @@ impl Core {
         for peer in self.peers.others().filter(|&peer| self.peers[peer].linked_since.is_some()) {
             let heartbeat = Heartbeat { echo: self.peers.echo_for(now, peer), ..heartbeat.clone() };
             self.outbox.send_to(peer, &Message::Heartbeat(Box::new(heartbeat)));
+        }
+    }
+
+    fn send_timetable(&mut self) {
+        self.timetables.refresh(
+            self.now,
+            self.leader,
+            self.epochs.current().quorum(),
+            &self.peers,
+            self.pace,
+        );
+        let Some(table) = self.timetables.own() else { return };
+        for peer in self.peers.others().filter(|&peer| self.peers[peer].reads_additions()) {
+            self.outbox.send_to(peer, &Message::Timetable(table));
         }
     }
 

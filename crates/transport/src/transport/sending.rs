@@ -1,12 +1,11 @@
 //! Queues frames within each peer's share, and writes votes before bulk data.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use switchyard_engine::Leeway;
 use switchyard_engine::budget::Budget;
-use switchyard_engine::wire::Lane;
+use switchyard_engine::wire::{Lane, Wave};
 use switchyard_types::{Committee, ValidatorId};
 
 use super::riders::{Riders, Route};
@@ -19,77 +18,79 @@ use crate::stream::Stream;
 const DELAY_SLACK: Duration = Duration::from_micros(100);
 
 pub(super) struct Sending {
-    pub riders: Riders,
+    pub leeways: Vec<Leeway>,
+    riders: Riders,
     /// A lane's frames are taken only while both lanes together hold less than this for the peer.
     bytes_max: [usize; 2],
     ready: [Line; 2],
-    delayed: BinaryHeap<Reverse<(Instant, ValidatorId, u8)>>,
+    /// By lane and peer: when a connection that is not ready must next be written.
+    delayed: [Vec<Option<Instant>>; 2],
     scratch: Vec<u8>,
+}
+
+/// How a frame travels.
+#[derive(Clone, Copy)]
+struct Ticket {
+    lane: Lane,
+    /// The lane whose room it takes. A rider is still bulk data, and must leave the votes theirs.
+    share: Lane,
+    patience: Duration,
+}
+
+impl Ticket {
+    fn at_once(lane: Lane) -> Self {
+        Self { lane, share: lane, patience: Duration::ZERO }
+    }
 }
 
 impl Sending {
     pub fn new(budget: Budget, committee: Committee) -> Self {
         let share = budget.outbound_bytes_per_peer;
-        // Bulk data never takes the last eighth, so it cannot crowd out votes.
-        let bytes_max = [share, share - share / 8];
         Self {
-            riders: Riders::new(committee),
-
-            bytes_max,
+            leeways: vec![Leeway::default(); committee.size()],
+            riders: Riders::default(),
+            // Bulk data never takes the last eighth, so it cannot crowd out votes.
+            bytes_max: [share, share - share / 8],
             ready: Default::default(),
-            delayed: BinaryHeap::new(),
+            delayed: LANES.map(|_| vec![None; committee.size()]),
             scratch: Vec::new(),
         }
     }
 
     pub fn broadcast(&mut self, now: Instant, links: &mut Links, lane: Lane, frame: &Bytes) {
         let route = (lane == Lane::Bulk).then(|| self.riders.route(now, frame.len()));
+        let wave = Wave::of(frame);
         for peer in links.committee.validators() {
-            match route {
-                Some(Route::Ride) => {
-                    self.enqueue(now, links, peer, Lane::Votes, frame, self.riders.patience(peer))
-                }
-                Some(Route::BulkAfterRiders) => {
-                    self.queue(now, links, peer, Lane::Votes, &Bytes::new());
-                    self.queue(now, links, peer, lane, frame);
-                }
-                Some(Route::Bulk) | None => self.queue(now, links, peer, lane, frame),
+            let leeway = self.leeways[peer.index()];
+            if route == Some(Route::BulkAfterRiders) {
+                self.queue(now, links, peer, Lane::Votes, &Bytes::new());
             }
+            let ticket = match (&route, wave) {
+                (Some(Route::Ride), _) => Ticket { lane: Lane::Votes, share: lane, patience: leeway.batch },
+                (None, Some(wave)) => Ticket { lane, share: lane, patience: leeway.votes[wave as usize] },
+                _ => Ticket::at_once(lane),
+            };
+            self.enqueue(now, links, peer, frame, ticket);
         }
     }
 
     pub fn queue(&mut self, now: Instant, links: &mut Links, peer: ValidatorId, lane: Lane, frame: &Bytes) {
-        self.enqueue(now, links, peer, lane, frame, Duration::ZERO);
+        self.enqueue(now, links, peer, frame, Ticket::at_once(lane));
     }
 
-    fn enqueue(
-        &mut self,
-        now: Instant,
-        links: &mut Links,
-        peer: ValidatorId,
-        lane: Lane,
-        frame: &Bytes,
-        patience: Duration,
-    ) {
+    fn enqueue(&mut self, now: Instant, links: &mut Links, peer: ValidatorId, frame: &Bytes, ticket: Ticket) {
         let Some(Some(link)) = links.open.get_mut(peer.index()) else { return };
         let queued: usize = link.lanes.iter().map(Stream::outbound_bytes).sum();
-        // A waiting rider is still bulk data, and must leave the votes their room.
-        let share = if patience.is_zero() { lane } else { Lane::Bulk };
-        if queued + Outbox::charge(frame) > self.bytes_max[share as usize] {
+        if queued + Outbox::charge(frame) > self.bytes_max[ticket.share as usize] {
             links.counters.frames_dropped += 1;
             return;
         }
         links.counters.frames_sent += u64::from(!frame.is_empty());
         links.counters.bytes_sent += frame.len() as u64;
-        let stream = &mut link.lanes[lane as usize];
+        let stream = &mut link.lanes[ticket.lane as usize];
         stream.spoke = now;
-        stream.outbox.push(now, frame.clone(), patience, |due| {
-            if due <= now {
-                self.notice(peer, lane);
-            } else {
-                self.delayed.push(Reverse((due, peer, lane as u8)));
-            }
-        });
+        stream.outbox.push(now, frame.clone(), ticket.patience);
+        self.delayed[ticket.lane as usize][peer.index()] = stream.outbox.deadline();
     }
 
     pub fn notice(&mut self, peer: ValidatorId, lane: Lane) {
@@ -100,27 +101,29 @@ impl Sending {
         if self.ready.iter().any(|line| !line.is_empty()) {
             return Some(now);
         }
-        self.delayed.peek().map(|Reverse((due, ..))| *due)
+        self.delayed.iter().flatten().flatten().min().copied()
     }
 
     pub fn flush(&mut self, links: &mut Links) {
         let by = Instant::now() + DELAY_SLACK;
-        while let Some(&Reverse((due, peer, lane))) = self.delayed.peek()
-            && due <= by
-        {
-            self.delayed.pop();
-            self.notice(peer, LANES[usize::from(lane)]);
-        }
         for lane in LANES {
+            let (ready, delayed) = (&mut self.ready[lane as usize], &mut self.delayed[lane as usize]);
+            for (peer, deadline) in links.committee.validators().zip(&mut *delayed) {
+                if deadline.take_if(|deadline| *deadline <= by).is_some() {
+                    ready.join(peer);
+                }
+            }
             let start = Instant::now();
             let mut now = start;
             while (lane == Lane::Votes || now - start < BULK_SLICE)
-                && let Some(peer) = self.ready[lane as usize].next()
+                && let Some(peer) = ready.next()
             {
-                match links.stream(peer, lane).map(|stream| stream.write(now, by, &mut self.scratch)) {
-                    Some(Ok(true)) => self.notice(peer, lane),
-                    Some(Err(error)) => links.close(peer, &error.into()),
-                    Some(Ok(false)) | None => {}
+                let Some(stream) = links.stream(peer, lane) else { continue };
+                match stream.write(now, by, &mut self.scratch) {
+                    Ok(true) => ready.join(peer),
+                    // A blocked connection is noticed again when it can be written.
+                    Ok(false) => delayed[peer.index()] = stream.outbox.deadline().filter(|&next| next > by),
+                    Err(error) => links.close(peer, &error.into()),
                 }
                 now = Instant::now();
             }
