@@ -42,12 +42,6 @@ impl Checker {
         self.waiting_bytes += id.bytes as usize;
     }
 
-    /// Drops those that have left the pool, or that a certificate has vouched for.
-    pub fn forget_settled(&mut self, pool: &Pool) {
-        self.waiting.retain(|(id, _)| pool.get(*id).is_some_and(|held| !held.checked));
-        self.waiting_bytes = self.waiting.iter().map(|(id, _)| id.bytes as usize).sum();
-    }
-
     pub fn hurry(&mut self) {
         self.urgent = !self.waiting.is_empty();
     }

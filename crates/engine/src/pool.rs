@@ -19,7 +19,6 @@ const OVERHEAD_BYTES: usize = 256;
 
 pub struct Held {
     pub batch: Batch,
-    /// Here, or by the signers of a certificate.
     pub checked: bool,
     /// Whose share and queue it is in. None if it was only fetched for a proposal.
     pub source: Option<ValidatorId>,

@@ -45,16 +45,6 @@ impl Backing {
     }
 }
 
-/// What a validator is doing, which decides what a proposal needs to become ready.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Gait {
-    InStep,
-    /// A certificate stands in for the check of a batch's signatures, which its signers have made.
-    CatchingUp,
-    /// What is on disk needs no room.
-    Restoring,
-}
-
 pub struct Node {
     pub proposal: Proposal,
     pub stage: Stage,
@@ -234,7 +224,7 @@ impl Tree {
 
     /// Moves proposals on as far as their parents, the room and their batches allow. Returns those that
     /// became ready, parents first, and whether any waits for a signature check.
-    pub fn advance(&mut self, now: Time, pool: &mut Pool, gait: Gait) -> (Vec<Proposal>, bool) {
+    pub fn advance(&mut self, now: Time, pool: &mut Pool, room_unlimited: bool) -> (Vec<Proposal>, bool) {
         let (mut ready, mut awaits_check) = (Vec::new(), false);
         for &(sequence, id) in &self.unready {
             let parent = self.place(self.nodes[&id].proposal.parent);
@@ -242,7 +232,7 @@ impl Tree {
             let node = self.nodes.get_mut(&id).expect("it is listed");
             let room = room_bytes(&node.proposal);
             let limit = node.backing.pinned_bytes_max();
-            let fits = room == 0 || gait == Gait::Restoring || self.pinned_bytes + room <= limit;
+            let fits = room == 0 || room_unlimited || self.pinned_bytes + room <= limit;
             if node.stage == Stage::Waiting && parent_stage >= Stage::Pinned && fits {
                 (node.stage, node.since) = (Stage::Pinned, now);
                 self.pinned_bytes += room;
@@ -254,17 +244,12 @@ impl Tree {
             if node.stage != Stage::Pinned {
                 continue;
             }
-            let is_vouched_for = gait == Gait::CatchingUp && node.is_final();
             let mut held = node.proposal.batches.iter().map(|batch| pool.get(batch.id));
-            if parent_stage == Stage::Ready
-                && held.clone().all(|held| held.is_some_and(|held| held.checked || is_vouched_for))
+            if parent_stage == Stage::Ready && held.clone().all(|held| held.is_some_and(|held| held.checked))
             {
-                for batch in node.proposal.batches.iter().filter(|_| is_vouched_for) {
-                    pool.get_mut(batch.id).expect("it was just found").checked = true;
-                }
                 (node.stage, node.since) = (Stage::Ready, now);
                 ready.push(node.proposal.clone());
-            } else if !awaits_check && gait == Gait::InStep {
+            } else if !awaits_check {
                 // Hurrying before the last batch has come would only make many small jobs.
                 awaits_check = held.clone().all(|held| held.is_some())
                     && held.any(|held| held.is_some_and(|held| !held.checked));

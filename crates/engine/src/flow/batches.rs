@@ -59,7 +59,7 @@ impl Core {
     }
 
     pub fn intake(&self) -> Result<usize, DropReason> {
-        if self.is_catching_up() {
+        if !self.may_sign() || self.is_behind() {
             return Err(DropReason::Behind);
         }
         let slow = self.own_batches.oldest().is_some_and(|oldest| self.now - oldest > BUSY_AGE);
@@ -135,14 +135,12 @@ impl Core {
         self.work_stirred |= self.watchdog.take_claim(self.now, from, id, &mut self.pool, quorum);
     }
 
-    pub(super) fn checks_due(&self) -> Option<Time> {
-        let leads = self.leader == Some(self.me());
-        let spacing = if leads { self.pace.leader_check } else { self.pace.follower_check };
-        self.checker.due(spacing).filter(|_| !self.is_catching_up())
+    pub(super) fn check_spacing(&self) -> Duration {
+        if self.leader == Some(self.me()) { self.pace.leader_check } else { self.pace.follower_check }
     }
 
     pub(super) fn start_checks(&mut self) {
-        while self.checks_due().is_some_and(|due| due <= self.now) {
+        while self.checker.due(self.check_spacing()).is_some_and(|due| due <= self.now) {
             self.outbox.push(self.checker.start(self.now, &self.pool));
         }
     }
@@ -152,10 +150,7 @@ impl Core {
             match verdict {
                 Some(batch) => self.mark_checked(batch.id()),
                 None => {
-                    // A certificate may have made its proposal ready meanwhile.
-                    if self.pool.checked(id).is_none() {
-                        self.pool.remove(id);
-                    }
+                    self.pool.remove(id);
                     self.peers.bar(self.now, from);
                 }
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::tree::{Gait, Node, Stage};
+use crate::tree::{Node, Stage};
 
 const CERTIFICATES_AHEAD_MAX: usize = 256;
 const HURRIED_PROPOSALS_MAX: u64 = 32;
@@ -22,9 +22,9 @@ impl Core {
         }
     }
 
-    /// What is on disk needs no new record.
+    /// What is on disk needs no room and no new record.
     fn advance_restored(&mut self) {
-        let (ready, _) = self.epoch.tree.advance(self.now, &mut self.pool, Gait::Restoring);
+        let (ready, _) = self.epoch.tree.advance(self.now, &mut self.pool, true);
         ready.iter().for_each(|proposal| self.steer(proposal.id()));
     }
 
@@ -104,11 +104,6 @@ impl Core {
         self.halt(Halt::Fork { epoch: self.epoch_number(), certificates: Box::new(certificates) });
     }
 
-    /// No vote of this validator's is of use now, so it checks no batch and waits for certificates.
-    pub(super) fn is_catching_up(&self) -> bool {
-        !self.may_sign() || self.is_behind()
-    }
-
     /// Readies and commits what it can. False if there was nothing to look at.
     pub fn advance_chain(&mut self) -> bool {
         // Taking on more while the disk is hung would pile up writes without bound.
@@ -117,8 +112,7 @@ impl Core {
         }
         self.chain_stirred = false;
         while self.commit_next() {}
-        let gait = if self.is_catching_up() { Gait::CatchingUp } else { Gait::InStep };
-        let (ready, awaits_check) = self.epoch.tree.advance(self.now, &mut self.pool, gait);
+        let (ready, awaits_check) = self.epoch.tree.advance(self.now, &mut self.pool, false);
         if awaits_check {
             self.checker.hurry();
         }

@@ -44,7 +44,6 @@ impl Core {
             self.chain_stirred = true;
             self.resend_own_batches();
             self.pool.expire(now);
-            self.checker.forget_settled(&self.pool);
             self.greet();
             self.ask_to_rejoin();
         }
@@ -78,7 +77,13 @@ impl Core {
     pub fn deadline(&self) -> Time {
         let Schedule { tick, heartbeat, sweep, proposal, .. } = self.schedule;
         let work = self.work_stirred.then_some(proposal);
-        let others = [work, self.checks_due(), self.server.due(), self.reads.due(), self.fetcher.due];
+        let others = [
+            work,
+            self.checker.due(self.check_spacing()),
+            self.server.due(),
+            self.reads.due(),
+            self.fetcher.due,
+        ];
         others.into_iter().flatten().fold(tick.min(heartbeat).min(sweep), Time::min)
     }
 

@@ -51,20 +51,6 @@ fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
 }
 
 #[test]
-fn a_laggard_checks_no_batch_under_a_certificate_and_every_batch_once_it_votes() {
-    on_every_protocol(4, |cluster| {
-        cluster.kill(3);
-        all_settle(cluster, &[0, 1, 2]);
-        let checked = cluster.machines[3].batches_checked;
-        cluster.restart(3);
-        cluster.expect_voting(&[3], SOON);
-        assert_eq!(cluster.machines[3].batches_checked, checked);
-        all_settle(cluster, &[0, 1, 2, 3]);
-        assert_eq!(cluster.machines[3].batches_checked, checked + 3);
-    });
-}
-
-#[test]
 fn a_validator_that_wakes_up_behind_gives_the_new_value_or_none() {
     for paused in [true, false] {
         on_every_protocol(4, |cluster| {
