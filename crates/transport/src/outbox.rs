@@ -12,7 +12,6 @@ struct Waiting {
     due: Instant,
     /// How long past `due` it may wait to share another frame's packet.
     patience: Duration,
-    lost: bool,
 }
 
 /// Frames leave in order, as TCP would deliver them: a late one holds up those behind it.
@@ -36,17 +35,10 @@ impl Outbox {
         self.bytes
     }
 
-    pub fn push(&mut self, now: Instant, frame: Bytes, mut patience: Duration) {
-        if let Some(previous) = self.waiting.back_mut().filter(|previous| previous.lost) {
-            previous.due = previous.due.min(now + self.path.fast_recovery());
-        }
-        let lost = self.path.loses(frame.len());
-        let mut due = now + self.path.delay();
-        if lost {
-            (due, patience) = (due + self.path.timeout_recovery(), Duration::ZERO);
-        }
+    pub fn push(&mut self, now: Instant, frame: Bytes, patience: Duration) {
+        let due = now + self.path.delay();
         self.bytes += Self::charge(&frame);
-        self.waiting.push_back(Waiting { frame, due, patience, lost });
+        self.waiting.push_back(Waiting { frame, due, patience });
     }
 
     /// When a frame can first wait no longer.
@@ -115,11 +107,5 @@ mod tests {
         assert!(!outbox.is_pressing(now) && outbox.is_pressing(now + patience));
         outbox.push(now, Bytes::new(), Duration::ZERO);
         assert!(outbox.is_pressing(now));
-    }
-
-    #[test]
-    fn a_lost_frame_is_recovered_sooner_when_others_follow() {
-        assert_eq!(delays("loss_percent = 10", 400).into_iter().max(), Some(40 + 280));
-        assert_eq!(delays("loss_percent = 10", 5).into_iter().max(), Some(5 + 140));
     }
 }

@@ -6,9 +6,12 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use socket2::SockRef;
 use switchyard_engine::wire::Lane;
+use switchyard_types::Committee;
 
 use crate::inbox::Inbox;
+use crate::mirror::{Copier, Mirror};
 use crate::outbox::Outbox;
+use crate::stalls::Stalls;
 use crate::wan::Path;
 use crate::{Connection, LinkError};
 
@@ -18,12 +21,19 @@ pub(crate) const TURN_BYTES: usize = 64 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 const BLOCKED_MAX: Duration = Duration::from_secs(10);
+/// A TLS record's plaintext, and its header, type and tag.
+const RECORD_BYTES_MAX: usize = 16 << 10;
+const RECORD_OVERHEAD_BYTES: usize = 5 + 1 + 16;
 
 pub(crate) struct Stream {
     pub socket: TcpStream,
     tls: rustls::Connection,
     pub inbox: Inbox,
+    /// The plaintext that TCP has brought. The mirror may have taken the inbox further.
+    decrypted_bytes: u64,
     pub outbox: Outbox,
+    copier: Copier,
+    pub stalls: Stalls,
     /// Encrypted, and not yet taken by the socket.
     unwritten_bytes: usize,
     /// The socket may have more to read.
@@ -36,14 +46,17 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub fn new(now: Instant, connection: Connection, lane: Lane, path: Path) -> Self {
+    pub fn new(now: Instant, connection: Connection, lane: Lane, path: Path, committee: Committee) -> Self {
         let Connection { socket, mut tls } = connection;
         tls.set_buffer_limit(None);
         Self {
             socket: TcpStream::from_std(socket),
             tls,
             inbox: Inbox::new(lane.frame_bytes_max()),
+            decrypted_bytes: 0,
             outbox: Outbox::new(path),
+            copier: Copier::new(now, lane, committee),
+            stalls: Stalls::new(path),
             unwritten_bytes: 0,
             readable: true,
             hung_up: false,
@@ -107,48 +120,87 @@ impl Stream {
     }
 
     fn take_plaintext(&mut self) -> Result<(), LinkError> {
-        while self.inbox.room() > 0 {
+        // Even a full inbox takes the bytes that the mirror has already brought.
+        while self.inbox.room() > 0 || self.decrypted_bytes < self.inbox.end() {
             let mut reader = self.tls.reader();
             let taken = match reader.fill_buf() {
                 Ok([]) => return Err(LinkError::Closed),
-                Ok(plaintext) => self.inbox.push(plaintext),
+                Ok(plaintext) => self.inbox.insert(self.decrypted_bytes, plaintext),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error.into()),
             };
             reader.consume(taken);
+            self.decrypted_bytes += taken as u64;
         }
         Ok(())
     }
 
     /// Writes one turn's worth of the frames that are due `by`. Returns whether more could be written now.
-    pub fn write(&mut self, now: Instant, by: Instant, scratch: &mut Vec<u8>) -> io::Result<bool> {
-        if !self.tls.wants_write() && self.outbox.is_pressing(by) {
-            scratch.clear();
+    pub fn write(
+        &mut self,
+        now: Instant,
+        by: Instant,
+        scratch: &mut Vec<u8>,
+        mirror: Option<&mut Mirror>,
+    ) -> io::Result<bool> {
+        let mirror = mirror.filter(|mirror| mirror.is_on(now) && self.copier.has_room(now));
+        // Loss slows TCP down, which must not hold back the mirror.
+        let mirrored = mirror.is_some();
+        scratch.clear();
+        if (mirrored || !self.tls.wants_write()) && self.outbox.is_pressing(by) {
             while scratch.len() < TURN_BYTES
                 && let Some(frame) = self.outbox.pop_due(by)
             {
                 scratch.extend_from_slice(&(frame.len() as u32).to_le_bytes());
                 scratch.extend_from_slice(&frame);
             }
-            self.tls.writer().write_all(scratch)?;
-            self.unwritten_bytes = scratch.len();
+            if self.stalls.passes(now, scratch) {
+                self.encrypt(scratch)?;
+            }
         }
+        while let Some(write) = self.stalls.pop_due(by) {
+            self.encrypt(&write)?;
+        }
+        self.transmit(now)?;
+        match mirror {
+            _ if scratch.is_empty() => {}
+            Some(mirror) => self.copier.copy(now, scratch, |datagram| mirror.send(datagram)),
+            None => self.copier.skip(now, scratch),
+        }
+        Ok((mirrored || !self.is_blocked()) && self.outbox.is_pressing(by))
+    }
+
+    fn encrypt(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        self.unwritten_bytes +=
+            plaintext.len() + plaintext.len().div_ceil(RECORD_BYTES_MAX) * RECORD_OVERHEAD_BYTES;
+        self.tls.writer().write_all(plaintext)
+    }
+
+    fn transmit(&mut self, now: Instant) -> io::Result<()> {
         while self.tls.wants_write() {
             match self.tls.write_tls(&mut Sender(SockRef::from(&self.socket))) {
-                Ok(_) => self.blocked_since = None,
+                Ok(bytes) => {
+                    self.unwritten_bytes = self.unwritten_bytes.saturating_sub(bytes);
+                    self.blocked_since = None;
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.blocked_since.get_or_insert(now);
-                    return Ok(false);
+                    return Ok(());
                 }
                 Err(error) => return Err(error),
             }
         }
         self.unwritten_bytes = 0;
-        Ok(self.outbox.is_pressing(by))
+        Ok(())
+    }
+
+    /// When it must next be written.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.outbox.deadline().into_iter().chain(self.stalls.deadline()).min()
     }
 
     pub fn outbound_bytes(&self) -> usize {
-        self.outbox.bytes() + self.unwritten_bytes
+        self.outbox.bytes() + self.copier.kept_bytes() + self.stalls.bytes() + self.unwritten_bytes
     }
 
     pub fn needs_keepalive(&self, now: Instant) -> bool {

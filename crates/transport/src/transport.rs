@@ -1,5 +1,6 @@
 //! All of a validator's links, driven by one thread.
 
+mod mirroring;
 mod receiving;
 mod riders;
 mod sending;
@@ -9,20 +10,24 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use switchyard_engine::budget::Budget;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{Leeway, Recipient};
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 
+use self::mirroring::Mirroring;
 use self::receiving::Receiving;
 use self::sending::Sending;
 use crate::alarm::Alarm;
+use crate::mirror::Mirror;
 use crate::stream::Stream;
 use crate::wan::Path;
 use crate::{Connector, Link, LinkError, Options, Wan};
 
 const LANES: [Lane; 2] = [Lane::Votes, Lane::Bulk];
+/// A link's sockets: one for each lane, and then its mirror's.
+const SOCKETS: usize = LANES.len() + 1;
 const WAKE: Token = Token(usize::MAX);
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest that the thread reads or writes bulk data before it looks for votes again.
@@ -52,6 +57,11 @@ pub struct Counters {
     /// Turns of peers that had used up their share of the processor.
     pub turns_throttled: u64,
     pub links_lost: u64,
+    /// To which this validator sends copies at present.
+    pub links_mirrored: u32,
+    pub datagrams_received: u64,
+    /// Bytes that datagrams brought sooner than TCP.
+    pub bytes_rescued: u64,
 }
 
 pub struct Transport {
@@ -66,6 +76,7 @@ pub struct Transport {
     links: Links,
     receiving: Receiving,
     sending: Sending,
+    mirroring: Mirroring,
     next_inspection: Instant,
     woke: Instant,
 }
@@ -82,7 +93,19 @@ struct Links {
 struct OpenLink {
     key: PublicKey,
     lanes: [Stream; 2],
+    mirror: Option<Mirror>,
     _lease: tokio::sync::oneshot::Sender<()>,
+}
+
+impl OpenLink {
+    fn watch(&mut self, registry: &Registry, peer: ValidatorId) -> io::Result<()> {
+        let token = |socket| Token(SOCKETS * peer.index() + socket);
+        for (socket, stream) in self.lanes.iter_mut().enumerate() {
+            registry.register(&mut stream.socket, token(socket), Interest::READABLE | Interest::WRITABLE)?;
+        }
+        let Some(mirror) = &mut self.mirror else { return Ok(()) };
+        registry.register(&mut mirror.socket, token(LANES.len()), Interest::READABLE)
+    }
 }
 
 impl Links {
@@ -106,7 +129,7 @@ impl Links {
 impl Transport {
     pub fn start(options: Options, budget: Budget, wan: Option<Wan>) -> io::Result<Self> {
         let (me, committee, now) = (options.me, options.epochs.current().committee(), Instant::now());
-        let poll = Poll::new()?;
+        let (poll, mirroring) = (Poll::new()?, Mirroring::new(now, &options)?);
         let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
         let (arrive, arrivals) = mpsc::sync_channel(committee.size());
         let ring = waker.clone();
@@ -120,7 +143,7 @@ impl Transport {
         Ok(Self {
             me,
             wan,
-            events: Events::with_capacity(LANES.len() * committee.size() + 2),
+            events: Events::with_capacity(SOCKETS * committee.size() + 2),
             alarm: Alarm::new(poll.registry(), WAKE)?,
             poll,
             waker,
@@ -129,6 +152,7 @@ impl Transport {
             links: Links { committee, open, lost: Vec::new(), counters: Counters::default() },
             receiving: Receiving::new(now, committee),
             sending: Sending::new(budget, committee),
+            mirroring,
             next_inspection: now,
             woke: now,
         })
@@ -217,7 +241,11 @@ impl Transport {
             _ => self.woke = Instant::now(),
         }
         for event in self.events.iter().filter(|event| event.token() != WAKE) {
-            let (peer, lane) = (ValidatorId((event.token().0 / 2) as u16), LANES[event.token().0 % 2]);
+            let peer = ValidatorId((event.token().0 / SOCKETS) as u16);
+            let Some(&lane) = LANES.get(event.token().0 % SOCKETS) else {
+                self.receiving.notice_datagrams(peer);
+                continue;
+            };
             let Some(stream) = self.links.stream(peer, lane) else { continue };
             let hung_up = event.is_read_closed() || event.is_error();
             if event.is_readable() || hung_up {
@@ -239,17 +267,15 @@ impl Transport {
         self.links.close(peer, &LinkError::Replaced);
         self.links.report_lost(deliver);
         let path = self.wan.as_ref().map_or_else(Path::default, |wan| wan.path(self.me, peer));
-        let stream = |connection, lane| Stream::new(self.woke, connection, lane, path);
-        let mut lanes = [stream(votes, Lane::Votes), stream(bulk, Lane::Bulk)];
-        for (stream, lane) in lanes.iter_mut().zip(LANES) {
-            let (token, interest) =
-                (Token(2 * peer.index() + lane as usize), Interest::READABLE | Interest::WRITABLE);
-            if let Err(error) = self.poll.registry().register(&mut stream.socket, token, interest) {
-                return tracing::warn!(%peer, %error, "cannot watch a new link");
-            }
-            self.receiving.notice(peer, lane);
+        let mirror = self.mirroring.open(peer, &votes, path);
+        let stream = |connection, lane| Stream::new(self.woke, connection, lane, path, self.links.committee);
+        let lanes = [stream(votes, Lane::Votes), stream(bulk, Lane::Bulk)];
+        let mut link = OpenLink { key, lanes, mirror, _lease: lease };
+        if let Err(error) = link.watch(self.poll.registry(), peer) {
+            return tracing::warn!(%peer, %error, "cannot watch a new link");
         }
-        self.links.open[peer.index()] = Some(OpenLink { key, lanes, _lease: lease });
+        LANES.into_iter().for_each(|lane| self.receiving.notice(peer, lane));
+        self.links.open[peer.index()] = Some(link);
         tracing::info!(%peer, "link up");
         deliver(Event::Link { peer, up: true });
     }
@@ -261,6 +287,7 @@ impl Transport {
                 self.links.close(peer, &error);
             }
         }
+        self.mirroring.inspect(now, &mut self.links);
     }
 
     fn inspect_link(&mut self, now: Instant, peer: ValidatorId) -> Result<(), LinkError> {

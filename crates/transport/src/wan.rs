@@ -75,19 +75,26 @@ impl Path {
         if self.jitter.is_zero() { self.one_way } else { self.one_way + self.jitter.mul_f64(rand::random()) }
     }
 
-    pub fn loses(&self, bytes: usize) -> bool {
-        let packets = bytes.div_ceil(PACKET_BYTES).max(1) as i32;
-        self.loss > 0.0 && rand::random::<f64>() >= (1.0 - self.loss).powi(packets)
+    pub fn is_lossy(&self) -> bool {
+        self.loss > 0.0
     }
 
-    /// How much later a lost frame arrives if nothing follows it, so that only a timer can resend it.
+    pub fn loses(&self, bytes: usize) -> bool {
+        self.is_lossy() && rand::random::<f64>() >= (1.0 - self.loss).powf(packets(bytes).into())
+    }
+
+    /// How much later a lost write arrives if nothing follows it, so that only a timer can resend it.
     pub fn timeout_recovery(&self) -> Duration {
         RETRANSMISSION_FLOOR + 2 * self.one_way
     }
 
-    /// How long after the next frame is sent a lost one arrives: that frame's acknowledgement exposes the
-    /// gap after a round trip and a quarter, and the copy takes half a round trip more.
+    /// How long after the next write's arrival a lost one arrives: that write's acknowledgement takes half a
+    /// round trip, the sender waits a quarter in case of reordering, and the copy takes another half.
     pub fn fast_recovery(&self) -> Duration {
-        self.one_way * 7 / 2
+        self.one_way * 5 / 2
     }
+}
+
+pub(crate) fn packets(bytes: usize) -> u32 {
+    bytes.div_ceil(PACKET_BYTES) as u32
 }

@@ -126,6 +126,13 @@ impl Page<'_> {
             links.turns_throttled,
         );
         self.counter("links_lost", "Links that went down", links.links_lost);
+        self.gauge(
+            "links_mirrored",
+            "Links that lose packets, and so are sent copies by UDP",
+            links.links_mirrored,
+        );
+        self.counter("datagrams_received", "Datagrams from peers", links.datagrams_received);
+        self.counter("rescued_bytes", "Bytes that datagrams brought sooner than TCP", links.bytes_rescued);
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {

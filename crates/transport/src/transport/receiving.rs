@@ -1,11 +1,11 @@
-//! Reads in turns: votes, then bulk data, then one peer that has used up its share.
+//! Reads in turns: votes, then bulk data, then datagrams, then one peer that has used up its share.
 
 use std::time::{Duration, Instant};
 
 use switchyard_engine::wire::Lane;
 use switchyard_types::{Committee, ValidatorId};
 
-use super::{BULK_SLICE, Event, LANES, Links};
+use super::{BULK_SLICE, Event, LANES, Links, OpenLink};
 use crate::LinkError;
 use crate::fairness::{Allowance, Line, Stopwatch};
 use crate::stream::TURN_BYTES;
@@ -23,6 +23,9 @@ pub(super) struct Receiving {
     allowances: Vec<[Allowance; 2]>,
     throttled: [Line; 2],
     reserve: Allowance,
+    datagrams: Line,
+    /// Apart from the lanes', since anyone who can forge a peer's address can use it up.
+    datagram_allowances: Vec<Allowance>,
     scratch: Box<[u8]>,
 }
 
@@ -36,6 +39,8 @@ impl Receiving {
                 .collect(),
             throttled: Default::default(),
             reserve: Allowance::reserve(now),
+            datagrams: Line::default(),
+            datagram_allowances: committee.validators().map(|_| Allowance::of_peer(now, committee)).collect(),
             scratch: vec![0; TURN_BYTES].into(),
         }
     }
@@ -44,9 +49,13 @@ impl Receiving {
         self.ready[lane as usize].join(peer);
     }
 
+    pub fn notice_datagrams(&mut self, peer: ValidatorId) {
+        self.datagrams.join(peer);
+    }
+
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         let waiting = |lines: &[Line; 2]| lines.iter().any(|line| !line.is_empty());
-        if waiting(&self.ready) {
+        if waiting(&self.ready) || !self.datagrams.is_empty() {
             Some(now)
         } else {
             waiting(&self.throttled).then(|| self.reserve.usable_at(now))
@@ -70,6 +79,10 @@ impl Receiving {
                 }
             }
         }
+        for _ in 0..self.datagrams.len() {
+            let peer = self.datagrams.next().expect("the line was counted");
+            self.read_datagrams(links, peer);
+        }
         let now = Instant::now();
         if !self.reserve.is_spent(now) {
             for lane in LANES {
@@ -77,6 +90,30 @@ impl Receiving {
                 links.counters.turns_throttled += 1;
                 let cost = self.take_turn(now, links, peer, lane, deliver);
                 self.reserve.spend(now, cost);
+            }
+        }
+    }
+
+    /// Past its allowance, a peer's datagrams are left for the kernel to drop.
+    fn read_datagrams(&mut self, links: &mut Links, peer: ValidatorId) {
+        let Some(OpenLink { lanes, mirror: Some(mirror), .. }) = &mut links.open[peer.index()] else {
+            return;
+        };
+        let (now, allowance) = (Instant::now(), &mut self.datagram_allowances[peer.index()]);
+        if allowance.is_spent(now) {
+            return;
+        }
+        let (stopwatch, before) =
+            (Stopwatch::start(now, allowance), lanes.each_ref().map(|lane| lane.inbox.end()));
+        if mirror.receive(now, lanes, &mut links.counters) {
+            self.datagrams.join(peer);
+        }
+        allowance.spend(now, READ_COST + stopwatch.stop());
+        for lane in LANES {
+            let gained = lanes[lane as usize].inbox.end() - before[lane as usize];
+            if gained > 0 {
+                links.counters.bytes_rescued += gained;
+                self.notice(peer, lane);
             }
         }
     }

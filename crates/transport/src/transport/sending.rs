@@ -90,7 +90,7 @@ impl Sending {
         let stream = &mut link.lanes[ticket.lane as usize];
         stream.spoke = now;
         stream.outbox.push(now, frame.clone(), ticket.patience);
-        self.delayed[ticket.lane as usize][peer.index()] = stream.outbox.deadline();
+        self.delayed[ticket.lane as usize][peer.index()] = stream.deadline();
     }
 
     pub fn notice(&mut self, peer: ValidatorId, lane: Lane) {
@@ -118,11 +118,12 @@ impl Sending {
             while (lane == Lane::Votes || now - start < BULK_SLICE)
                 && let Some(peer) = ready.next()
             {
-                let Some(stream) = links.stream(peer, lane) else { continue };
-                match stream.write(now, by, &mut self.scratch) {
+                let Some(link) = &mut links.open[peer.index()] else { continue };
+                let stream = &mut link.lanes[lane as usize];
+                match stream.write(now, by, &mut self.scratch, link.mirror.as_mut()) {
                     Ok(true) => ready.join(peer),
                     // A blocked connection is noticed again when it can be written.
-                    Ok(false) => delayed[peer.index()] = stream.outbox.deadline().filter(|&next| next > by),
+                    Ok(false) => delayed[peer.index()] = stream.deadline().filter(|&next| next > by),
                     Err(error) => links.close(peer, &error.into()),
                 }
                 now = Instant::now();

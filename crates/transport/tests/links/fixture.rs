@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
-use switchyard_transport::{Connector, Event, Link, Options, Transport};
+use switchyard_transport::{Connector, Event, Link, Options, Transport, Wan};
 use switchyard_types::*;
 
 /// Only a failing test waits this long.
@@ -83,8 +83,12 @@ pub struct Node {
 
 impl Node {
     pub fn start(options: Options) -> Self {
+        Self::start_on(options, None)
+    }
+
+    pub fn start_on(options: Options, wan: Option<Wan>) -> Self {
         let budget = Budget::new(CAP_BYTES_DEFAULT, options.epochs.current().committee()).unwrap();
-        let transport = Transport::start(options, budget, None).unwrap();
+        let transport = Transport::start(options, budget, wan).unwrap();
         Self { transport, budget, links: Vec::new(), frames: Vec::new() }
     }
 

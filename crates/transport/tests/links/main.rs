@@ -1,4 +1,5 @@
 mod fixture;
+mod mirror;
 
 use std::net::TcpStream;
 

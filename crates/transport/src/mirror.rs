@@ -1,0 +1,133 @@
+//! A second path beside a link that loses packets: its bytes travel again in UDP datagrams, so that the
+//! receiver need not wait for TCP to resend them. TCP still carries everything, so any datagram may be lost.
+//!
+//! Each link has a socket of its own, connected to the peer. So the kernel turns strangers away, and a
+//! peer's flood overflows only that peer's socket.
+
+mod copier;
+mod datagram;
+mod gauge;
+mod tcp_info;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::UdpSocket;
+use socket2::{Domain, Socket, Type};
+use switchyard_types::ValidatorId;
+
+pub(crate) use self::copier::Copier;
+pub(crate) use self::datagram::Datagram;
+use self::datagram::{DATAGRAM_BYTES_MAX, Opener, Sealer};
+pub(crate) use self::gauge::{Gauge, READING_INTERVAL, Reading};
+pub(crate) use self::tcp_info::TcpInfo;
+use crate::stream::Stream;
+use crate::wan::Path;
+use crate::{Connection, Counters, LinkError};
+
+/// Bytes are mirrored only this long after an answer, so none go to a firewall or to an older release.
+const ANSWER_LIFETIME: Duration = Duration::from_secs(3);
+/// The most that one turn reads.
+const TURN_DATAGRAMS: usize = 8;
+
+/// One end of a link.
+#[derive(Clone, Copy)]
+pub(crate) struct End {
+    pub validator: ValidatorId,
+    pub port: u16,
+}
+
+pub(crate) struct Mirror {
+    pub socket: UdpSocket,
+    pub gauge: Gauge,
+    sealer: Sealer,
+    opener: Opener,
+    path: Path,
+    wanted: bool,
+    answered: Option<Instant>,
+    /// A call or an answer with a lower number is a replay.
+    next_signal: u64,
+}
+
+impl Mirror {
+    /// Joins the addresses that `connection` joins, at the two ends' ports.
+    pub fn open(connection: &Connection, me: End, peer: End, path: Path) -> Result<Self, LinkError> {
+        let (local, remote) = (connection.socket.local_addr()?, connection.socket.peer_addr()?);
+        Ok(Self {
+            socket: connect(at_port(local, me.port), at_port(remote, peer.port))?,
+            gauge: Gauge::default(),
+            sealer: Sealer::new(&datagram::secret(&connection.tls, me.validator)?),
+            opener: Opener::new(&datagram::secret(&connection.tls, peer.validator)?),
+            path,
+            wanted: false,
+            answered: None,
+            next_signal: 0,
+        })
+    }
+
+    /// Call it after each reading.
+    pub fn want(&mut self, wanted: bool) {
+        self.wanted = wanted;
+        if wanted {
+            self.send(Datagram::Call);
+        }
+    }
+
+    pub fn is_on(&self, now: Instant) -> bool {
+        self.wanted && self.answered.is_some_and(|answered| now - answered < ANSWER_LIFETIME)
+    }
+
+    pub fn send(&mut self, datagram: Datagram<'_>) {
+        let sealed = self.sealer.seal(datagram);
+        if !self.path.loses(sealed.len()) {
+            // A full buffer or a closed port is one more way to lose it.
+            self.socket.send(sealed).ok();
+        }
+    }
+
+    /// Gives one turn's datagrams to their lanes. Returns whether there may be more.
+    pub fn receive(&mut self, now: Instant, lanes: &mut [Stream; 2], counters: &mut Counters) -> bool {
+        let mut buffer = [0; DATAGRAM_BYTES_MAX];
+        for _ in 0..TURN_DATAGRAMS {
+            let sealed = match self.socket.recv(&mut buffer) {
+                Ok(bytes) => &mut buffer[..bytes],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                // The news that an earlier datagram found no socket.
+                Err(_) => continue,
+            };
+            counters.datagrams_received += 1;
+            match self.opener.open(sealed) {
+                Some((_, Datagram::Bytes { lane, offset, bytes })) => {
+                    lanes[lane as usize].inbox.insert(offset, bytes);
+                }
+                Some((number, signal)) if number >= self.next_signal => {
+                    self.next_signal = number.saturating_add(1);
+                    match signal {
+                        Datagram::Call => self.send(Datagram::Answer),
+                        _ => self.answered = Some(now),
+                    }
+                }
+                _ => {}
+            }
+        }
+        true
+    }
+}
+
+fn at_port(mut address: SocketAddr, port: u16) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address.set_port(port);
+    address
+}
+
+fn connect(local: SocketAddr, remote: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
+    socket.set_reuse_port(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&local.into())?;
+    socket.connect(&remote.into())?;
+    Ok(UdpSocket::from_std(socket.into()))
+}

@@ -1,0 +1,123 @@
+//! Tells a link that keeps losing packets from one that lost a stray packet, and from a congested one.
+
+use std::ops::Add;
+use std::time::Duration;
+
+pub(crate) const READING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Each reading with a loss adds one to a score that fades in about 10 s.
+const SCORE_FADE: f32 = 0.95;
+/// Two such readings within 7 s.
+const SCORE_LOSSY: f32 = 1.5;
+/// About 20 s without a loss.
+const SCORE_CLEAN: f32 = 0.25;
+/// The share of packets lost is judged over about 2 s.
+const COUNT_FADE: f32 = 0.75;
+/// More loss or a longer queue than this means congestion, which more packets would feed.
+const LOST_SHARE_MAX: f32 = 0.08;
+const QUEUEING_MAX: Duration = Duration::from_millis(100);
+/// Allowed beyond the share, so that a quiet link's few losses prove nothing.
+const LOST_BY_CHANCE: f32 = 5.0;
+const REST_READINGS: u32 = 40;
+
+/// A sender's packets since its connection began. The counts wrap.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Reading {
+    pub sent: u32,
+    /// It falls again when the receiver reports that a packet was resent needlessly.
+    pub lost: u32,
+    /// By how much the round trip exceeds the shortest seen.
+    pub queueing: Duration,
+}
+
+impl Add for Reading {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            sent: self.sent.wrapping_add(other.sent),
+            lost: self.lost.wrapping_add(other.lost),
+            queueing: self.queueing.max(other.queueing),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Gauge {
+    last: Reading,
+    score: f32,
+    lossy: bool,
+    /// Recent losses beyond the share that is allowed.
+    excess: f32,
+    rest_readings: u32,
+}
+
+impl Gauge {
+    pub fn record(&mut self, reading: Reading) {
+        let change = |new: u32, old: u32| new.wrapping_sub(old).cast_signed() as f32;
+        let (sent, lost) = (change(reading.sent, self.last.sent), change(reading.lost, self.last.lost));
+        self.last = reading;
+        self.score = (self.score * SCORE_FADE + lost.clamp(-1.0, 1.0)).max(0.0);
+        self.lossy = self.score >= if self.lossy { SCORE_CLEAN } else { SCORE_LOSSY };
+        self.excess = self.excess * COUNT_FADE + lost - sent * LOST_SHARE_MAX;
+        let congested = self.excess > LOST_BY_CHANCE || reading.queueing > QUEUEING_MAX;
+        self.rest_readings = if congested { REST_READINGS } else { self.rest_readings.saturating_sub(1) };
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.lossy
+    }
+
+    /// Whether it is congested, or lately was.
+    pub fn is_resting(&self) -> bool {
+        self.rest_readings > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes a reading for each number of losses, after 100 packets each.
+    fn record(gauge: &mut Gauge, losses: &[i32]) {
+        for lost in losses {
+            let (sent, lost) = (gauge.last.sent + 100, gauge.last.lost.wrapping_add_signed(*lost));
+            gauge.record(Reading { sent, lost, ..Reading::default() });
+        }
+    }
+
+    fn after(losses: &[i32]) -> Gauge {
+        let mut gauge = Gauge::default();
+        record(&mut gauge, losses);
+        gauge
+    }
+
+    #[test]
+    fn one_mishap_and_needless_resending_are_not_loss() {
+        assert!(!after(&[0, 6, 0]).is_lossy());
+        assert!(!after(&[1, -1, 1, -1, 1]).is_lossy());
+        assert!(!after(&[&[1][..], &[0; 20], &[1]].concat()).is_lossy());
+    }
+
+    #[test]
+    fn steady_loss_is_seen_at_once_and_forgotten_slowly() {
+        let mut gauge = after(&[1, 0, 0, 1]);
+        record(&mut gauge, &[0; 30]);
+        assert!(gauge.is_lossy() && !gauge.is_resting());
+        record(&mut gauge, &[0; 15]);
+        assert!(!gauge.is_lossy());
+    }
+
+    #[test]
+    fn heavy_loss_or_a_long_queue_means_a_rest() {
+        assert!(!after(&[5; 100]).is_resting());
+        let mut queued = Gauge::default();
+        queued.record(Reading { queueing: 2 * QUEUEING_MAX, ..Reading::default() });
+        for mut gauge in [after(&[1, 1, 1, 20, 20]), queued] {
+            record(&mut gauge, &[1; 30]);
+            assert!(gauge.is_resting());
+            record(&mut gauge, &[1; 15]);
+            assert!(!gauge.is_resting());
+        }
+    }
+}
