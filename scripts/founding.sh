@@ -110,6 +110,8 @@ cp draft/{genesis.json,network.toml} stranger/
 cp validators.pem stranger/api-ca.pem
 at stranger keygen --client-tls . >/dev/null
 expect "a stranger's answer" "$(at stranger balance 0 --net . --timeout 2 --json | jq -r .error)" unavailable
+expect "the cause that it is told" "$(at stranger balance 0 --net . --timeout 2 --json | grep -o 'does not admit this client')" \
+  "does not admit this client"
 
 step "Birch opens an account for a customer, and funds it"
 since=$(date -u +%FT%T.%6NZ)

@@ -8,6 +8,15 @@ use switchyard_types::ProofError;
 
 /// A validator's text is cut to this length.
 const DETAIL_CHARS_MAX: usize = 300;
+/// The libraries' words, which are all that reaches us, and what they mean.
+const TLS_FAILURES: [(&str, &str); 3] = [
+    (
+        "received fatal alert",
+        "it does not admit this client: its member must add client.pem to its clients.pem",
+    ),
+    ("invalid peer certificate", "its certificate is not in api-ca.pem, or is not for this address"),
+    ("frame with invalid size", "it may want TLS, which needs api-ca.pem, client.pem and client.key"),
+];
 
 #[derive(Clone, Debug)]
 pub(crate) enum Setback {
@@ -81,6 +90,10 @@ impl From<tonic::Status> for Setback {
             return refusal.into();
         }
         let causes = std::iter::successors(std::error::Error::source(&status), |error| error.source());
-        causes.last().map_or_else(|| Self::unreachable(status.message()), Self::unreachable)
+        let cause = causes.last().map_or_else(|| status.message().into(), ToString::to_string);
+        match TLS_FAILURES.iter().find(|(words, _)| cause.contains(words)) {
+            Some((_, advice)) => Self::unreachable(format!("{advice} ({cause})")),
+            None => Self::unreachable(cause),
+        }
     }
 }

@@ -14,19 +14,27 @@ pub const PIPELINE_BYTES_MAX: usize = 10 << 20;
 /// that a quorum backs, and again for those that it is catching up on.
 /// The same on every validator, so that each can take any run of proposals that another has certified.
 pub const PINNED_BYTES_MAX: usize = 16 << 20;
+/// All three. Records that wait for the disk hold the same batches, perhaps for longer, and so share this room.
+pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 3 * PINNED_BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Connections that are not yet authenticated.
 pub const HANDSHAKE_BYTES_MAX: usize = 2 << 20;
-/// Clients' requests that are not yet in a batch.
+/// Clients' submissions, with room for their answers.
 pub const CLIENT_BYTES_MAX: usize = 24 << 20;
+/// Clients' connections have this, and one part in so many of what the cap has beyond the least that will do.
+const CONNECTIONS_BYTES_MIN: usize = 4 << 20;
+const SPARE_PARTS: usize = 6;
 /// Each peer's votes, claims and messages for the next epoch.
 pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
 
-const SHARED_BYTES: usize =
-    3 * PINNED_BYTES_MAX + PROPOSALS_BYTES_MAX + SERVING_BYTES_MAX + HANDSHAKE_BYTES_MAX + CLIENT_BYTES_MAX;
+const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
+    + PROPOSALS_BYTES_MAX
+    + SERVING_BYTES_MAX
+    + HANDSHAKE_BYTES_MAX
+    + CLIENT_BYTES_MAX;
 const INBOUND_BYTES_PER_PEER: usize = Lane::Votes.frame_bytes_max() + Lane::Bulk.frame_bytes_max();
 const FIXED_BYTES_PER_PEER: usize = PEER_STATE_BYTES_MAX + INBOUND_BYTES_PER_PEER;
 const ELASTIC_BYTES_PER_PEER_MIN: usize = 3 * BATCH_BYTES_MAX;
@@ -35,6 +43,8 @@ const ELASTIC_BYTES_PER_PEER_MAX: usize = 16 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
     pub cap_bytes: usize,
+    /// All that clients' connections hold: their buffers, their calls, half-sent requests and unread replies.
+    pub connections_bytes: usize,
     /// Frames being read, or read and not yet given to the engine, on both lanes.
     pub inbound_bytes_per_peer: usize,
     /// Frames waiting to be sent, on both lanes.
@@ -57,16 +67,35 @@ impl Budget {
     pub fn new(cap_bytes: usize, committee: Committee) -> Result<Self, CapTooSmall> {
         let validators = committee.size();
         let fixed_bytes = SHARED_BYTES + validators * FIXED_BYTES_PER_PEER;
-        let needed_bytes = fixed_bytes + validators * ELASTIC_BYTES_PER_PEER_MIN;
+        let needed_bytes = fixed_bytes + CONNECTIONS_BYTES_MIN + validators * ELASTIC_BYTES_PER_PEER_MIN;
         if cap_bytes < needed_bytes {
             return Err(CapTooSmall { cap_bytes, validators, needed_bytes });
         }
-        let elastic_bytes = ((cap_bytes - fixed_bytes) / validators).min(ELASTIC_BYTES_PER_PEER_MAX);
+        let connections_bytes = CONNECTIONS_BYTES_MIN + (cap_bytes - needed_bytes) / SPARE_PARTS;
+        let elastic_bytes =
+            ((cap_bytes - fixed_bytes - connections_bytes) / validators).min(ELASTIC_BYTES_PER_PEER_MAX);
         Ok(Self {
             cap_bytes,
+            connections_bytes,
             inbound_bytes_per_peer: INBOUND_BYTES_PER_PEER,
             outbound_bytes_per_peer: elastic_bytes / 2,
             pool_bytes_per_peer: elastic_bytes / 2,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_terms_add_up_to_no_more_than_the_cap() {
+        for validators in [1, 4, 49, 199] {
+            let budget = Budget::new(CAP_BYTES_DEFAULT, Committee::new(validators)).unwrap();
+            let elastic_bytes = budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
+            assert!(elastic_bytes >= ELASTIC_BYTES_PER_PEER_MIN);
+            let peers_bytes = validators * (FIXED_BYTES_PER_PEER + elastic_bytes);
+            assert!(SHARED_BYTES + budget.connections_bytes + peers_bytes <= CAP_BYTES_DEFAULT);
+        }
     }
 }

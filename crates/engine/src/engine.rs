@@ -83,6 +83,11 @@ impl Engine {
         self.core.intake()
     }
 
+    /// The batches that uncertified proposals hold.
+    pub fn pinned_bytes(&self) -> usize {
+        self.core.epoch.tree.pinned_bytes()
+    }
+
     /// The least time to leave between two batches that are not full.
     pub fn batch_interval(&self) -> std::time::Duration {
         let to_leader = self.core.leader.map(|leader| self.core.peers.distance(leader));

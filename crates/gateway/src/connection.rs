@@ -1,106 +1,119 @@
-//! A bounded number of connections, each with an allowance of bytes.
+//! One client's connection, from its socket to its calls.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, oneshot};
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::server::Connected;
+use hyper::server::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tonic::service::Routes;
 
-use crate::allowance::Allowance;
 use crate::limits::*;
+use crate::meter;
+use crate::room::Caller;
 
-/// What a connection's calls know of it.
-pub struct Caller {
-    pub allowance: Arc<Allowance>,
-    has_called: AtomicBool,
-}
-
-impl Caller {
-    /// A call comes only after the TLS handshake, so it shows that the client is authorised.
-    pub fn keep_place(&self) {
-        self.has_called.store(true, Relaxed);
-    }
-}
-
-pub struct Connection {
-    socket: TcpStream,
-    caller: Arc<Caller>,
-    /// Closed when its place goes to another.
-    place: oneshot::Receiver<Infallible>,
-}
-
-/// Oldest first.
-struct Places {
-    taken: Vec<(Arc<Caller>, oneshot::Sender<Infallible>)>,
-    count_max: usize,
-}
-
-impl Places {
-    /// When all are taken, the oldest connection that has made no call gives way, so that strangers cannot
-    /// keep clients out by holding connections open.
-    fn admit(&mut self, socket: TcpStream) -> Option<Connection> {
-        self.taken.retain(|(_, place)| !place.is_closed());
-        if self.taken.len() == self.count_max {
-            let stranger = self.taken.iter().position(|(caller, _)| !caller.has_called.load(Relaxed))?;
-            self.taken.remove(stranger);
-        }
-        let allowance = Allowance::new(CONNECTION_BYTES_MAX);
-        let caller = Arc::new(Caller { allowance, has_called: AtomicBool::new(false) });
-        let (holder, place) = oneshot::channel();
-        self.taken.push((caller.clone(), holder));
-        Some(Connection { socket, caller, place })
-    }
-}
-
-/// A connection that finds no place is closed at once, so that its client tries another validator.
-pub fn accept(listener: TcpListener) -> ReceiverStream<io::Result<Connection>> {
-    let (accepted, connections) = mpsc::channel(1);
-    let mut places = Places { taken: Vec::new(), count_max: CONNECTIONS_MAX };
-    tokio::spawn(async move {
-        while let Ok(slot) = accepted.reserve().await {
-            match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-                Ok(socket) => {
-                    let Some(connection) = places.admit(socket) else { continue };
-                    slot.send(Ok(connection));
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "a client's connection was not accepted");
-                    tokio::time::sleep(ACCEPT_PAUSE).await;
-                }
+pub async fn serve(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Routes, caller: Arc<Caller>) {
+    let clogged = Arc::new(AtomicBool::new(false));
+    let socket = Socket { stream, caller: caller.clone(), clogged: clogged.clone() };
+    match tls {
+        None => serve_calls(socket, routes, &caller, &clogged).await,
+        Some(tls) => {
+            if let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, tls)).await {
+                serve_calls(secured, routes, &caller, &clogged).await;
             }
         }
-    });
-    ReceiverStream::new(connections)
-}
-
-impl Connected for Connection {
-    type ConnectInfo = Arc<Caller>;
-
-    fn connect_info(&self) -> Arc<Caller> {
-        self.caller.clone()
     }
 }
 
-impl AsyncRead for Connection {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if self.place.is_terminated() || Pin::new(&mut self.place).poll(cx).is_ready() {
-            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+async fn secure(socket: Socket, tls: TlsAcceptor) -> Option<impl AsyncRead + AsyncWrite + Unpin> {
+    let limit = |session: &mut rustls::ServerConnection| session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+    match tls.accept_with(socket, limit).into_fallible().await {
+        Ok(secured) => Some(secured),
+        Err((error, mut socket)) => {
+            tracing::debug!(%error, "a client was not admitted");
+            // Closing with data unread resets the connection, and the client loses the alert that says why.
+            socket.shutdown().await.ok()?;
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.ok();
+            None
         }
-        Pin::new(&mut self.socket).poll_read(cx, buffer)
     }
 }
 
-impl AsyncWrite for Connection {
+async fn serve_calls(
+    io: impl AsyncRead + AsyncWrite + Unpin,
+    routes: Routes,
+    caller: &Arc<Caller>,
+    clogged: &AtomicBool,
+) {
+    let service = hyper::service::service_fn(|request| {
+        let response = meter::serve(routes.clone(), caller, request);
+        async { Ok::<_, Infallible>(response.await) }
+    });
+    let mut builder = http2::Builder::new(TokioExecutor::new());
+    builder
+        .timer(TokioTimer::new())
+        .auto_date_header(false)
+        .max_concurrent_streams(CONNECTION_CALLS_MAX)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
+        .keep_alive_interval(KEEPALIVE_INTERVAL);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(io), service));
+    let turn = |context: &mut Context| {
+        let ended = connection.as_mut().poll(context);
+        if !clogged.load(Relaxed) {
+            caller.hidden.lock().ended_calls = 0;
+        }
+        ended
+    };
+    if let Err(error) = poll_fn(turn).await {
+        tracing::debug!(%error, "a client's connection failed");
+    }
+}
+
+struct Socket {
+    stream: TcpStream,
+    caller: Arc<Caller>,
+    /// The last write had to wait.
+    clogged: Arc<AtomicBool>,
+}
+
+impl Socket {
+    fn wrote(&self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.clogged.store(result.is_pending(), Relaxed);
+        result
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if !self.caller.enforce() {
+            // The connections that were closed need only a turn to give their bytes back.
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        let hidden = &mut *self.caller.hidden.lock();
+        if hidden.unread_calls > 0 {
+            hidden.unread.set(hidden.unread.bytes() + buffer.filled().len() - before);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        let result = Pin::new(&mut self.stream).poll_write(cx, bytes);
+        self.wrote(result)
     }
 
     fn poll_write_vectored(
@@ -108,42 +121,19 @@ impl AsyncWrite for Connection {
         cx: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+        let result = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
+        self.wrote(result)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        self.stream.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::io::AsyncReadExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_connection_that_has_made_no_call_gives_way_and_one_that_has_does_not() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = async || TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut places = Places { taken: Vec::new(), count_max: 2 };
-        let first = places.admit(socket().await).unwrap();
-        first.caller.keep_place();
-        let mut stranger = places.admit(socket().await).unwrap();
-        let second = places.admit(socket().await).unwrap();
-        assert_eq!(stranger.read_u8().await.unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
-
-        second.caller.keep_place();
-        assert!(places.admit(socket().await).is_none());
-        drop(first);
-        assert!(places.admit(socket().await).is_some());
+        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

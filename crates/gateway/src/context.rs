@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use crate::allowance::Allowance;
 use crate::limits::SUBMIT_STREAMS_MAX;
 use crate::read::{Freshness, Turns};
+use crate::room::Room;
 use crate::submit::{Door, Pending};
 use crate::view::View;
 use crate::{Config, Sources};
@@ -22,6 +23,7 @@ pub struct Context {
     pub view: View,
     /// Covers each submission from its arrival until its answer is sent.
     pub allowance: Arc<Allowance>,
+    pub room: Arc<Room>,
     pub submit_streams: Arc<Semaphore>,
     pub door: Door,
     pub batch_interval_us: AtomicU64,
@@ -37,6 +39,7 @@ impl Context {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, &history.handoffs()),
             allowance: Allowance::new(CLIENT_BYTES_MAX),
+            room: Room::new(config.connections_bytes),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
@@ -46,6 +49,10 @@ impl Context {
             sources,
             freshness,
         }
+    }
+
+    pub fn buffered_bytes(&self) -> [(&'static str, usize); 2] {
+        [("clients", self.allowance.held_bytes()), ("connections", self.room.allowance.held_bytes())]
     }
 
     /// A refusal that carries the height that this validator has reached.

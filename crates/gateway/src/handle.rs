@@ -22,6 +22,8 @@ pub struct Config {
     /// Required unless the listener is on loopback.
     pub tls: Option<Tls>,
     pub buffer_cap_bytes: usize,
+    /// The part of it that clients' connections share.
+    pub connections_bytes: usize,
 }
 
 /// The contents of three PEM files.
@@ -65,8 +67,8 @@ pub enum Stage {
 pub enum StartError {
     #[error("the client API may listen on {address}, which is not loopback, only with TLS: set [api_tls]")]
     TlsRequired { address: SocketAddr },
-    #[error("the client API's TLS certificate, key or client authority is unusable")]
-    Tls(#[source] tonic::transport::Error),
+    #[error("the client API's TLS certificate, key or client authority is unusable: {0}")]
+    Tls(Box<dyn std::error::Error + Send + Sync>),
     #[error("the client API cannot start: {0}")]
     Io(#[from] io::Error),
 }
@@ -132,9 +134,9 @@ impl Gateway {
         }
     }
 
-    /// Clients' submissions, with the room set aside for their answers.
-    pub fn buffered_bytes(&self) -> usize {
-        self.context.allowance.held_bytes()
+    /// Its terms of the buffer cap.
+    pub fn buffered_bytes(&self) -> [(&'static str, usize); 2] {
+        self.context.buffered_bytes()
     }
 
     fn tell(&self, event: Event) {

@@ -17,6 +17,7 @@ mod limits;
 mod meter;
 mod outlet;
 mod read;
+mod room;
 mod server;
 mod service;
 mod stored;

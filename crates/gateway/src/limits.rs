@@ -7,8 +7,15 @@ use switchyard_engine::budget::CLIENT_BYTES_MAX;
 pub const CONNECTIONS_MAX: usize = 512;
 pub const CONNECTION_CALLS_MAX: u32 = 4096;
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
-/// A connection's partly received requests and unread replies, other than on streams.
-pub const CONNECTION_BYTES_MAX: usize = 4 << 20;
+/// The buffers of TLS and HTTP/2.
+pub const CONNECTION_OVERHEAD_BYTES: usize = 64 << 10;
+pub const TLS_BUFFER_BYTES: usize = 16 << 10;
+/// A call's task, its entries in the tables of the HTTP/2 library, and each of its headers.
+pub const CALL_OVERHEAD_BYTES: usize = 4 << 10;
+pub const CALL_TABLES_BYTES: usize = 1 << 10;
+pub const HEADER_OVERHEAD_BYTES: usize = 128;
+/// What the gRPC library starts with, to decode a request and again to encode a reply.
+pub const CODEC_BUFFER_BYTES: usize = 8 << 10;
 /// After a failure to accept, such as for want of file descriptors.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
@@ -23,6 +30,8 @@ pub const MESSAGE_SUBMISSIONS_MAX: usize = 4096;
 pub const ANSWERS_BYTES_TARGET: usize = 64 << 10;
 /// What an answer adds to its submission, with the longest path. Set aside at the door.
 pub const ANSWER_OVERHEAD_BYTES: usize = 384;
+/// A refusal at the door, until it is in a message.
+pub const REFUSAL_BYTES: usize = 256;
 
 /// One stream's submissions that wait for a batch.
 pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;

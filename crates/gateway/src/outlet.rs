@@ -1,25 +1,39 @@
 //! Streams of replies that a client cannot make grow.
 
+use std::sync::Arc;
+
+use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_stream::StreamExt;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
+use tonic::codegen::BoxStream;
 
+use crate::allowance::Held;
 use crate::limits::UNREAD_TIME_MAX;
+use crate::room::Caller;
 
-pub type Replies<T> = ReceiverStream<Result<T, Status>>;
+pub type Replies<T> = BoxStream<T>;
 
 /// The sending end of a stream of replies, which holds one message.
-pub struct Outlet<T>(mpsc::Sender<Result<T, Status>>);
+pub struct Outlet<T> {
+    sender: mpsc::Sender<Result<(T, Held), Status>>,
+    pub caller: Arc<Caller>,
+}
 
-impl<T: Send + 'static> Outlet<T> {
+impl<T: Message + 'static> Outlet<T> {
     /// Runs `produce` until it ends or the client leaves. Its error ends the stream.
-    pub fn spawn<F>(place: OwnedSemaphorePermit, produce: impl FnOnce(Self) -> F) -> Replies<T>
+    pub fn spawn<F>(
+        caller: Arc<Caller>,
+        place: OwnedSemaphorePermit,
+        produce: impl FnOnce(Self) -> F,
+    ) -> Replies<T>
     where
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
         let (sender, receiver) = mpsc::channel(2);
         let last_word = sender.clone().try_reserve_owned().expect("the channel is new");
-        let producing = produce(Self(sender.clone()));
+        let producing = produce(Self { sender: sender.clone(), caller });
         tokio::spawn(async move {
             tokio::select! {
                 result = producing => if let Err(status) = result {
@@ -29,32 +43,39 @@ impl<T: Send + 'static> Outlet<T> {
             }
             drop(place);
         });
-        ReceiverStream::new(receiver)
+        Box::pin(ReceiverStream::new(receiver).map(|reply| reply.map(|(message, _held)| message)))
     }
 
-    pub async fn send(&self, message: T) -> Result<(), Status> {
+    /// All are charged to the connection from now until they are encoded.
+    pub async fn send(&self, messages: Vec<T>) -> Result<(), Status> {
+        let charge = |message: T| {
+            let held = self.caller.charge(message.encoded_len());
+            (message, held)
+        };
         let unread = |_| Status::aborted(format!("the client read nothing for {UNREAD_TIME_MAX:?}"));
-        self.0.send_timeout(Ok(message), UNREAD_TIME_MAX).await.map_err(unread)
+        for charged in messages.into_iter().map(charge).collect::<Vec<_>>() {
+            self.sender.send_timeout(Ok(charged), UNREAD_TIME_MAX).await.map_err(unread)?;
+        }
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tokio::sync::Semaphore;
-    use tokio_stream::StreamExt;
 
     use super::*;
+    use crate::room::{Room, tests::connect};
 
     #[tokio::test(start_paused = true)]
     async fn a_stream_that_is_not_read_holds_one_message_and_is_then_ended() {
-        let places = Arc::new(Semaphore::new(1));
-        let mut replies = Outlet::spawn(places.clone().try_acquire_owned().unwrap(), |outlet| async move {
-            loop {
-                outlet.send(()).await?;
-            }
-        });
+        let (places, caller) = (Arc::new(Semaphore::new(1)), connect(&Room::new(1 << 20)).unwrap());
+        let mut replies =
+            Outlet::spawn(caller, places.clone().try_acquire_owned().unwrap(), |outlet| async move {
+                loop {
+                    outlet.send(vec![()]).await?;
+                }
+            });
         let _freed = places.acquire().await.unwrap();
         replies.next().await.unwrap().unwrap();
         assert_eq!(replies.next().await.unwrap().unwrap_err().code(), tonic::Code::Aborted);

@@ -1,19 +1,26 @@
 //! The listener: TLS, health and reflection around the service.
 
+use std::error::Error;
 use std::net::TcpListener;
 use std::sync::Arc;
 
+use rustls::crypto::ring;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig};
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
 use switchyard_api::{DESCRIPTORS, REQUEST_BYTES_MAX};
+use tokio_rustls::TlsAcceptor;
 use tonic::service::Routes;
-use tonic::transport::{Certificate, Identity, Server, ServerTlsConfig};
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
 
 use crate::context::Context;
 use crate::limits::*;
+use crate::room::Room;
 use crate::service::Service;
-use crate::{StartError, Tls, connection, meter};
+use crate::{StartError, Tls, connection};
 
 pub struct Health(HealthReporter);
 
@@ -31,35 +38,48 @@ pub fn prepare(
     listener: TcpListener,
     context: &Arc<Context>,
 ) -> Result<(impl Future<Output = ()> + use<>, Health), StartError> {
-    let server = Server::builder()
-        .max_concurrent_streams(CONNECTION_CALLS_MAX)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
-        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL));
     let address = listener.local_addr()?;
-    let server = match &context.config.tls {
-        Some(tls) => server.tls_config(mutual(tls)).map_err(StartError::Tls)?,
-        None if address.ip().is_loopback() => server,
+    let tls = match &context.config.tls {
+        Some(tls) => Some(mutual(tls).map_err(StartError::Tls)?),
+        None if address.ip().is_loopback() => None,
         None => return Err(StartError::TlsRequired { address }),
     };
     let (reporter, health_service) = health_reporter();
     let routes = routes(context).add_service(health_service).prepare();
-    let service = tower::service_fn(move |request| meter::serve(routes.clone(), request));
     listener.set_nonblocking(true)?;
-    let serve = async move {
-        let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
-        if let Err(error) = server.serve_with_incoming(service, connection::accept(listener)).await {
-            tracing::error!(%error, "the client API has stopped");
-        }
-    };
-    Ok((serve, Health(reporter)))
+    Ok((accept(listener, tls, routes, context.room.clone()), Health(reporter)))
 }
 
-fn mutual(tls: &Tls) -> ServerTlsConfig {
-    ServerTlsConfig::new()
-        .identity(Identity::from_pem(&tls.certificate, &tls.key))
-        .client_ca_root(Certificate::from_pem(&tls.client_authority))
-        .timeout(HANDSHAKE_TIME_MAX)
+/// A connection that finds no place is closed at once, so that its client tries another validator.
+async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Routes, room: Arc<Room>) {
+    let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
+    loop {
+        match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
+            Ok(socket) => room.admit(|caller| {
+                tokio::spawn(connection::serve(socket, tls.clone(), routes.clone(), caller)).abort_handle()
+            }),
+            Err(error) => {
+                tracing::warn!(%error, "a client's connection was not accepted");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+        // A connection that has given way is gone before the next comes.
+        tokio::task::yield_now().await;
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+fn mutual(tls: &Tls) -> Result<TlsAcceptor, Box<dyn Error + Send + Sync>> {
+    let certificates = |pem| CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>();
+    let (provider, mut admitted) = (Arc::new(ring::default_provider()), RootCertStore::empty());
+    admitted.add_parsable_certificates(certificates(&tls.client_authority)?);
+    let verifier = WebPkiClientVerifier::builder_with_provider(admitted.into(), provider.clone()).build()?;
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(certificates(&tls.certificate)?, PrivateKeyDer::from_pem_slice(&tls.key)?)?;
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
 }
 
 fn routes(context: &Arc<Context>) -> Routes {

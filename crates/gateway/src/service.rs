@@ -8,6 +8,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::context::Context;
 use crate::outlet::Replies;
+use crate::room::Caller;
 use crate::{read, submit};
 
 pub struct Service(pub Arc<Context>);
@@ -18,6 +19,10 @@ fn reply<T>(result: Result<T, Refusal>) -> Reply<T> {
     Ok(Response::new(result?))
 }
 
+fn caller<T>(request: &Request<T>) -> Arc<Caller> {
+    request.extensions().get::<Arc<Caller>>().expect("each call is metered").clone()
+}
+
 #[tonic::async_trait]
 impl Validator for Service {
     type SubmitStreamStream = Replies<Answers>;
@@ -26,15 +31,15 @@ impl Validator for Service {
     type FollowMovementsStream = Replies<Movements>;
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
-        reply(submit::call::one(&self.0, request.into_inner().submission).await)
+        reply(submit::call::one(&self.0, &caller(&request), request.into_inner().submission).await)
     }
 
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
-        reply(submit::call::stream(&self.0, request.into_inner()))
+        reply(submit::call::stream(&self.0, caller(&request), request.into_inner()))
     }
 
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
-        reply(read::accounts(&self.0, request.into_inner()).await)
+        reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
@@ -58,14 +63,14 @@ impl Validator for Service {
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
-        reply(read::follow::blocks(&self.0, request.into_inner()))
+        reply(read::follow::blocks(&self.0, caller(&request), request.into_inner()))
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
-        reply(read::follow::commits(&self.0, request.into_inner()))
+        reply(read::follow::commits(&self.0, caller(&request), request.into_inner()))
     }
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
-        reply(read::movements(&self.0, request.into_inner()))
+        reply(read::movements(&self.0, caller(&request), request.into_inner()))
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use switchyard_engine::budget::CAP_BYTES_DEFAULT;
-use switchyard_types::{Genesis, ValidatorId};
+use switchyard_types::{Genesis, PublicKey, ValidatorId};
 
 use crate::NodeError;
 
@@ -131,6 +131,24 @@ impl Config {
             return Err(NodeError::PeerAddress { address: address.clone() });
         }
         if self.test.is_some() && genesis.test.is_none() { Err(NodeError::NotTestNetwork) } else { Ok(()) }
+    }
+
+    /// Refuses a `key` that is another validator's among `keys`.
+    pub(crate) fn check_key(
+        &self,
+        key: PublicKey,
+        keys: impl Iterator<Item = PublicKey>,
+    ) -> Result<(), NodeError> {
+        match (0..)
+            .map(ValidatorId)
+            .zip(keys)
+            .find(|(owner, theirs)| *theirs == key && *owner != self.validator)
+        {
+            Some((owner, _)) => {
+                Err(NodeError::OthersKey { validator: self.validator, owner, path: self.key.clone() })
+            }
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn within(mut self, folder: &Path) -> Self {

@@ -75,7 +75,7 @@ impl<R: Relay> Consensus<'_, R> {
 
     /// A validator whose disk has hung falls silent, rather than follow the chain into its memory.
     fn hear_peers(&mut self) -> Result<(), NodeError> {
-        if self.workers.is_log_overwhelmed() {
+        if self.workers.is_log_overwhelmed(self.engine.pinned_bytes()) {
             std::thread::sleep(DISK_RETRY_INTERVAL);
             return Ok(());
         }

@@ -20,6 +20,8 @@ pub enum NodeError {
     NetworkFile(#[from] switchyard_client::FileError),
     #[error("`validator` is {validator}, but the genesis has {members} members, counted from 0")]
     UnknownValidator { validator: ValidatorId, members: usize },
+    #[error("`validator` is {validator}, but {} holds the key of validator {owner}: mend `validator` or `key`", path.display())]
+    OthersKey { validator: ValidatorId, owner: ValidatorId, path: PathBuf },
     #[error("`peers` lists {addresses} addresses, but the genesis has {members} members")]
     PeerCount { addresses: usize, members: usize },
     #[error("`peers` lists {address:?}, which is not host:port")]

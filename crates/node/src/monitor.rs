@@ -72,7 +72,7 @@ pub struct Snapshot {
     link_failures: Vec<Option<String>>,
     /// The terms of the buffer cap that are neither the engine's nor the gateway's.
     node_bytes: Vec<(&'static str, usize)>,
-    client_bytes: usize,
+    client_bytes: [(&'static str, usize); 2],
     log_backlog_bytes: usize,
 }
 
@@ -103,7 +103,7 @@ impl Snapshot {
     /// Every term of the buffer cap.
     fn buffers(&self) -> impl Iterator<Item = (&str, usize)> {
         let engine = self.engine.buffered_bytes.iter().map(|(owner, bytes)| (owner.as_str(), *bytes));
-        engine.chain(self.node_bytes.iter().copied()).chain([("clients", self.client_bytes)])
+        engine.chain(self.node_bytes.iter().copied()).chain(self.client_bytes)
     }
 }
 

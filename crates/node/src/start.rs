@@ -146,11 +146,14 @@ impl Validator {
         let accounts = folder::opening_accounts(genesis, key_file)?;
         let retain = config.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
         let settings = Settings { me: config.validator, retain, ..Settings::default() };
+        let key = SecretKey::from_seed(&self.key_seed).public_key();
+        config.check_key(key, genesis.members.iter().map(|member| member.validator_key))?;
         let replica = switchyard_replica::open(disks, genesis, || accounts, &protocols(), settings)?;
         let Recovered { epochs, tip, amnesia, .. } = &replica.recovered;
         let epoch = &epochs.current().config;
         tracing::info!(height = %tip.header.height, epoch = %epoch.number, amnesia, "opened the disk");
-        let key = SecretKey::from_seed(&self.key_seed).public_key();
+        config.check_key(key, epoch.validators.iter().copied())?;
+        // A new key may be in an epoch that this disk has yet to reach.
         if epoch.validators[config.validator.index()] != key {
             tracing::warn!(%key, "this is not the validator's key in the newest epoch on its disk");
         }
@@ -174,6 +177,7 @@ impl Validator {
             me: self.config.validator,
             tls: self.api_tls.clone(),
             buffer_cap_bytes: self.budget.cap_bytes,
+            connections_bytes: self.budget.connections_bytes,
         };
         let (mailbox, reporter, observer) = (mailbox.clone(), monitor.clone(), monitor.clone());
         let sources = Sources {

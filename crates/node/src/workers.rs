@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
 use parking_lot::Mutex;
-use switchyard_engine::budget::PINNED_BYTES_MAX;
+use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_engine::wire::Request;
 use switchyard_engine::{Input, LedgerJob};
 use switchyard_replica::{Chores, DownloadInput, Executor, Reader, Writer};
@@ -19,8 +19,6 @@ use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{Monitor, Stage};
 use crate::replies::ReplyRoom;
 
-/// With more than this waiting for the disk, the validator takes no more input.
-const LOG_BACKLOG_BYTES_MAX: usize = 3 * PINNED_BYTES_MAX;
 /// What a record is taken to hold beside its batches.
 const RECORD_BYTES: usize = 4 << 10;
 
@@ -119,8 +117,9 @@ impl Workers {
         self.log_backlog_bytes.load(Relaxed)
     }
 
-    pub fn is_log_overwhelmed(&self) -> bool {
-        self.log_backlog_bytes() > LOG_BACKLOG_BYTES_MAX
+    /// Whether the records that wait need more room than the pinned batches leave.
+    pub fn is_log_overwhelmed(&self, pinned_bytes: usize) -> bool {
+        self.log_backlog_bytes() > PINNED_OR_UNWRITTEN_BYTES_MAX.saturating_sub(pinned_bytes)
     }
 
     /// Lets the threads finish what they were given. Returns whether they did so within `patience`.

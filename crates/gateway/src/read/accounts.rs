@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use prost::Message;
 use switchyard_api::*;
 use switchyard_ledger::ReadError;
 use switchyard_types::*;
@@ -10,18 +11,24 @@ use switchyard_types::*;
 use super::turns::Source;
 use crate::context::Context;
 use crate::limits::ACCOUNTS_PER_LOCK_MAX;
+use crate::room::Caller;
 use crate::stored::{self, behind};
 
 /// This many accounts count as one read.
 const ACCOUNTS_PER_TURN: usize = 16;
 
-pub async fn accounts(context: &Arc<Context>, request: AccountsRequest) -> Result<AccountsReply, Refusal> {
+pub async fn accounts(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: AccountsRequest,
+) -> Result<AccountsReply, Refusal> {
     let (count, proofs) = (request.accounts.len(), !request.without_proofs);
     let count_max = if proofs { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX };
     if count > count_max {
         let detail = format!("this read takes up to {count_max} accounts, not {count}");
         return Err(context.refusal(Cause::TooLarge, detail));
     }
+    let _ids = caller.charge(2 * count * size_of::<AccountId>());
     let _turn = context.turns.reads.turn(context, 1 + count / ACCOUNTS_PER_TURN).await?;
     let ids: Arc<[_]> = request.accounts.into_iter().map(AccountId).collect();
     let height = match request.height.map(Height) {
@@ -31,6 +38,8 @@ pub async fn accounts(context: &Arc<Context>, request: AccountsRequest) -> Resul
     let wanted = ids.clone();
     let (height, recent) =
         context.read(Source::Ledger, move |context| recent(context, &wanted, height, proofs)).await?;
+    let _read =
+        caller.charge(recent.iter().flatten().map(|state| size_of_val(state) + state.encoded_len()).sum());
     context.catch_up(height).await?;
     let (accounts, finality) = match recent {
         Some(accounts) if proofs => (accounts, finality(context, height).await?),

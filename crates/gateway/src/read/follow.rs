@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use prost::Message;
 use switchyard_api::{BlockReply, Cause, CommitReply, Refusal, Span};
 use switchyard_store::{History, Point, ReadError};
 use switchyard_types::*;
@@ -13,15 +14,24 @@ use super::chain::block_reply;
 use super::turns::Source;
 use crate::context::Context;
 use crate::outlet::{Outlet, Replies};
+use crate::room::Caller;
 use crate::stored::{self, StoredBlock};
 
-pub fn blocks(context: &Arc<Context>, span: Span) -> Result<Replies<BlockReply>, Refusal> {
-    each_block(context, span, |_, stored, _| Ok(Some(block_reply(stored))))
+pub fn blocks(
+    context: &Arc<Context>,
+    caller: Arc<Caller>,
+    span: Span,
+) -> Result<Replies<BlockReply>, Refusal> {
+    each_block(context, caller, span, |_, stored, _| Ok(Some(block_reply(stored))))
 }
 
-pub fn commits(context: &Arc<Context>, span: Span) -> Result<Replies<CommitReply>, Refusal> {
+pub fn commits(
+    context: &Arc<Context>,
+    caller: Arc<Caller>,
+    span: Span,
+) -> Result<Replies<CommitReply>, Refusal> {
     let sent = Mutex::new(None);
-    follow(context, span, move |context, heights| {
+    follow(context, caller, span, move |context, heights| {
         let (history, from, mut sent) = (context.sources.reader.history(), *heights.start(), sent.lock());
         let point = sent.map_or_else(|| point_before(history, from), Ok).map_err(stored::refusal)?;
         let mut replies = Vec::new();
@@ -59,12 +69,13 @@ fn end_of(commit: &Commit) -> Point {
 }
 
 /// Sends what `reply` makes of each block. It is told whether the block ends the span.
-pub fn each_block<T: Send + 'static>(
+pub fn each_block<T: Message + 'static>(
     context: &Arc<Context>,
+    caller: Arc<Caller>,
     span: Span,
     reply: impl Fn(&Context, &StoredBlock, bool) -> Result<Option<T>, Refusal> + Send + Sync + 'static,
 ) -> Result<Replies<T>, Refusal> {
-    follow(context, span, move |context, heights| {
+    follow(context, caller, span, move |context, heights| {
         let blocks = StoredBlock::read_commit(context, *heights.start())?;
         let wanted = blocks.iter().filter(|stored| heights.contains(&stored.height()));
         let replies =
@@ -74,8 +85,9 @@ pub fn each_block<T: Send + 'static>(
 }
 
 /// `read` is given the heights that remain. It returns replies for the first few, and the last that it covered.
-fn follow<T: Send + 'static>(
+fn follow<T: Message + 'static>(
     context: &Arc<Context>,
+    caller: Arc<Caller>,
     span: Span,
     read: impl Fn(&Context, RangeInclusive<Height>) -> Result<(Vec<T>, Height), Refusal> + Send + Sync + 'static,
 ) -> Result<Replies<T>, Refusal> {
@@ -84,15 +96,13 @@ fn follow<T: Send + 'static>(
         return Err(context.refusal(Cause::Malformed, "the span ends before it starts"));
     }
     let (place, context, read) = (context.follower()?, context.clone(), Arc::new(read));
-    Ok(Outlet::spawn(place, |outlet| async move {
+    Ok(Outlet::spawn(caller, place, |outlet| async move {
         while next <= until {
             context.view.reached(next).await;
             let read = read.clone();
             let (replies, last) =
                 context.read(Source::Disk, move |context| read(context, next..=until)).await?;
-            for reply in replies {
-                outlet.send(reply).await?;
-            }
+            outlet.send(replies).await?;
             next = last.next();
         }
         Ok(())

@@ -14,12 +14,17 @@ use super::follow::each_block;
 use crate::context::Context;
 use crate::limits::PROGRESS_INTERVAL;
 use crate::outlet::Replies;
+use crate::room::Caller;
 use crate::stored::{StoredBlock, behind};
 
 /// Accounts whose member is looked up under one hold of the ledger's lock.
 const LOOKUPS_PER_LOCK_MAX: usize = 512;
 
-pub fn movements(context: &Arc<Context>, request: MovementsRequest) -> Result<Replies<Movements>, Refusal> {
+pub fn movements(
+    context: &Arc<Context>,
+    caller: Arc<Caller>,
+    request: MovementsRequest,
+) -> Result<Replies<Movements>, Refusal> {
     let holder =
         request.holder.ok_or_else(|| context.refusal(Cause::Malformed, "give a member or an account"))?;
     if let Holder::Member(member) = holder
@@ -28,7 +33,7 @@ pub fn movements(context: &Arc<Context>, request: MovementsRequest) -> Result<Re
         return Err(context.refusal(Cause::NotFound, format!("there is no member {member}")));
     }
     let last_sent = Mutex::new(Instant::now());
-    each_block(context, request.span.unwrap_or_default(), move |context, stored, is_last| {
+    each_block(context, caller, request.span.unwrap_or_default(), move |context, stored, is_last| {
         let movements = of_block(stored, &held(context, &stored.block, holder)?, request.with_proofs);
         let mut last_sent = last_sent.lock();
         let is_due = is_last || !movements.movements.is_empty() || last_sent.elapsed() >= PROGRESS_INTERVAL;

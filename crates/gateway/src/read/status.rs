@@ -12,8 +12,8 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let _turn = context.turns.status.turn(context, 1).await?;
     let starting = || context.refusal(Cause::Behind, "this validator is starting");
     let NodeStatus { engine, buffers } = (context.sources.status)().ok_or_else(starting)?;
-    let clients = ("clients".to_owned(), context.allowance.held_bytes());
-    let terms = engine.buffered_bytes.iter().cloned().chain(buffers).chain([clients]);
+    let own = context.buffered_bytes().map(|(owner, bytes)| (owner.to_owned(), bytes));
+    let terms = engine.buffered_bytes.iter().cloned().chain(buffers).chain(own);
     let buffers: HashMap<_, _> = terms.map(|(owner, bytes)| (owner, bytes as u64)).collect();
     Ok(StatusReply {
         validator: context.config.me.0.into(),

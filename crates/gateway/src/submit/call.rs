@@ -16,18 +16,23 @@ use super::{BEHIND, BUSY};
 use crate::context::Context;
 use crate::limits::*;
 use crate::outlet::{Outlet, Replies};
+use crate::room::Caller;
 
-pub async fn one(context: &Context, submission: Bytes) -> Result<ReceiptReply, Refusal> {
+pub async fn one(context: &Context, caller: &Caller, submission: Bytes) -> Result<ReceiptReply, Refusal> {
     let (replies, mut received) = mpsc::unbounded_channel();
-    Entrance::new(context, replies).admit(vec![submission]);
+    Entrance::new(context, caller, replies).admit(vec![submission]);
     let stopping = || context.refusal(Cause::OutcomeUnknown, "this validator is stopping");
     Ok(received.recv().await.ok_or_else(stopping)?.result?.receipt(&context.view))
 }
 
-pub fn stream(context: &Arc<Context>, requests: Streaming<Submissions>) -> Result<Replies<Answers>, Refusal> {
+pub fn stream(
+    context: &Arc<Context>,
+    caller: Arc<Caller>,
+    requests: Streaming<Submissions>,
+) -> Result<Replies<Answers>, Refusal> {
     let place = context.submit_streams.clone().try_acquire_owned();
     let place = place.map_err(|_| context.refusal(Cause::Busy, "too many streams are open"))?;
-    Ok(Outlet::spawn(place, |outlet| serve(context.clone(), requests, outlet)))
+    Ok(Outlet::spawn(caller, place, |outlet| serve(context.clone(), requests, outlet)))
 }
 
 /// Reads nothing while answers wait to be sent, so a client that does not read cannot add to them.
@@ -37,8 +42,9 @@ async fn serve(
     outlet: Outlet<Answers>,
 ) -> Result<(), Status> {
     let (replies, mut received) = mpsc::unbounded_channel();
-    let mut entrance = Some(Entrance::new(&context, replies));
-    let mut writer = Writer { outlet, carried: VecDeque::new(), message: Answers::default(), bytes: 0 };
+    let mut entrance = Some(Entrance::new(&context, &outlet.caller, replies));
+    let mut writer =
+        Writer { outlet: &outlet, carried: VecDeque::new(), message: Answers::default(), bytes: 0 };
     loop {
         tokio::select! {
             biased;
@@ -65,14 +71,15 @@ async fn serve(
 /// Numbers one stream's submissions, and refuses those that need no checking to be refused.
 struct Entrance<'a> {
     context: &'a Context,
+    caller: &'a Caller,
     stream: StreamId,
     next_number: u64,
     replies: UnboundedSender<Reply>,
 }
 
 impl<'a> Entrance<'a> {
-    fn new(context: &'a Context, replies: UnboundedSender<Reply>) -> Self {
-        Self { context, stream: context.door.new_stream(), next_number: 0, replies }
+    fn new(context: &'a Context, caller: &'a Caller, replies: UnboundedSender<Reply>) -> Self {
+        Self { context, caller, stream: context.door.new_stream(), next_number: 0, replies }
     }
 
     fn admit(&mut self, submissions: Vec<Bytes>) {
@@ -83,7 +90,10 @@ impl<'a> Entrance<'a> {
             self.next_number += 1;
             match self.ticket(number, submission, behind) {
                 Ok(ticket) => tickets.push(ticket),
-                Err(refusal) => drop(self.replies.send(Reply { number, result: Err(refusal), _held: None })),
+                Err(refusal) => {
+                    let _held = self.caller.charge(REFUSAL_BYTES);
+                    self.replies.send(Reply { number, result: Err(refusal), _held }).ok();
+                }
             }
         }
         for ticket in self.context.door.push(self.stream, tickets) {
@@ -102,20 +112,22 @@ impl<'a> Entrance<'a> {
         }
         let held = context.allowance.take(bytes + ANSWER_OVERHEAD_BYTES);
         let held = held.ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;
+        // A slice of the request would keep all of it alive, whatever else it holds.
+        let submission = Bytes::copy_from_slice(&submission);
         Ok(Ticket { number, submission, held, replies: self.replies.clone() })
     }
 }
 
 /// Packs answers into messages.
-struct Writer {
-    outlet: Outlet<Answers>,
+struct Writer<'a> {
+    outlet: &'a Outlet<Answers>,
     /// The last height of each finality that the client still keeps, oldest first.
     carried: VecDeque<Height>,
     message: Answers,
     bytes: usize,
 }
 
-impl Writer {
+impl Writer<'_> {
     async fn write(&mut self, reply: Reply) -> Result<(), Status> {
         let result = match reply.result {
             Ok(proof) => {
@@ -145,6 +157,6 @@ impl Writer {
             return Ok(());
         }
         self.bytes = 0;
-        self.outlet.send(std::mem::take(&mut self.message)).await
+        self.outlet.send(vec![std::mem::take(&mut self.message)]).await
     }
 }

@@ -87,7 +87,7 @@ impl Intake {
     }
 
     fn submit(&self, batch: Verified<Batch>, mut tickets: Vec<Ticket>) {
-        // A slice of the request would keep its connection's whole buffer alive until the commit.
+        // So that each submission is held once.
         let mut rest = batch.bytes().clone();
         for ticket in &mut tickets {
             ticket.submission = rest.split_to(ticket.submission.len());

@@ -20,13 +20,13 @@ pub struct Ticket {
 pub struct Reply {
     pub number: u64,
     pub result: Result<Proof, Refusal>,
-    pub _held: Option<Held>,
+    pub _held: Held,
 }
 
 impl Ticket {
     pub fn answer(self, result: Result<Proof, Refusal>) {
         // A client that has gone finds the outcome by sending the submission again.
-        self.replies.send(Reply { number: self.number, result, _held: Some(self.held) }).ok();
+        self.replies.send(Reply { number: self.number, result, _held: self.held }).ok();
     }
 
     pub fn refuse(self, refusal: Refusal) {

@@ -74,7 +74,7 @@ async fn a_flood_that_is_never_ordered_is_busy_within_the_cap() {
     let answers = stream.answers(held * (large.len() - 1)).await;
 
     assert!(answers.iter().all(|answer| *answer == Err(Cause::Busy)));
-    assert!((1..=CLIENT_BYTES_MAX).contains(&validator.gateway.buffered_bytes()));
+    assert!((1..=CLIENT_BYTES_MAX).contains(&validator.submission_bytes()));
 }
 
 #[tokio::test]
@@ -157,8 +157,10 @@ async fn with_tls_only_authorised_clients_are_admitted() {
     };
 
     assert!(health(validator.channel()).await.is_err());
-    assert!(health(secure(anonymous.clone())).await.is_err());
-    assert!(health(secure(anonymous.clone().identity(strangers.client()))).await.is_err());
+    for unadmitted in [anonymous.clone(), anonymous.clone().identity(strangers.client())] {
+        let status = health(secure(unadmitted)).await.unwrap_err();
+        assert!(format!("{status:?}").to_lowercase().contains("alert"), "{status:?}");
+    }
     let mut admitted = ValidatorClient::new(secure(anonymous.identity(clients.client())));
     assert_eq!(admitted.get_block(BlockRequest { height: 0 }).await.unwrap().get_ref().height, 0);
 }

@@ -163,5 +163,5 @@ async fn a_stream_ends_after_its_last_answer() {
     let mut replies = validator.api().submit_stream(requests).await.unwrap().into_inner();
     assert_eq!(validator.run(replies.message()).await.unwrap().unwrap().answers.len(), 1);
     assert_eq!(replies.message().await.unwrap(), None);
-    assert_eq!(validator.gateway.buffered_bytes(), 0);
+    assert_eq!(validator.submission_bytes(), 0);
 }

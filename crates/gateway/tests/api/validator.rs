@@ -24,6 +24,7 @@ pub struct Validator {
     pub inputs: mpsc::UnboundedReceiver<Input>,
 }
 
+pub const CONNECTIONS_BYTES: usize = 12 << 20;
 pub const ROOM_BYTES: usize = 64 << 20;
 
 impl Validator {
@@ -38,7 +39,12 @@ impl Validator {
     pub fn start_on(chain: Chain, address: &str, tls: Option<Tls>) -> Result<Self, StartError> {
         let listener = TcpListener::bind(address).unwrap();
         let (address, (engine, inputs)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
-        let config = Config { me: ValidatorId(0), tls, buffer_cap_bytes: 1 << 28 };
+        let config = Config {
+            me: ValidatorId(0),
+            tls,
+            buffer_cap_bytes: 1 << 28,
+            connections_bytes: CONNECTIONS_BYTES,
+        };
         let sources = Sources {
             genesis: chain.genesis.clone(),
             reader: chain.replica.reader.clone(),
@@ -49,6 +55,11 @@ impl Validator {
         let gateway = Gateway::start(listener, config, sources)?;
         gateway.set_intake(Ok(ROOM_BYTES));
         Ok(Self { chain, gateway, address, inputs })
+    }
+
+    /// The term of the buffer cap for clients' submissions.
+    pub fn submission_bytes(&self) -> usize {
+        self.gateway.buffered_bytes()[0].1
     }
 
     pub fn channel(&self) -> Channel {

@@ -99,7 +99,7 @@ impl Recorder {
         engine: EngineStatus,
         transport: &Transport,
         workers: &Workers,
-        client_bytes: usize,
+        client_bytes: [(&'static str, usize); 2],
     ) {
         self.next_snapshot = now + SNAPSHOT_INTERVAL;
         self.allocations.publish();
@@ -114,7 +114,7 @@ impl Recorder {
             node_bytes: transport
                 .buffered_bytes()
                 .into_iter()
-                .chain([("download", workers.download_bytes())])
+                .chain([("download", workers.download_bytes()), ("log", workers.log_backlog_bytes())])
                 .collect(),
             client_bytes,
             log_backlog_bytes: workers.log_backlog_bytes(),

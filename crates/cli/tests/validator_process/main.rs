@@ -1,5 +1,8 @@
 //! One validator as an operator meets it: its start, its stop and its HTTP pages.
 
+#[cfg(target_os = "linux")]
+mod careless_clients;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -166,6 +169,7 @@ fn settings_that_do_not_fit_the_network_are_named() {
     let good = fs::read_to_string(&path).unwrap();
     for (from, to, words) in [
         ("validator = 0", "validator = 4", "the genesis has 4 members"),
+        ("validator = 0", "validator = 2", "holds the key of validator 0"),
         ("peers = [", "peers = ['a:1',", "lists 5 addresses"),
         ("\",\n]", "x\",\n]", "not host:port"),
         ("buffer_cap_mib = 256", "buffer_cap_mib = 8", "set `buffer_cap_mib` to at least"),

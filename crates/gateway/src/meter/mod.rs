@@ -1,0 +1,118 @@
+//! Charges a connection for its calls, for what its client has half sent, and for what it has not read.
+//! HTTP/2's flow control bounds none of them: it lets each of thousands of calls hold a whole message.
+
+mod request;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use parking_lot::Mutex;
+use switchyard_api::{Cause, Refusal};
+use tonic::Status;
+use tonic::body::Body;
+use tonic::codegen::http::{HeaderName, HeaderValue, Request, Response};
+use tonic::service::Routes;
+use tower::ServiceExt;
+
+use self::request::RequestBody;
+use crate::allowance::Held;
+use crate::limits::*;
+use crate::room::Caller;
+
+/// The call is counted at once, and not when its task first runs.
+pub fn serve(
+    routes: Routes,
+    caller: &Arc<Caller>,
+    mut request: Request<Incoming>,
+) -> impl Future<Output = Response<Body>> + use<> {
+    let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/").unwrap_or_default();
+    let (is_read, is_stream) =
+        (method.starts_with("Get"), method == "SubmitStream" || method.starts_with("Follow"));
+    let call = Call::open(caller, is_stream, &request);
+    request.extensions_mut().insert(caller.clone());
+    let admitted = (is_stream || !caller.is_greedy(0)).then(|| {
+        // Boxed, so that a call that is refused never has room for it.
+        Box::pin(routes.oneshot(request.map(|body| Body::new(RequestBody::new(body, &call)))))
+    });
+    async move {
+        let Some(response) = admitted else { return busy().into_http() };
+        let Ok(response) = response.await;
+        if is_read && call.caller.is_greedy(0) {
+            return busy().into_http();
+        }
+        let meter = move |bytes| Bytes::from_owner(Unsent::new(bytes, &call));
+        response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&meter))))
+    }
+}
+
+fn busy() -> Status {
+    Refusal::new(Cause::Busy, 0, "too much is open, half sent or unread on this connection").into()
+}
+
+/// It lasts until the last of its reply has been written to the socket.
+struct Call {
+    caller: Arc<Caller>,
+    is_stream: bool,
+    _overhead: Held,
+    /// The bytes that wait for the socket, and the most that ever did, for which the encoder keeps its buffer.
+    reply: Mutex<(usize, Held)>,
+}
+
+impl Call {
+    fn open(caller: &Arc<Caller>, is_stream: bool, request: &Request<Incoming>) -> Arc<Self> {
+        caller.keep_place();
+        let hidden = &mut *caller.hidden.lock();
+        hidden.open_calls += 1;
+        hidden.tables.raise_to((hidden.open_calls + hidden.ended_calls) * CALL_TABLES_BYTES);
+        let weigh = |(name, value): (&HeaderName, &HeaderValue)| {
+            name.as_str().len() + value.len() + HEADER_OVERHEAD_BYTES
+        };
+        let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len())
+            + request.uri().authority().map_or(0, |authority| authority.as_str().len());
+        let allowance = if is_stream { &caller.all } else { &caller.calls };
+        Arc::new(Self {
+            caller: caller.clone(),
+            is_stream,
+            _overhead: allowance
+                .charge(CALL_OVERHEAD_BYTES + target + request.headers().iter().map(weigh).sum::<usize>()),
+            reply: Mutex::new((0, allowance.charge(0))),
+        })
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let hidden = &mut *self.caller.hidden.lock();
+        hidden.open_calls -= 1;
+        hidden.ended_calls += 1;
+    }
+}
+
+struct Unsent {
+    bytes: Bytes,
+    call: Arc<Call>,
+}
+
+impl Unsent {
+    fn new(bytes: Bytes, call: &Arc<Call>) -> Self {
+        let (waiting, buffer) = &mut *call.reply.lock();
+        *waiting += bytes.len();
+        buffer.raise_to(CODEC_BUFFER_BYTES + *waiting);
+        call.caller.enforce();
+        Self { bytes, call: call.clone() }
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.call.reply.lock().0 -= self.bytes.len();
+    }
+}

@@ -1,0 +1,154 @@
+//! What a call is sent counts from the socket until it has been decoded.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+
+use bytes::Bytes;
+use hyper::body::{Body, Frame, Incoming};
+use parking_lot::Mutex;
+use switchyard_api::REQUEST_BYTES_MAX;
+use tonic::Status;
+
+use super::{Call, busy};
+use crate::allowance::Held;
+use crate::limits::CODEC_BUFFER_BYTES;
+use crate::room::Caller;
+
+/// Before each gRPC message: a flag, and its length in four bytes.
+const PREFIX_BYTES: usize = 5;
+
+pub struct RequestBody {
+    body: Incoming,
+    bell: Arc<Bell>,
+    is_stream: bool,
+    lengths: Lengths,
+    /// The decoder's, which grows to the longest message as soon as that is announced.
+    buffer: Held,
+}
+
+/// Stands in for the reader's waker, to learn of data that arrives while the reader does something else.
+struct Bell {
+    caller: Arc<Caller>,
+    state: Mutex<Reader>,
+}
+
+enum Reader {
+    /// It has read all that has come.
+    Waiting(Waker),
+    Behind,
+    Gone,
+}
+
+impl RequestBody {
+    pub(super) fn new(body: Incoming, call: &Call) -> Self {
+        let Call { caller, is_stream, .. } = call;
+        let bell = Arc::new(Bell { caller: caller.clone(), state: Mutex::new(Reader::Gone) });
+        bell.change(&mut bell.state.lock(), Reader::Behind);
+        let buffer = if *is_stream { &caller.all } else { &caller.calls }.charge(CODEC_BUFFER_BYTES);
+        Self { body, bell, is_stream: *is_stream, lengths: Lengths::default(), buffer }
+    }
+
+    fn take(&mut self, data: &[u8]) -> Result<(), Status> {
+        let caller = &self.bell.caller;
+        let unread = &mut caller.hidden.lock().unread;
+        unread.set(unread.bytes().saturating_sub(data.len()));
+        // The decoder refuses a longer one before it allocates.
+        let bytes = CODEC_BUFFER_BYTES + self.lengths.longest(data).min(REQUEST_BYTES_MAX);
+        if bytes > self.buffer.bytes() && !self.is_stream && caller.is_greedy(bytes) {
+            return Err(busy());
+        }
+        self.buffer.raise_to(bytes);
+        Ok(())
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        let bell = Waker::from(self.bell.clone());
+        let polled = Pin::new(&mut self.body).poll_frame(&mut Context::from_waker(&bell));
+        let state = if polled.is_pending() { Reader::Waiting(cx.waker().clone()) } else { Reader::Behind };
+        self.bell.change(&mut self.bell.state.lock(), state);
+        polled.map(|frame| {
+            Some(
+                frame?
+                    .map_err(|error| Status::from_error(error.into()))
+                    .and_then(|frame| self.take(frame.data_ref().map_or(&[], |data| data)).map(|()| frame)),
+            )
+        })
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        self.bell.change(&mut self.bell.state.lock(), Reader::Gone);
+    }
+}
+
+impl Bell {
+    /// Returns the old state.
+    fn change(&self, state: &mut Reader, new: Reader) -> Reader {
+        let hidden = &mut *self.caller.hidden.lock();
+        hidden.unread_calls += usize::from(matches!(new, Reader::Behind));
+        hidden.unread_calls -= usize::from(matches!(state, Reader::Behind));
+        if hidden.unread_calls == 0 {
+            hidden.unread.set(0);
+        }
+        std::mem::replace(state, new)
+    }
+}
+
+impl Wake for Bell {
+    /// It is rung only on the thread that reads, and so never between a poll and the change that follows it.
+    fn wake(self: Arc<Self>) {
+        let state = &mut *self.state.lock();
+        if matches!(state, Reader::Waiting(_))
+            && let Reader::Waiting(reader) = self.change(state, Reader::Behind)
+        {
+            reader.wake();
+        }
+    }
+}
+
+/// Finds the lengths of gRPC messages in a stream of bytes, however it is cut.
+#[derive(Default)]
+struct Lengths {
+    prefix_bytes: usize,
+    length: u32,
+    bytes_to_skip: usize,
+}
+
+impl Lengths {
+    /// Of those whose prefix ends in `data`.
+    fn longest(&mut self, mut data: &[u8]) -> usize {
+        let mut longest = 0;
+        loop {
+            let skipped = self.bytes_to_skip.min(data.len());
+            self.bytes_to_skip -= skipped;
+            let Some((byte, rest)) = data[skipped..].split_first() else { return longest };
+            (data, self.length) = (rest, self.length << 8 | u32::from(*byte));
+            self.prefix_bytes = (self.prefix_bytes + 1) % PREFIX_BYTES;
+            if self.prefix_bytes == 0 {
+                self.bytes_to_skip = self.length as usize;
+                longest = longest.max(self.bytes_to_skip);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_length_is_found_wherever_the_bytes_are_cut() {
+        let bytes = [0, 0, 0, 0, 2, 9, 9, 0, 0, 0, 0, 0, 0, 0, 1, 0, 3, 9];
+        for cut in 0..bytes.len() {
+            let mut lengths = Lengths::default();
+            assert_eq!(lengths.longest(&bytes[..cut]).max(lengths.longest(&bytes[cut..])), 0x1_0003);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# Clients' connections inside the buffer cap
+
+**The problem.** The cap counted clients' submissions, but not what HTTP/2 and gRPC hold for them. Each connection had a
+limit of its own, and the manual put the total at 2.5 GiB. A test with 300 connections that write HTTP/2 by hand showed
+that this was too low, since open calls were not counted at all.
+
+| Each connection | Resident memory grew by | Now, with 30 MiB of room |
+|---|---|---|
+| Opens 1,000 calls and sends no request | 3,932 MiB | 46 MiB |
+| Leaves five large requests unfinished | 534 MiB | 68 MiB |
+| Asks for 10,000 proofs and reads none | 332 MiB | 48 MiB |
+| Sends 1 MB on a stream and takes no answer | 536 MiB | 60 MiB |
+
+**Options.** Only the third was built.
+
+1. Reserve each connection's worst case. A 1 MiB window alone leaves room for 24 connections, and a window small enough
+   for hundreds would hold a distant client to a few thousand transfers a second.
+2. Drive the `h2` crate directly and hand out windows from the cap. It is exact for requests, but a window cannot be taken
+   back, and replies and calls would still need counting.
+3. Charge what each connection really holds to one shared room. Answer `busy` to a connection that holds more than half
+   of what is free. If the room is overdrawn all the same, read no socket and close the largest.
+
+The gateway now accepts connections itself, on `hyper`, in place of tonic's server. That lets it count a call before its
+task runs, and close one connection.
+
+**What it costs.** The libraries' share is an estimate. The room comes out of the peers' shares, which among 49 fall from
+2.97 to 2.47 MiB each. A validator takes 196 connections by default, where it took 512.
+
+**The log.** Records that wait for the disk hold the same batches as the proposals, but keep them after a commit by
+others, so they could add 48 MiB. A term of their own would have taken another third from the peers' shares. They now
+share the proposals' 48 MiB: the validator stops hearing its peers when the two together pass it.
