@@ -1,4 +1,4 @@
-//! Measures a protocol in virtual time, with 49 validators on the round trips of `wan5.toml`.
+//! Measures a protocol in virtual time, with 49 validators, by default, on the round trips of `wan5.toml`.
 //! Processors and bandwidth are free here, so the numbers are those of the protocol alone.
 //!
 //! `cargo run --profile sim -p switchyard-sim --example wan -- hotstuff mute third`
@@ -10,7 +10,6 @@ use switchyard_sim::liars::Starved;
 use switchyard_sim::*;
 use switchyard_types::{Submission, Time, ValidatorId};
 
-const VALIDATORS: usize = 49;
 const HOTSTUFF_STRIDE: usize = 18;
 const SWITCH_NOTICE_BLOCKS: u64 = 100;
 const WARM_UP: Duration = Duration::from_secs(8);
@@ -34,6 +33,9 @@ struct Args {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The help gives the victims among 49; among fewer they keep their share.
+    #[arg(long, default_value_t = 49)]
+    validators: usize,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -68,7 +70,7 @@ enum Victims {
     Row,
     /// Every third, 16 in all.
     Third,
-    /// The 16 that follow one another in HotStuff's order of leaders, from the first.
+    /// The 16 that follow one another in HotStuff's order of leaders, from the first. Only among 49.
     Stride,
     /// The first 24.
     Half,
@@ -84,7 +86,7 @@ fn main() {
         job_max: POLL,
         segment_bytes: 1 << 20,
         snapshot_every_transfers: u64::MAX,
-        ..Setup::new(first_protocol, VALIDATORS)
+        ..Setup::new(first_protocol, args.validators)
     };
     let mut cluster = Cluster::start(setup, None);
     impose_wan(&mut cluster);
@@ -92,12 +94,13 @@ fn main() {
     cluster.expect_voting(&everyone, WARM_UP);
     load(&mut cluster, &everyone, WARM_UP);
 
+    let most = cluster.genesis.committee().liars_max();
     let victims: Vec<_> = match args.victims {
         Victims::Leader => cluster.leader().into_iter().collect(),
-        Victims::Row => (0..16).collect(),
-        Victims::Third => (0..48).step_by(3).collect(),
-        Victims::Stride => (0..16).map(|turn| turn * HOTSTUFF_STRIDE % VALIDATORS).collect(),
-        Victims::Half => (0..24).collect(),
+        Victims::Row => (0..most).collect(),
+        Victims::Third => (0..3 * most).step_by(3).collect(),
+        Victims::Stride => (0..most).map(|turn| turn * HOTSTUFF_STRIDE % args.validators).collect(),
+        Victims::Half => (0..args.validators / 2).collect(),
     };
     victims.iter().for_each(|victim| afflict(&mut cluster, *victim, &victims, args.fault));
     let rest = cluster.others(&victims);
@@ -127,7 +130,8 @@ fn main() {
 fn impose_wan(cluster: &mut Cluster) {
     let wan: toml::Table = include_str!("../../../wan5.toml").parse().unwrap();
     let round_trips: Vec<Vec<u64>> = wan["round_trip_ms"].clone().try_into().unwrap();
-    let region = |first: usize| (first..VALIDATORS).step_by(round_trips.len()).collect::<Vec<_>>();
+    let validators = cluster.setup.validators;
+    let region = |first: usize| (first..validators).step_by(round_trips.len()).collect::<Vec<_>>();
     for (from, row) in round_trips.iter().enumerate() {
         for (to, round_trip) in row.iter().enumerate() {
             let delay = Effect::Delay(Duration::from_millis(*round_trip) / 2);
@@ -152,7 +156,7 @@ fn afflict(cluster: &mut Cluster, victim: MachineId, victims: &[MachineId], faul
         Fault::Slow => on_proposals(Effect::Delay(SLOW_DELAY)),
         Fault::Censor => liars::equivocator(set(&everyone), |rival| rival.batches.clear()),
         Fault::Equivocate => {
-            let deceived: Vec<_> = (0..VALIDATORS).step_by(2).collect();
+            let deceived: Vec<_> = (0..everyone.len()).step_by(2).collect();
             liars::equivocator(set(&deceived), |rival| rival.batches.clear())
         }
         Fault::VoteTwice => liars::double_voter(),
