@@ -3,6 +3,7 @@
 //! [`Engine`] pairs the epoch's module with the parts below, each of which owns its state and its term of
 //! the buffer cap. The files under `flow/` connect them.
 
+mod attendance;
 pub mod budget;
 mod catch_up;
 mod checker;

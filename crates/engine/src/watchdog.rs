@@ -29,6 +29,8 @@ const STRAY_LIFETIME: Duration = ms(1000);
 /// How long a sender that withheld a batch is named for it. It doubles while the sender keeps relapsing.
 const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
 const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
+/// A quarantined batch that no quorum has claimed in this time was given to few.
+const UNCLAIMED_AGE: Duration = ms(1000);
 /// A new leader gets a round trip to take over, and one more for each before it that committed nothing.
 const TAKEOVER_ROUND_TRIPS_MAX: u32 = 8;
 const REMOTE_PATIENCE_FIRST: Duration = ms(3000);
@@ -163,11 +165,15 @@ impl Watchdog {
         stray.map(|stray| stray.claimers).unwrap_or_default()
     }
 
-    /// What a leader should ask of each validator. It asks more claimers than can lie.
-    pub fn strays_to_fetch(&mut self) -> BTreeMap<ValidatorId, Vec<BatchId>> {
+    /// What a leader should ask of each validator. It asks more claimers than can lie. Short of a quorum,
+    /// quarantined claimers do not count, or one honest holder would get their batches past the quarantine.
+    pub fn strays_to_fetch(&mut self, now: Time) -> BTreeMap<ValidatorId, Vec<BatchId>> {
         let (liars_max, mut asks) = (self.committee.liars_max(), BTreeMap::<_, Vec<_>>::new());
-        for (id, stray) in &mut self.strays {
-            if stray.claimers.len() > liars_max && !std::mem::replace(&mut stray.asked, true) {
+        let is_credible = |claimer: &ValidatorId| now >= self.senders[claimer.index()].quarantined_until;
+        for (id, stray) in self.strays.iter_mut().filter(|(_, stray)| stray.claimers.len() > liars_max) {
+            let is_held = stray.claimers.iter().filter(is_credible).count() > liars_max
+                || stray.claimers.len() >= self.committee.quorum(FaultModel::Byzantine);
+            if is_held && !std::mem::replace(&mut stray.asked, true) {
                 let claimers = stray.claimers.iter().filter(|&claimer| claimer != self.me);
                 claimers.take(liars_max + 1).for_each(|claimer| asks.entry(claimer).or_default().push(*id));
             }
@@ -249,8 +255,9 @@ impl Watchdog {
         held.arrived < self.senders[source.index()].quarantined_until
     }
 
-    /// Quarantines the senders that more than f validators name, and at most f of them.
-    pub fn refresh(&mut self, now: Time, peers: &Peers) {
+    /// Quarantines the senders that more than f validators name, and at most f of them. A quarantine goes on
+    /// for as long as it keeps out a batch that no quorum claims.
+    pub fn refresh(&mut self, now: Time, peers: &Peers, pool: &Pool) {
         let liars_max = self.committee.liars_max();
         let mut names = vec![0; self.committee.size()];
         let opinions =
@@ -263,7 +270,13 @@ impl Watchdog {
         let mut named: Vec<_> =
             self.committee.validators().filter(|v| names[v.index()] > liars_max).collect();
         named.sort_by_key(|source| std::cmp::Reverse(names[source.index()]));
-        for source in named.into_iter().take(liars_max) {
+        named.truncate(liars_max);
+        named.extend(self.committee.validators().filter(|source| {
+            let is_unclaimed =
+                |held: &Held| !self.may_propose(*source, held) && now - held.arrived > UNCLAIMED_AGE;
+            pool.queue(*source).next().is_some_and(is_unclaimed)
+        }));
+        for source in named {
             self.senders[source.index()].quarantined_until = now + HEARTBEAT_INTERVAL * 2;
         }
         let counts = &mut self.stray_counts;

@@ -16,6 +16,8 @@ const TRICKLE_BYTES: usize = 64 << 10;
 const BEHIND_BLOCKS: u64 = 200;
 /// A link that is newer than this may have missed a batch through nobody's fault.
 const LINK_SETTLED: Duration = ms(2000);
+/// How long after a proposal its batches may come, beside a round trip.
+const WITHHELD_SLACK: Duration = ms(50);
 
 struct Own {
     batch: Batch,
@@ -159,10 +161,32 @@ impl Core {
 
     pub(super) fn commit_batch(&mut self, batch: &BatchRef) {
         self.own_batches.remove(batch.id);
-        let withheld = self.pool.commit(batch.id, self.tip.height) && self.peers.is_peer(batch.source);
+        if self.pool.commit(batch.id, self.tip.height) {
+            self.name_withholder(batch.source);
+        }
+    }
+
+    /// Names the senders that a proposal has long been waiting for. One that waits for ever never commits.
+    pub(super) fn watch_senders(&mut self) {
+        let patience = WITHHELD_SLACK + self.peers.round_trip();
+        let stuck =
+            self.epoch.tree.gathering().filter(|node| !node.is_final() && self.now - node.since > patience);
+        let missing =
+            stuck.flat_map(|node| &node.proposal.batches).filter(|batch| self.pool.get(batch.id).is_none());
+        let sources: ValidatorSet =
+            missing.map(|batch| batch.source).filter(|&v| self.peers.is_peer(v)).collect();
+        if !sources.is_empty() && !self.is_loaded() {
+            sources.iter().for_each(|source| self.name_withholder(source));
+        }
+    }
+
+    fn name_withholder(&mut self, source: ValidatorId) {
         let settled = |since: Time| self.now - since > LINK_SETTLED;
-        if withheld && self.peers[batch.source].linked_since.is_some_and(settled) && !self.is_behind() {
-            self.watchdog.name_withholder(self.now, batch.source);
+        if self.peers.is_peer(source)
+            && self.peers[source].linked_since.is_some_and(settled)
+            && !self.is_behind()
+        {
+            self.watchdog.name_withholder(self.now, source);
         }
     }
 

@@ -133,7 +133,10 @@ impl Host for Core {
     }
 
     fn standing(&self, validator: ValidatorId) -> Standing {
-        self.peers.standing(self.now, validator)
+        match self.epoch.attendance.is_truant(validator) {
+            true => Standing::Unfit,
+            false => self.peers.standing(self.now, validator),
+        }
     }
 
     fn round_trip(&self) -> Duration {

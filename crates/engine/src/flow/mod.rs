@@ -15,6 +15,7 @@ pub use restart::high_water_of;
 use switchyard_protocol::Event;
 use switchyard_types::*;
 
+use crate::attendance::Attendance;
 use crate::catch_up::CatchUp;
 use crate::checker::Checker;
 use crate::fetcher::Fetcher;
@@ -37,6 +38,7 @@ use crate::*;
 pub struct EpochState {
     pub tree: Tree,
     pub tally: Tally,
+    attendance: Attendance,
     /// Certificates beyond the anchor.
     certificates: BTreeMap<Sequence, Certificate>,
     /// The newest that have been committed, oldest first.
@@ -59,6 +61,7 @@ impl EpochState {
         Self {
             tree: Tree::new(anchor),
             tally: Tally::new(committee),
+            attendance: Attendance::new(committee),
             certificates: BTreeMap::new(),
             recent_certificates: VecDeque::new(),
             executing: Vec::new(),

@@ -31,6 +31,9 @@ impl Core {
         if now >= self.schedule.tick {
             self.schedule.tick = now + TICK;
             self.work_stirred = true;
+            let (certified, quorum) = (self.epoch.tree.anchor.sequence, self.epochs.current().quorum());
+            self.epoch.attendance.review(now, certified, quorum, self.peers.round_trip());
+            self.watch_senders();
             self.watch_leader();
             self.fetcher.wake(now, ms(0));
             if now >= self.schedule.vote_repeat {
@@ -87,7 +90,7 @@ impl Core {
         others.into_iter().flatten().fold(tick.min(heartbeat).min(sweep), Time::min)
     }
 
-    fn is_loaded(&self) -> bool {
+    pub(super) fn is_loaded(&self) -> bool {
         self.epoch.tree.pinned_bytes() > PIPELINE_BYTES_MAX / 4
             || self.checker.backlog_bytes() > LOADED_BACKLOG_BYTES
             || self.outbox.disk_wait(self.now) > LOADED_DISK_WAIT
@@ -102,7 +105,7 @@ impl Core {
         let voting = self.may_sign() && !self.outbox.is_disk_hung(now);
         self.peers.refresh(now, voting);
         self.pace = Pace::new(self.peers.committee(), self.peers.queueing(now));
-        self.watchdog.refresh(now, &self.peers);
+        self.watchdog.refresh(now, &self.peers, &self.pool);
         let watching = self.may_sign() && !self.is_behind();
         let overdue =
             if watching { self.watchdog.overdue(now, &self.pool, &self.deadlines()) } else { Vec::new() };
@@ -193,7 +196,7 @@ impl Core {
 
     fn fetch_strays(&mut self) {
         let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
-        for (claimer, mut strays) in self.watchdog.strays_to_fetch() {
+        for (claimer, mut strays) in self.watchdog.strays_to_fetch(self.now) {
             while !strays.is_empty() {
                 let batches = take_request(&mut strays);
                 self.outbox

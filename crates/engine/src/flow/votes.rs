@@ -39,6 +39,7 @@ pub fn check_note(epoch: &Epoch, tally: &mut Tally, note: WireNote) -> Result<No
 impl Core {
     pub(super) fn on_vote(&mut self, vote: Vote) {
         let Vote { signer, statement: Statement { slot, .. }, .. } = vote;
+        self.epoch.attendance.record(signer, slot.sequence);
         let tree = &self.epoch.tree;
         if slot.kind >= KINDS_MAX
             || !(slot.sequence == tree.anchor.sequence || tree.is_ahead_in_window(slot.sequence))

@@ -1,13 +1,19 @@
 //! Liars that want to lead, or to keep an honest validator from leading.
 
 use switchyard_engine::wire::Message;
+use switchyard_sim::liars::Starved;
 
 use crate::fixture::*;
 
 /// PBFT, with every validator 60 ms from every other, there and back. The delay is there from the first
 /// heartbeat, since validators take a later one for congestion.
 fn evenly_spaced(validators: usize, scenario: impl FnOnce(&mut Cluster)) {
-    let mut cluster = Cluster::start(Setup { delay_max: millis(1), ..Setup::new("pbft", validators) }, None);
+    evenly_spaced_under("pbft", validators, scenario);
+}
+
+fn evenly_spaced_under(protocol: &'static str, validators: usize, scenario: impl FnOnce(&mut Cluster)) {
+    let mut cluster =
+        Cluster::start(Setup { delay_max: millis(1), ..Setup::new(protocol, validators) }, None);
     let everyone = cluster.everyone();
     cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(millis(30))));
     cluster.expect_voting(&everyone, SOON);
@@ -92,5 +98,66 @@ fn a_leader_that_signs_twice_in_sight_of_one_validator_is_known_to_all_and_repla
                 (id(0), Ok(()))
             );
         }
+    });
+}
+
+#[test]
+fn a_validator_that_never_votes_is_not_chosen_to_lead() {
+    evenly_spaced(10, |cluster| {
+        let (leader, heirs) = (cluster.leader().unwrap(), cluster.epoch().succession());
+        heirs[1..3].iter().for_each(|heir| cluster.corrupt(heir.index(), liars::mute()));
+        keep_paying(cluster, 1);
+        cluster.kill(leader);
+        cluster.run_for(millis(300));
+        assert_eq!(cluster.leader(), Some(heirs[3].index()));
+    });
+}
+
+/// The 4 that lead next among 13 under HotStuff, once links are old enough to be relied on.
+fn next_four(cluster: &mut Cluster) -> ValidatorSet {
+    cluster.run_for(seconds(2));
+    let next = cluster.leader().unwrap();
+    [0, 4, 8, 12].into_iter().map(|stride| id((next + stride) % 13)).collect()
+}
+
+#[test]
+fn withholders_are_quarantined_although_nothing_commits() {
+    evenly_spaced_under("hotstuff", 13, |cluster| {
+        let row = next_four(cluster);
+        for liar in row.iter().map(ValidatorId::index) {
+            cluster.corrupt(liar, liars::withholder(Starved::Followers, row));
+            cluster.pay(liar);
+        }
+        keep_paying(cluster, 2);
+        let (round, certified) = (view(cluster, cluster.honest()[0]), cluster.newest().sequence);
+        // Two rounds are always under way.
+        assert!(round.0 - certified.0 - 2 <= 1, "more than one round was lost\n{cluster}");
+    });
+}
+
+#[test]
+fn a_quarantine_holds_while_liars_give_each_batch_to_one_honest_validator_and_all_claim_it() {
+    evenly_spaced_under("hotstuff", 13, |cluster| {
+        let row = next_four(cluster);
+        let lie = move |_: &mut liars::Pen, to: ValidatorId, message| match &message {
+            Message::Batch(batch)
+                if !row.contains(to) && usize::from(batch.id().digest.0[0]) % 13 != to.index() =>
+            {
+                vec![]
+            }
+            _ => vec![message],
+        };
+        row.iter().for_each(|liar| cluster.corrupt(liar.index(), Box::new(lie)));
+        let fetched = |cluster: &Cluster| -> u64 {
+            cluster
+                .honest()
+                .into_iter()
+                .map(|machine| cluster.status(machine).unwrap().counters.batches_fetched)
+                .sum()
+        };
+        keep_paying(cluster, 3);
+        let before = fetched(cluster);
+        keep_paying(cluster, 10);
+        assert_eq!(fetched(cluster), before);
     });
 }

@@ -1,0 +1,57 @@
+//! Notices validators that say they vote, and do not.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use crate::ms;
+
+/// How long after a commit a peer's vote may still come, beside a round trip.
+const SLACK: Duration = ms(150);
+
+#[derive(Clone, Default)]
+struct Voter {
+    newest: Sequence,
+    /// A certified proposal that it has yet to vote for or beyond, and since when.
+    owes: Option<(Sequence, Time)>,
+}
+
+/// One epoch's record.
+pub struct Attendance {
+    voters: Vec<Voter>,
+    truants: ValidatorSet,
+}
+
+impl Attendance {
+    pub fn new(committee: Committee) -> Self {
+        Self { voters: vec![Voter::default(); committee.size()], truants: ValidatorSet::default() }
+    }
+
+    /// The vote need not be checked, since a forgery costs its sender more than an absence.
+    pub fn record(&mut self, signer: ValidatorId, sequence: Sequence) {
+        let voter = &mut self.voters[signer.index()];
+        voter.newest = voter.newest.max(sequence);
+        if voter.owes.take_if(|(owed, _)| *owed <= sequence).is_some() {
+            self.truants.remove(signer);
+        }
+    }
+
+    /// Anyone may miss the newest certified proposal, so it is the one before that is owed. A `quorum` voted
+    /// for it: if fewer were heard, it is this validator that was away.
+    pub fn review(&mut self, now: Time, certified: Sequence, quorum: usize, round_trip: Duration) {
+        let owed = Sequence(certified.0.saturating_sub(1));
+        self.truants = ValidatorSet::default();
+        for (index, voter) in self.voters.iter_mut().enumerate().filter(|(_, voter)| voter.newest < owed) {
+            if now - voter.owes.get_or_insert((owed, now)).1 > SLACK + round_trip {
+                self.truants.insert(ValidatorId(index as u16));
+            }
+        }
+        if self.voters.len() - self.truants.len() < quorum {
+            self.truants = ValidatorSet::default();
+        }
+    }
+
+    pub fn is_truant(&self, validator: ValidatorId) -> bool {
+        self.truants.contains(validator)
+    }
+}
