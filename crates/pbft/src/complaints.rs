@@ -26,6 +26,11 @@ impl Complaints {
         }
     }
 
+    /// Whether `validator` has ever asked to reach or pass `view`.
+    pub fn has_asked(&self, validator: ValidatorId, view: Round) -> bool {
+        self.newest[validator.index()].as_ref().is_some_and(|(_, vote)| wish(vote) >= view)
+    }
+
     /// The furthest view beyond `view` that enough validators want to reach or pass, with their complaints.
     /// Opinions differ, but everyone who has heard the same complaints picks the same view.
     pub fn summons(&self, now: Time, view: Round) -> Option<(Round, Vec<Verified<Vote>>)> {

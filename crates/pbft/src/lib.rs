@@ -35,7 +35,7 @@
 //! - The commit vote is the seal, so a commit quorum is already a certificate.
 //! - Pre-prepares are not signed. Links are authenticated, and nobody passes one on.
 //! - The core's certificates take the place of checkpoints and water marks.
-//! - Views may be skipped, to reach a leader that is alive and central.
+//! - Views may be skipped, to reach a leader that is alive and central, and took part in the last change.
 
 mod complaints;
 mod notes;

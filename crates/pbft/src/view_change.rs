@@ -32,8 +32,12 @@ impl Replica {
         if wished == self.wished && now < self.quiet_until {
             return;
         }
-        self.wished = wished;
         self.quiet_until = now + resend_interval(host) / 2;
+        self.wish_for(now, wished, host);
+    }
+
+    fn wish_for(&mut self, now: Time, wished: Round, host: &mut dyn Host) {
+        self.wished = wished;
         let Some(complaint) = host.sign(notes::complaint(wished, self.origin)) else { return };
         let note = Note { votes: vec![complaint.clone()], ..Note::of(&Body::Complaint) };
         host.send(Recipient::Others, note, Release::Now);
@@ -49,10 +53,19 @@ impl Replica {
             failed if failed < CENTRAL_ATTEMPTS + size => Standing::Live,
             _ => Standing::Unfit,
         };
+        let rank = |leader| {
+            let standing = host.standing(leader).max(good_enough);
+            (standing == Standing::Unfit, standing != Standing::Unfit && self.is_absent(leader), standing)
+        };
         (1..size)
             .map(|ahead| Round(self.view.0 + u64::from(ahead)))
-            .min_by_key(|view| host.standing(self.leader_of(*view)).max(good_enough))
+            .min_by_key(|view| rank(self.leader_of(*view)))
             .unwrap_or(self.view.next())
+    }
+
+    /// Whether it has taken no part in the change to this view, which has certified nothing so far.
+    fn is_absent(&self, validator: ValidatorId) -> bool {
+        self.anchor.round < self.view && !self.complaints.has_asked(validator, self.view)
     }
 
     pub fn on_complaint(
@@ -94,6 +107,10 @@ impl Replica {
     fn leave_for(&mut self, now: Time, view: Round, summons: Vec<Verified<Vote>>, host: &mut dyn Host) {
         self.enter(now, view);
         self.summons = summons;
+        // This shows the others who is taking part, in case the view fails too.
+        if self.wished < view {
+            self.wish_for(now, view, host);
+        }
         if self.leader() == self.me {
             self.send_summons(host);
         }

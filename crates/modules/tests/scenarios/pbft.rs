@@ -14,6 +14,15 @@ fn a_dead_leader_is_replaced_by_a_central_one_without_waiting() {
 }
 
 #[test]
+fn leaders_that_took_no_part_in_a_view_change_cost_one_view_together() {
+    let mut network = Network::new(PROTOCOL, 13);
+    network.cut_off(&[0, 1, 2, 3]);
+    network.suspect(0, 8..13);
+    network.suspect(1, 8..13);
+    assert_eq!(network.proposers(), [4]);
+}
+
+#[test]
 fn complaints_bind_nobody_and_lapse() {
     let mut network = Network::new(PROTOCOL, 4);
     network.suspect(0, [1]);
