@@ -7,7 +7,7 @@ use switchyard_protocol::*;
 
 use crate::notes::{Body, Timeout};
 use crate::replica::Replica;
-use crate::{rota, rules};
+use crate::rules;
 
 /// Outlasts a disk's stall. Every liar's turn can cost this much more, so it is no larger.
 const ROUND_SLACK: Duration = Duration::from_millis(200);
@@ -41,19 +41,22 @@ pub struct Wait {
 }
 
 impl Replica {
+    pub fn usual_round(&self, host: &dyn Host) -> Duration {
+        host.round_trip().max(self.pace.usual())
+    }
+
     pub fn watch(&mut self, now: Time, host: &dyn Host) {
-        let is_offered = self.current.leader.and_then(|leader| self.offers[leader.index()].as_ref());
         let is_busy = self.round > self.anchor.round.next()
             || self.voted.max(self.timed_out()) >= self.round
-            || is_offered.is_some_and(|offer| offer.proposal.round == self.round)
+            || self.is_offered()
             || host.is_due(self.highest().id);
         if !is_busy {
             self.current.wait = None;
         } else if self.current.wait.is_none() {
-            // While all goes well, the proposal before is still being sealed.
-            let failures =
-                self.round.0.saturating_sub(self.anchor.round.0 + 2).try_into().unwrap_or(u32::MAX);
-            let timeout = backed_off(ROUND_SLACK + 2 * host.round_trip().max(self.pace.usual()), failures);
+            // While all goes well, the proposal before is still being sealed. Skipped rounds took no time.
+            let uncertified = self.round.0.saturating_sub(self.anchor.round.0 + 2);
+            let failures = uncertified.min(self.entered_since_certificate.into()) as u32;
+            let timeout = backed_off(ROUND_SLACK + 2 * self.usual_round(host), failures);
             self.current.wait = Some(Wait { since: now, next_at: now + timeout / 2, ends_at: now + timeout });
         }
     }
@@ -75,14 +78,22 @@ impl Replica {
     fn nudge(&mut self, host: &mut dyn Host) {
         self.current.is_wanted = true;
         let Some(leader) = self.current.leader else { return };
-        let is_offered =
-            self.offers[leader.index()].as_ref().is_some_and(|offer| offer.proposal.round == self.round);
         if let Some(proposed) = &self.current.proposed {
             host.send(Recipient::Others, proposed.clone(), Release::Now);
-        } else if leader != self.me && !is_offered {
+        } else if leader != self.me && !self.is_offered() {
             let quorums = self.lock.iter().cloned().collect();
             let note = Note { quorums, ..Note::of(&Body::Nudge { round: self.round }) };
             host.send(Recipient::One(leader), note, Release::Now);
+        }
+    }
+
+    /// With nothing to order, a validator starts only one change of leader. The filler that follows may bring
+    /// another suspect's turn, and so on for ever if there are more suspects than the bench holds.
+    pub fn on_suspicion(&mut self, host: &mut dyn Host) {
+        let is_idle = !self.current.is_wanted && !host.is_due(self.highest().id);
+        if self.voted < self.round && !(is_idle && self.has_skipped_idle) {
+            self.has_skipped_idle |= is_idle;
+            self.give_up(host);
         }
     }
 
@@ -91,23 +102,16 @@ impl Replica {
         self.time_out(self.end_of_unfit_run(host).unwrap_or(self.round), host);
     }
 
-    /// The last of the rounds in a row, from this one, whose leaders are all unfit. Only the first round after
-    /// a quorum starts such a run: otherwise differing opinions could together pass over every leader.
+    /// The last of the rounds in a row, from this one, whose leaders are all unfit.
     fn end_of_unfit_run(&self, host: &dyn Host) -> Option<Round> {
         let parent = self.highest();
-        if self.round != parent.round.next() || self.voted >= self.round {
+        if !self.may_hurry() {
             return None;
         }
         let (rota, unfit) = (self.rota_after(parent.id, host)?, self.unfit(host));
-        let rounds = (self.round.0..).map(Round).take(unfit.len());
+        // Each can have one turn of its own and one as a substitute.
+        let rounds = (self.round.0..).map(Round).take(2 * unfit.len());
         rounds.take_while(|round| unfit.contains(rota.leader(*round))).last()
-    }
-
-    /// Empty if they would overfill the bench: then the fault is more likely this validator's own.
-    fn unfit(&self, host: &dyn Host) -> ValidatorSet {
-        let is_unfit = |peer: &ValidatorId| *peer != self.me && host.standing(*peer) == Standing::Unfit;
-        let unfit: ValidatorSet = self.committee.validators().filter(is_unfit).collect();
-        if unfit.len() <= rota::seats(self.committee) { unfit } else { ValidatorSet::default() }
     }
 
     fn time_out(&mut self, round: Round, host: &mut dyn Host) {
@@ -132,6 +136,7 @@ impl Replica {
         self.enter(abandoned);
         self.time_out(abandoned, host);
         if let Some((ended, _)) = self.timeouts.ended(self.round, self.highest().round) {
+            self.doubts.roll_call = Some(ended);
             self.enter(ended.next());
         }
     }

@@ -2,6 +2,7 @@
 
 use switchyard_protocol::*;
 
+use crate::doubts::{Doubts, Promptness};
 use crate::notes::{self, Body, Saved, Timeout};
 use crate::pacemaker::{Pace, Wait};
 use crate::rota::Rota;
@@ -11,7 +12,7 @@ use crate::voting::Offer;
 pub struct Replica {
     pub me: ValidatorId,
     pub committee: Committee,
-    first_leader: ValidatorId,
+    succession: Vec<ValidatorId>,
     origin: ProposalId,
     pub anchor: Anchor,
 
@@ -25,6 +26,10 @@ pub struct Replica {
     pub offers: Vec<Option<Offer>>,
     pub timeouts: Timeouts,
     pub pace: Pace,
+    pub entered_since_certificate: u32,
+    pub doubts: Doubts,
+    /// Whether it has given up a round with nothing to order since there was last something.
+    pub has_skipped_idle: bool,
     resumed: bool,
 }
 
@@ -36,6 +41,7 @@ pub struct CurrentRound {
     /// Whether somebody needs this round to run, even with nothing to order.
     pub is_wanted: bool,
     pub proposed: Option<Note>,
+    pub promptness: Promptness,
     /// Present while the round has something to do.
     pub wait: Option<Wait>,
 }
@@ -47,7 +53,7 @@ impl Replica {
         let mut replica = Self {
             me: start.me,
             committee: start.committee,
-            first_leader: start.first_leader,
+            succession: start.succession,
             origin: start.origin,
             anchor: start.anchor,
             voted,
@@ -58,6 +64,9 @@ impl Replica {
             offers: vec![None; start.committee.size()],
             timeouts: Timeouts::new(start.committee),
             pace: Pace::default(),
+            entered_since_certificate: 0,
+            doubts: Doubts::default(),
+            has_skipped_idle: false,
             resumed: false,
         };
         replica.round = replica.highest().round.next().max(voted).max(replica.timed_out());
@@ -77,8 +86,8 @@ impl Replica {
         self.timeout.as_ref().map_or(Round(0), |vote| vote.statement.slot.round)
     }
 
-    pub fn rota_after(&self, parent: ProposalId, host: &dyn Host) -> Option<Rota> {
-        let rota = |parent: &Anchor| Rota::after(self.committee, self.first_leader, parent);
+    pub fn rota_after(&self, parent: ProposalId, host: &dyn Host) -> Option<Rota<'_>> {
+        let rota = |parent: &Anchor| Rota::after(self.committee, &self.succession, parent);
         if parent == self.anchor.id {
             Some(rota(&self.anchor))
         } else {
@@ -86,10 +95,17 @@ impl Replica {
         }
     }
 
+    /// Whether the current round's leader has proposed.
+    pub fn is_offered(&self) -> bool {
+        let offer = self.current.leader.and_then(|leader| self.offers[leader.index()].as_ref());
+        offer.is_some_and(|offer| offer.proposal.round == self.round)
+    }
+
     /// Moves up to `round` if it is later.
     pub fn enter(&mut self, round: Round) {
         if round > self.round {
             self.round = round;
+            self.entered_since_certificate = self.entered_since_certificate.saturating_add(1);
             self.current = CurrentRound::default();
         }
     }
@@ -144,27 +160,31 @@ impl Module for Replica {
             Event::Certified(anchor) => {
                 self.enter(anchor.round.next());
                 self.anchor = anchor;
+                self.entered_since_certificate = 0;
             }
             Event::Timer if !std::mem::replace(&mut self.resumed, true) => self.resume(now, host),
-            Event::Timer => self.on_timer(now, host),
-            Event::Suspect(leader) if Some(leader) == self.current.leader && self.voted < self.round => {
-                self.give_up(host);
+            Event::Timer => {
+                self.judge_leader(now, host);
+                self.on_timer(now, host);
             }
+            Event::Suspect(leader) if Some(leader) == self.current.leader => self.on_suspicion(host),
             Event::Suspect(_) | Event::Ready(_) | Event::Work => {}
         }
         self.follow_timeouts(host);
         self.current.leader = self.rota_after(self.highest().id, host).map(|rota| rota.leader(self.round));
         self.propose(host);
         self.vote(host);
+        self.time_leader(now, host);
         self.watch(now, host);
         Ok(())
     }
 
     fn status(&self) -> Status {
+        let judgement = if let Promptness::DueBy(due) = self.current.promptness { Some(due) } else { None };
         Status {
             leader: self.current.leader,
             round: self.round,
-            timer: self.current.wait.map(|wait| wait.next_at),
+            timer: self.current.wait.map(|wait| wait.next_at).into_iter().chain(judgement).min(),
         }
     }
 

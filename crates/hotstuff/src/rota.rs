@@ -6,7 +6,7 @@
 //! but a leader far from the others benches itself, because its rounds are the slow ones.
 //!
 //! A proposal after a failed round also benches all whom more of its timeouts find unfit than can lie.
-//! So any number of dead validators cost one failed round together.
+//! So any number of dead or doubted validators cost one failed round together.
 
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ const PAROLE_PROPOSALS: u64 = 256;
 /// One proposal in this many has no understudy. Otherwise two liars that can trip whoever follows them
 /// could lead for ever.
 const UNAIDED_PROPOSALS: u64 = 4;
+/// For the same reason, the leader of one proposal in this many is not its first substitute.
+const UNPROVEN_PROPOSALS: u64 = 16;
 
 /// Why a validator sits out, from the least to the most pressing reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -41,26 +43,44 @@ struct Memo {
 }
 
 /// The leaders that may extend one proposal.
-pub struct Rota {
+pub struct Rota<'a> {
+    succession: &'a [ValidatorId],
     committee: Committee,
     round: Round,
     sequence: Sequence,
     memo: Memo,
 }
 
-impl Rota {
+impl<'a> Rota<'a> {
     /// `parent` has a quorum, so honest voters have checked its memo. The origin's is empty.
-    pub fn after(committee: Committee, first: ValidatorId, parent: &Anchor) -> Self {
+    pub fn after(committee: Committee, succession: &'a [ValidatorId], parent: &Anchor) -> Self {
+        let first = succession[0];
         let fresh =
             Memo { next: first, leader: first, understudy: first, bench: Vec::new(), remote_ms: None };
         let memo = borsh::from_slice(&parent.memo).unwrap_or(fresh);
-        Self { committee, round: parent.round, sequence: parent.sequence, memo }
+        Self { succession, committee, round: parent.round, sequence: parent.sequence, memo }
     }
 
     /// Once everyone off the bench has failed, all validators take plain turns.
     pub fn leader(&self, round: Round) -> ValidatorId {
         let plain = ValidatorId((round.0 % self.committee.size() as u64) as u16);
-        self.turns().nth(self.failed_before(round)).unwrap_or(plain)
+        let failed = self.failed_before(round);
+        self.turns().nth(failed).map_or(plain, |in_turn| self.substitute(failed).unwrap_or(in_turn))
+    }
+
+    /// After two failed rounds, every other one goes to a leader from outside the order of turns, which liars
+    /// can fill in a row: first to the one that has just succeeded, and then to others by lot. The rounds between stay in that order, so that validators of version 0.1, which know
+    /// of no substitutes, agree on at least half the leaders.
+    fn substitute(&self, failed: usize) -> Option<ValidatorId> {
+        let tried = (failed / 2).checked_sub(1).filter(|_| failed.is_multiple_of(2))?;
+        let proven = (!self.sequence.0.is_multiple_of(UNPROVEN_PROPOSALS)).then_some(self.memo.leader);
+        let (before, after) =
+            self.succession.split_at((self.round.0 % self.succession.len() as u64) as usize);
+        let first_two: ValidatorSet = self.turns().take(2).collect();
+        let is_untainted = |drawn: &ValidatorId| {
+            !first_two.contains(*drawn) && !self.memo.bench.contains(&(*drawn, Reason::Failed))
+        };
+        proven.iter().chain(after).chain(before).copied().filter(is_untainted).nth(tried)
     }
 
     /// Whether `proposal` is by its round's leader, with a memo that follows from the parent's and from

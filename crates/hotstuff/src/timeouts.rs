@@ -34,6 +34,10 @@ impl Timeouts {
         }
     }
 
+    pub fn has_left(&self, validator: ValidatorId, round: Round) -> bool {
+        self.newest[validator.index()].as_ref().is_some_and(|(timeout, _)| timeout.round >= round)
+    }
+
     /// The latest round, from `round` on, that an honest validator is sure to have given up.
     pub fn abandoned(&self, round: Round) -> Option<Round> {
         let latest = self.latest_first(|timeout| timeout.round >= round);

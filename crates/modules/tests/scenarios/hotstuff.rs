@@ -58,7 +58,7 @@ fn one_timeout_passes_over_unfit_leaders_in_a_row() {
     let mut network = Network::new(PROTOCOL, 7);
     network.cut_off(&[0, 2]);
     suspect_first(&mut network, &[0, 2], &[1, 3, 4, 5, 6]);
-    assert_eq!(network.proposers(), [4]);
+    assert_eq!(network.proposers(), [1]);
     assert_eq!(rounds(&network), [3]);
 }
 
@@ -76,11 +76,63 @@ fn as_many_as_can_lie_neither_bench_nor_pass_over_a_leader() {
 fn a_needed_validator_that_passed_over_fit_leaders_is_waited_for() {
     let mut network = Network::new(PROTOCOL, 7);
     network.cut_off(&[0, 5]);
-    suspect_first(&mut network, &[0, 2, 4], &[1]);
-    suspect_first(&mut network, &[0, 5], &[2, 3, 4, 6]);
+    suspect_first(&mut network, &[0, 2, 1], &[3]);
+    suspect_first(&mut network, &[0, 5], &[1, 2, 4, 6]);
     network.run(2000);
     assert_eq!(network.proposers(), [6]);
     assert_eq!(rounds(&network), [4]);
+}
+
+#[test]
+fn leaders_that_are_absent_from_a_failed_round_cost_one_short_round_together() {
+    let mut network = Network::new(PROTOCOL, 13);
+    network.cut_off(&[0, 4, 7, 11]);
+    network.submit(13);
+    network.run(400);
+    assert_eq!(network.proposers().len(), 13);
+}
+
+#[test]
+fn an_unfit_leader_that_is_prompt_keeps_its_turn() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.world.standings[2] = Standing::Unfit;
+    network.submit(4);
+    network.run(500);
+    assert_eq!(rounds(&network), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_leader_that_was_late_is_not_waited_for_again() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.lose(|packet| packet.from == 1 && packet.is_proposal());
+    network.submit(6);
+    network.run(200);
+    network.deliver_lost(Packet::is_proposal);
+    assert_eq!(rounds(&network), [1, 2, 3, 4, 5]);
+    network.run(100);
+    assert_eq!(rounds(&network), [1, 2, 3, 4, 5, 7]);
+}
+
+#[test]
+fn a_row_of_leaders_that_do_all_but_propose_is_broken_by_a_substitute() {
+    let mut network = Network::new(PROTOCOL, 13);
+    network.submit(4);
+    network.lose(|packet| [3, 7, 11, 2].contains(&packet.from) && packet.is_proposal());
+    network.submit(1);
+    network.run(700);
+    assert_eq!(network.proposers(), [0, 4, 8, 12, 12]);
+}
+
+#[test]
+fn an_idle_network_passes_over_one_suspect_and_then_rests_until_there_is_work() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.suspect(0, 0..4);
+    network.suspect(2, 0..4);
+    assert_eq!(rounds(&network), [2]);
+    network.cut_off(&[2]);
+    network.submit(1);
+    network.suspect(2, 0..4);
+    assert_eq!(rounds(&network), [2, 4]);
 }
 
 #[test]

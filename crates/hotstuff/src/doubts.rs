@@ -1,0 +1,101 @@
+//! Which leaders this validator has no faith in, and how little time they get.
+//!
+//! A doubt is one validator's opinion. It shortens that validator's wait and goes into its timeouts, and
+//! only a leader whom enough timeouts name is benched. So liars that are doubted cost one short round together.
+
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+use crate::replica::Replica;
+use crate::rota;
+
+/// What a prompt leader may take beside a round trip, or a usual round.
+const PROMPT_SLACK: Duration = Duration::from_millis(40);
+/// Doubts shorten or skip only so many rounds after a quorum. Every later leader gets its whole time, so that
+/// wrong or differing opinions cannot keep the chain from growing.
+const HASTY_ROUNDS: u64 = 2;
+
+#[derive(Default)]
+pub struct Doubts {
+    /// Those that were late in their last turn, or have since been absent from a failed round.
+    late: ValidatorSet,
+    /// A round that timeouts have ended, until it has been seen whose are missing.
+    pub roll_call: Option<Round>,
+}
+
+/// How far the current round's leader is from being late.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Promptness {
+    /// It has had nothing to propose so far.
+    #[default]
+    Idle,
+    DueBy(Time),
+    Judged,
+}
+
+impl Replica {
+    /// Empty if they would overfill the bench: then the fault is more likely this validator's own.
+    pub fn unfit(&self, host: &dyn Host) -> ValidatorSet {
+        let those = |is_unfit: &dyn Fn(ValidatorId) -> bool| {
+            let peers = self.committee.validators().filter(|peer| *peer != self.me && is_unfit(*peer));
+            Some(peers.collect::<ValidatorSet>()).filter(|unfit| unfit.len() <= rota::seats(self.committee))
+        };
+        let is_unfit = |peer| host.standing(peer) == Standing::Unfit;
+        those(&|peer| is_unfit(peer) || self.doubts.late.contains(peer))
+            .or_else(|| those(&is_unfit))
+            .unwrap_or_default()
+    }
+
+    pub fn may_hurry(&self) -> bool {
+        self.voted < self.round && self.round.0 <= self.highest().round.0 + HASTY_ROUNDS
+    }
+
+    /// Starts the leader's clock once it has something to propose, and forgives it if it beats that clock.
+    pub fn time_leader(&mut self, now: Time, host: &dyn Host) {
+        let Some(leader) = self.current.leader.filter(|_| self.current.promptness != Promptness::Judged)
+        else {
+            return;
+        };
+        if self.is_offered() {
+            self.doubts.late.remove(leader);
+        }
+        let parent = self.highest();
+        if self.current.promptness == Promptness::Idle {
+            let has_work = host.is_due(parent.id);
+            self.has_skipped_idle &= !has_work;
+            if has_work || self.round > parent.round.next() {
+                self.current.promptness = Promptness::DueBy(now + PROMPT_SLACK + self.usual_round(host));
+            }
+        }
+        if self.voted >= self.round {
+            self.current.promptness = Promptness::Judged;
+        }
+    }
+
+    /// Gives up on a doubted leader that has not earned a vote in time, and doubts one that has sent nothing.
+    pub fn judge_leader(&mut self, now: Time, host: &mut dyn Host) {
+        if !matches!(self.current.promptness, Promptness::DueBy(due) if due <= now) {
+            return;
+        }
+        self.current.promptness = Promptness::Judged;
+        self.call_roll();
+        let Some(leader) = self.current.leader else { return };
+        if self.may_hurry() && self.unfit(host).contains(leader) {
+            self.give_up(host);
+        } else if !self.is_offered() {
+            self.doubts.late.insert(leader);
+        }
+        if self.doubts.late.len() > rota::seats(self.committee) {
+            self.doubts.late = ValidatorSet::default();
+        }
+    }
+
+    /// Every honest validator joins the timeouts that end a round, and by now has had the time.
+    fn call_roll(&mut self) {
+        let Some(failed) = self.doubts.roll_call.take() else { return };
+        for absent in self.committee.validators().filter(|peer| !self.timeouts.has_left(*peer, failed)) {
+            self.doubts.late.insert(absent);
+        }
+    }
+}
