@@ -30,6 +30,7 @@ list() {
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
     echo "small/pruning --rate 20000 --prune-after-seconds 5 --faults mix,wipe --mix-seconds 130 --compare-last 200"
+    echo "small/history --rate 20000 --lead-in-seconds 60 --faults flip,flip,wipe,flip,flip"
     for lie in "${lies[@]}"; do
         echo "small/liars-$lie --validators 10 --liars $lie --liar-count 2 --faults wipe,switches,kill-leader"
     done

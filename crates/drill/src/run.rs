@@ -102,7 +102,7 @@ pub fn drill(
     stage.await_votes(&scene.honest).context("the network did not start")?;
 
     let (clients, began) = (Clients::start(&runtime, &scene, load), Instant::now());
-    let played = stage.wait(CALM).and_then(|()| {
+    let played = stage.wait(CALM + Duration::from_secs(tuning.lead_in_seconds)).and_then(|()| {
         faults.iter().try_for_each(|fault| stage.inject(*fault, tuning).and_then(|()| stage.wait(CALM)))?;
         stage.wait(Duration::from_secs(load.seconds).saturating_sub(began.elapsed()))
     });
@@ -163,6 +163,7 @@ fn open_scene(
         test,
         workload: Workload::new(shape, committee, test.accounts, committee.validators().collect()),
         recorder: Recorder::create(record, setup)?,
+        pruning: setup.pruning,
         honest: committee.validators().filter(|validator| !setup.liars.contains(validator)).collect(),
         machines: committee.validators().map(|_| Mutex::default()).collect(),
         victims: Mutex::default(),

@@ -16,6 +16,7 @@ pub struct Scene {
     pub test: TestNetwork,
     pub workload: Workload,
     pub recorder: Recorder,
+    pub pruning: bool,
     pub honest: Vec<ValidatorId>,
     /// The newest block that has been followed.
     pub tip: Mutex<Header>,

@@ -10,18 +10,21 @@ const REPLIES_PER_PEER_MAX: usize = 24;
 /// Past this, a peer has room for one reply only, so liars cannot shut out an honest source.
 const SHARED_BYTES_MAX: usize = 4 << 20;
 
-/// Open only while the validator is too far behind to vote, when its room for proposals stands empty.
+/// Open only while the validator is too far behind to vote, when its room for proposals stands empty, but for
+/// the one reply that mends its history.
 pub struct ReplyRoom {
     wished: Option<Instant>,
     replies: Vec<usize>,
     bytes: usize,
+    /// The peer that has been asked for history.
+    pub awaited: Option<ValidatorId>,
     /// What the download itself holds.
     pub download_bytes: usize,
 }
 
 impl ReplyRoom {
     pub fn new(committee: Committee) -> Self {
-        Self { wished: None, replies: vec![0; committee.size()], bytes: 0, download_bytes: 0 }
+        Self { wished: None, replies: vec![0; committee.size()], bytes: 0, awaited: None, download_bytes: 0 }
     }
 
     pub fn open(&mut self) {
@@ -31,7 +34,8 @@ impl ReplyRoom {
     pub fn enter(&mut self, peer: ValidatorId, bytes: usize) -> bool {
         let replies = &mut self.replies[peer.index()];
         let fits = *replies == 0 || (*replies < REPLIES_PER_PEER_MAX && self.bytes < SHARED_BYTES_MAX);
-        let admitted = fits && self.wished.is_some_and(|wished| wished.elapsed() < WISH_LIFETIME);
+        let is_open = self.wished.is_some_and(|wished| wished.elapsed() < WISH_LIFETIME);
+        let admitted = (fits && is_open) || (*replies == 0 && self.awaited == Some(peer));
         if admitted {
             *replies += 1;
             self.bytes += bytes;
@@ -57,6 +61,8 @@ mod tests {
     fn replies_need_a_wish_and_liars_leave_room_for_others() {
         let mut room = ReplyRoom::new(Committee::new(49));
         assert!(!room.enter(ValidatorId(0), 1));
+        room.awaited = Some(ValidatorId(0));
+        assert_eq!([1, 0, 0].map(|peer| room.enter(ValidatorId(peer), 1)), [false, true, false]);
         room.open();
         for liar in (0..16).map(ValidatorId) {
             while room.enter(liar, 128 << 10) {}

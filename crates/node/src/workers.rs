@@ -245,6 +245,7 @@ impl Worker {
                 next = chores.run(clock.now())?;
             }
             room.lock().download_bytes = chores.buffered_bytes();
+            room.lock().awaited = chores.awaited();
             for (peer, frame) in chores.take_frames() {
                 self.mailbox.post(Letter::Send(peer, frame));
             }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_store::{History, StoreError, Upkeep};
-use switchyard_types::Time;
+use switchyard_types::{Time, ValidatorId};
 
 use crate::Settings;
-use crate::download::{Download, DownloadInput, Outbox};
+use crate::download::{Download, DownloadInput, Outbox, Reply};
+use crate::mend::{Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
@@ -21,6 +22,8 @@ pub struct Chores {
     pub(crate) upkeep: Upkeep,
     pub(crate) taker: Taker,
     pub(crate) download: Download,
+    pub(crate) mender: Mender,
+    pub(crate) scrub: Scrub,
     pub(crate) mark_due: Time,
 }
 
@@ -39,12 +42,26 @@ impl Chores {
             }
         }
         self.download.step(now)?;
+        self.scrub.step(now, STEP_INTERVAL);
+        self.mender.step(now, &mut self.download.outbox)?;
         Ok(now + STEP_INTERVAL)
     }
 
     /// Inputs may be dropped when too many wait.
     pub fn download(&mut self, now: Time, input: DownloadInput) -> Result<(), StoreError> {
+        if let DownloadInput::Reply { peer, bytes } = &input
+            && self.awaited() == Some(*peer)
+            && let Ok(Reply::History(page)) = borsh::from_slice(bytes)
+        {
+            self.mender.take(now, page)?;
+            return self.mender.step(now, &mut self.download.outbox);
+        }
         self.download.take(now, input)
+    }
+
+    /// The peer that has been asked for history, whose reply is wanted even if no snapshot is.
+    pub fn awaited(&self) -> Option<ValidatorId> {
+        self.mender.awaited()
     }
 
     /// What to send after [`Self::run`] or [`Self::download`].
@@ -58,8 +75,8 @@ impl Chores {
         self.download.is_installed()
     }
 
-    /// The pieces of a download that wait to be checked.
+    /// The pieces of a download, and of history, that wait to be checked.
     pub fn buffered_bytes(&self) -> usize {
-        self.download.buffered_bytes()
+        self.download.buffered_bytes() + self.mender.buffered_bytes()
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use switchyard_engine::LedgerJob;
 use switchyard_ledger::Ledger;
-use switchyard_store::Point;
 use switchyard_types::*;
 
 use crate::ReplicaError;
@@ -33,10 +32,8 @@ impl Executor {
         None
     }
 
-    /// Executes a stored commit again, which must give the same blocks. A peer's snapshot at `start` may have
-    /// fallen within it.
-    pub(crate) fn replay(&mut self, mut commit: Commit, start: Point) -> Result<(), ReplicaError> {
-        commit.steps.retain(|step| Point { epoch: commit.epoch, sequence: step.proposal.sequence } > start);
+    /// Executes a stored commit again, which must give the same blocks.
+    pub(crate) fn replay(&mut self, commit: Commit) -> Result<(), ReplicaError> {
         let mut ledger = self.ledger.write();
         for Step { proposal, batches, execution } in &commit.steps {
             if ledger.execute(proposal, batches).headers != execution.headers {

@@ -6,6 +6,7 @@
 mod chores;
 mod download;
 mod executor;
+mod mend;
 mod open;
 mod origin;
 mod past;

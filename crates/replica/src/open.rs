@@ -8,6 +8,7 @@ use switchyard_store::{Disks, ReadError, Store, StoreError};
 use switchyard_types::*;
 
 use crate::download::Download;
+use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, Schedule, SnapshotFile};
 use crate::{Chores, Executor, Reader, Settings, Writer};
@@ -53,7 +54,7 @@ pub fn open<Accounts: Iterator<Item = Account>>(
     let schedule = Schedule::new(settings, handoffs, start.time, start.transfers);
     let mut executor = Executor { ledger: ledger.clone(), schedule };
     for commit in history.commits_after(start.point) {
-        executor.replay(commit?, start.point)?;
+        executor.replay(commit?)?;
     }
     tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
 
@@ -67,7 +68,10 @@ pub fn open<Accounts: Iterator<Item = Account>>(
         catalog: catalog.clone(),
     };
     let download = Download::new(&reader, recovered.epochs.clone());
-    let chores = Chores { settings, history, catalog, upkeep, taker, download, mark_due: Time(0) };
+    let mender = Mender::new(history.clone(), recovered.epochs.clone(), &settings);
+    let scrub = Scrub::new(history.clone());
+    let chores =
+        Chores { settings, history, catalog, upkeep, taker, download, mender, scrub, mark_due: Time(0) };
     Ok(Replica { recovered, executor, writer: Writer::new(log), reader, chores })
 }
 

@@ -16,9 +16,7 @@ impl Reader {
             Request::Batches { epoch, sequence, ref batches } => {
                 self.batches(Point { epoch, sequence }, batches)
             }
-            Request::Snapshot(ref ask) => {
-                Ok(answer(&self.catalog, ask).map(Message::Snapshot).into_iter().collect())
-            }
+            Request::Snapshot(ref ask) => Ok(answer(self, ask).map(Message::Snapshot).into_iter().collect()),
         };
         let messages = messages.unwrap_or_else(|error| match error {
             ReadError::Behind { .. } => Vec::new(),

@@ -23,14 +23,21 @@ impl Point {
 
 /// How far the certified chain reaches, by each measure that history is searched by. None ever falls.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reach {
+pub struct Reach {
     pub point: Point,
     pub height: Height,
     pub time: Timestamp,
 }
 
 impl Reach {
-    pub fn of(tip: &Tip) -> Self {
+    /// Before the first commit.
+    pub(crate) const ORIGIN: Self = Self {
+        point: Point { epoch: EpochNumber(1), sequence: Sequence(0) },
+        height: Height(0),
+        time: Timestamp(0),
+    };
+
+    pub(crate) fn of(tip: &Tip) -> Self {
         Self { point: Point::of(tip), height: tip.header.height, time: tip.header.time }
     }
 }
@@ -50,6 +57,8 @@ pub(crate) enum Item {
     Evidence(Box<Equivocation>),
     /// A segment's last frame: its commits, in order.
     Index(Vec<IndexEntry>),
+    /// A patch's first frame.
+    Extent(Extent),
 }
 
 impl Item {
@@ -70,6 +79,20 @@ pub(crate) struct Summary {
     pub unbroken_after: Height,
     /// That of the segment before.
     pub index: Option<Span>,
+}
+
+/// The part of the chain that a patch holds.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extent {
+    pub from: Reach,
+    pub to: Reach,
+    pub index: Span,
+}
+
+impl Extent {
+    pub fn number(&self) -> u32 {
+        self.index.start.segment
+    }
 }
 
 /// All that a start needs of the segments before.

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
+use crate::cursor::Cursor;
 use crate::format::*;
 use crate::reader::Reader;
 use crate::segments::{Segment, Shared};
@@ -13,17 +15,11 @@ use crate::{ReadError, StoreError};
 #[derive(Clone)]
 pub struct History(pub(crate) Arc<Shared>);
 
-/// Walks the index, a segment at a time, up to the tip.
-pub(crate) struct Cursor {
-    history: History,
-    pub reader: Reader,
-    entries: std::vec::IntoIter<IndexEntry>,
-    /// The segment that the entries are from.
-    segment: u32,
-    /// It was closed when they were loaded, so another follows.
-    is_closed: bool,
-    /// Commits are missing between this segment and the next.
-    gap_ahead: bool,
+/// A step of a commit. The last comes with the certificate, and the newest header, which that seals.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Passage {
+    pub step: Step,
+    pub end: Option<(Certificate, Header)>,
 }
 
 impl History {
@@ -32,10 +28,14 @@ impl History {
         self.0.view.lock().tip.header.clone()
     }
 
+    /// The newest commit's end.
+    pub fn end(&self) -> Point {
+        Point::of(&self.0.view.lock().tip)
+    }
+
     /// From here to the tip every block is held. So may be older ones, before a gap.
     pub fn oldest(&self) -> Height {
-        let view = self.0.view.lock();
-        view.first.summary.reach.height.max(view.current.summary.unbroken_after).next()
+        self.gaps().iter().map(|gap| gap.end.height).max().unwrap_or_default().next()
     }
 
     /// How far the commits that a crash cannot take reach.
@@ -55,12 +55,21 @@ impl History {
 
     /// That commit and all after it, those without blocks too, as far as the tip.
     pub fn commits_from(&self, height: Height) -> impl Iterator<Item = Result<Commit, ReadError>> + use<> {
-        Self::commits(self.seek(|reach| reach.height >= height))
+        Self::commits(Cursor::seek(self, |reach| reach.height >= height))
     }
 
-    /// The commits that reach past `point`.
+    /// The commits that reach past `point`, less their steps up to it.
     pub fn commits_after(&self, point: Point) -> impl Iterator<Item = Result<Commit, ReadError>> + use<> {
-        Self::commits(self.seek(|reach| reach.point > point))
+        Self::commits(Cursor::after(self, point))
+    }
+
+    /// The same a step at a time, since a commit can be large. After an error it goes on with a later commit.
+    pub fn passages_after(&self, point: Point) -> impl Iterator<Item = Result<Passage, ReadError>> + use<> {
+        let (mut cursor, mut unfinished) = (Some(Cursor::after(self, point)), None);
+        std::iter::from_fn(move || match cursor.as_mut()? {
+            Ok(cursor) => next_passage(cursor, &mut unfinished).transpose(),
+            Err(_) => cursor.take()?.err().map(Err),
+        })
     }
 
     fn commits(cursor: Result<Cursor, ReadError>) -> impl Iterator<Item = Result<Commit, ReadError>> {
@@ -86,7 +95,7 @@ impl History {
     }
 
     fn first_header(&self, reached: impl Fn(Height, Timestamp) -> bool) -> Result<Header, ReadError> {
-        let mut cursor = self.seek(|reach| reached(reach.height, reach.time))?;
+        let mut cursor = Cursor::seek(self, |reach| reached(reach.height, reach.time))?;
         for step in cursor.next_stored()?.map(|commit| commit.steps).unwrap_or_default() {
             let execution = cursor.read(|reader| reader.execution(step.execution))?;
             if let Some(header) = execution.headers.iter().find(|header| reached(header.height, header.time))
@@ -104,7 +113,7 @@ impl History {
         after: Point,
         mut is_enough: impl FnMut(&Proposal) -> bool,
     ) -> Result<Option<Stretch>, ReadError> {
-        let mut cursor = self.seek(|reach| reach.point > after)?;
+        let mut cursor = Cursor::after(self, after)?;
         let (mut proposals, mut certificate, mut enough) = (Vec::new(), None, false);
         while !enough {
             let commit = match cursor.next_stored() {
@@ -112,7 +121,7 @@ impl History {
                 commit => commit?,
             };
             let Some(commit) = commit.filter(|commit| commit.epoch == after.epoch) else { break };
-            for step in commit.steps.iter().filter(|step| step.sequence > after.sequence) {
+            for step in &commit.steps {
                 let proposal = cursor.read(|reader| reader.proposal(step.proposal))?.proposal;
                 enough |= is_enough(&proposal);
                 proposals.push(proposal);
@@ -124,7 +133,7 @@ impl History {
 
     /// Those of `wanted` that the certified proposal at `point` names, in the order asked.
     pub fn batches(&self, point: Point, wanted: &[BatchId]) -> Result<Vec<Batch>, ReadError> {
-        let mut cursor = self.seek(|reach| reach.point >= point)?;
+        let mut cursor = Cursor::seek(self, |reach| reach.point >= point)?;
         let commit = cursor.next_stored()?.filter(|commit| commit.epoch == point.epoch);
         let step =
             commit.and_then(|commit| commit.steps.into_iter().find(|step| step.sequence == point.sequence));
@@ -139,27 +148,14 @@ impl History {
         ReadError::Behind { newest: self.0.view.lock().tip.header.height }
     }
 
-    /// Starts at the first commit after which the chain has `reached` something.
-    pub(crate) fn seek(&self, reached: impl Fn(&Reach) -> bool) -> Result<Cursor, ReadError> {
-        let first = self.0.view.lock().first;
-        if reached(&first.summary.reach) {
-            return Err(ReadError::Pruned { oldest: self.oldest() });
-        }
-        self.seek_from(first, reached)
+    pub(crate) fn pruned(&self) -> ReadError {
+        ReadError::Pruned { oldest: self.oldest() }
     }
 
-    /// The same, among the commits from `first` on.
-    pub(crate) fn seek_from(
-        &self,
-        first: Segment,
-        reached: impl Fn(&Reach) -> bool,
-    ) -> Result<Cursor, ReadError> {
-        let (history, reader, entries) = (self.clone(), Reader::new(&self.0.disk), Default::default());
-        let mut cursor =
-            Cursor { history, reader, entries, segment: first.number, is_closed: false, gap_ahead: false };
-        let segment = cursor.read(|reader| self.last_short_of(first, reader, &reached))?;
-        cursor.load(segment.number, reached)?;
-        Ok(cursor)
+    /// The next segment whose summary is sound. `closed` is not the current one.
+    pub(crate) fn segment_after(&self, closed: Segment, reader: &mut Reader) -> Result<Segment, StoreError> {
+        let current = self.0.view.lock().current;
+        reader.segments(closed.number + 1..current.number).next().unwrap_or(Ok(current))
     }
 
     /// The last segment before which the chain had not `reached` something, or else `first`.
@@ -185,59 +181,17 @@ impl History {
     }
 }
 
-impl Cursor {
-    fn load(&mut self, segment: u32, reached: impl Fn(&Reach) -> bool) -> Result<(), ReadError> {
-        let rest =
-            |index: &[IndexEntry]| index[index.partition_point(|entry| !reached(&entry.reach))..].to_vec();
-        let view = self.history.0.view.lock();
-        let current = (view.current.number == segment).then(|| rest(&view.index));
-        drop(view);
-        (self.segment, self.is_closed) = (segment, current.is_none());
-        let entries = if let Some(entries) = current {
-            entries
-        } else {
-            let index;
-            (index, self.gap_ahead) = self.read(|reader| reader.index(segment))?;
-            rest(&index)
-        };
-        self.entries = entries.into_iter();
-        Ok(())
+fn next_passage(
+    cursor: &mut Cursor,
+    unfinished: &mut Option<StoredCommit>,
+) -> Result<Option<Passage>, ReadError> {
+    let commit = unfinished.take().map_or_else(|| cursor.next_stored(), |commit| Ok(Some(commit)))?;
+    // A point past its epoch's last proposal leaves no step of the closing commit.
+    let Some(mut commit) = commit.filter(|commit| !commit.steps.is_empty()) else { return Ok(None) };
+    let step = cursor.read(|reader| reader.step(&commit.steps.remove(0)))?;
+    if commit.steps.is_empty() {
+        return Ok(Some(Passage { step, end: Some((commit.certificate, commit.tip.header)) }));
     }
-
-    /// A gap gives `Pruned` once, and the next call goes on after it.
-    pub fn next(&mut self) -> Result<Option<IndexEntry>, ReadError> {
-        while self.entries.len() == 0 && self.is_closed {
-            if std::mem::take(&mut self.gap_ahead) {
-                return Err(ReadError::Pruned { oldest: self.history.oldest() });
-            }
-            self.load(self.segment + 1, |_| true)?;
-        }
-        Ok(self.entries.next())
-    }
-
-    /// The next entry that is held, and whether any before it were not.
-    pub fn next_held(&mut self) -> Result<Option<(IndexEntry, bool)>, ReadError> {
-        let mut skipped = false;
-        loop {
-            match self.next() {
-                Err(ReadError::Pruned { .. }) => skipped = true,
-                entry => return Ok(entry?.map(|entry| (entry, skipped))),
-            }
-        }
-    }
-
-    fn next_stored(&mut self) -> Result<Option<StoredCommit>, ReadError> {
-        self.next()?.map(|entry| self.read(|reader| reader.stored_commit(entry.span))).transpose()
-    }
-
-    /// A read that fails because the segment was pruned meanwhile has found no damage.
-    pub fn read<T>(
-        &mut self,
-        read: impl FnOnce(&mut Reader) -> Result<T, StoreError>,
-    ) -> Result<T, ReadError> {
-        read(&mut self.reader).map_err(|error| {
-            let is_pruned = self.segment < self.history.0.view.lock().first.number;
-            if is_pruned { ReadError::Pruned { oldest: self.history.oldest() } } else { error.into() }
-        })
-    }
+    *unfinished = Some(commit);
+    Ok(Some(Passage { step, end: None }))
 }

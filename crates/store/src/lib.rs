@@ -2,8 +2,10 @@
 //! copy of it. `docs/storage.md` describes the format.
 //!
 //! [`set_up`] runs once. Each start makes a [`Scan`] and opens it, which gives a [`Log`] to write to, a
-//! [`History`] to read from any thread, and the [`Upkeep`] that stays off the commit path.
+//! [`History`] to read from any thread, and the [`Upkeep`] that stays off the commit path. What
+//! the log lacks, or has damaged, is written beside it as a [`Patch`].
 
+mod cursor;
 mod disk;
 mod error;
 mod format;
@@ -14,6 +16,8 @@ mod history;
 mod log;
 mod mark;
 mod open;
+mod patch;
+mod patches;
 mod reader;
 mod scan;
 mod search;
@@ -23,11 +27,12 @@ mod upkeep;
 
 pub use disk::{Disk, Disks, File, MemoryDisk, RealDisk};
 pub use error::{ReadError, StoreError};
-pub use format::Point;
+pub use format::{Point, Reach};
 pub use frame::{FORMAT_VERSION, Preamble};
-pub use history::History;
+pub use history::{History, Passage};
 pub use log::{Log, SEGMENT_BYTES_DEFAULT, tip_after};
 pub use open::{Store, set_up};
+pub use patch::Patch;
 pub use scan::{Base, Scan};
 pub use search::Search;
 pub use upkeep::Upkeep;

@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use crate::format::*;
 use crate::frame::{FRAME_HEADER_BYTES, Frame, Place, Span, Witness};
-use crate::search::fingerprints;
+use crate::search::Keys;
 use crate::segments::*;
 use crate::state::State;
 use crate::{File, Preamble, StoreError};
@@ -62,16 +62,35 @@ impl Tail {
         Ok((span, self.witness))
     }
 
-    fn end(&self) -> Place {
+    pub fn end(&self) -> Place {
         self.written.plus(self.buffer.len())
     }
 
-    fn put(&mut self, item: &Item, bodies: &[&Batch]) -> Span {
+    pub fn put(&mut self, item: &Item, bodies: &[&Batch]) -> Span {
         let start = self.end();
         Frame::write(&mut self.buffer, start, self.witness, |buffer| {
             item.serialize(buffer).expect("writing to memory cannot fail");
             bodies.iter().for_each(|batch| buffer.extend_from_slice(batch.bytes()));
         })
+    }
+
+    pub fn unsynced_bytes(&self) -> u32 {
+        self.end().offset.saturating_sub(self.witness.synced.offset)
+    }
+
+    /// Drops all that has been put from `end` on. Never done to the log.
+    pub fn cut(&mut self, end: Place) -> Result<(), StoreError> {
+        self.write()?;
+        (self.written, self.witness.synced) = (end, self.witness.synced.min(end));
+        self.file.truncate(end.offset.into())
+    }
+
+    /// Replaces the frame at `start` with one of the same size. Never done to the log.
+    pub fn overwrite(&mut self, start: Place, item: &Item) -> Result<(), StoreError> {
+        self.write()?;
+        let mut frame = Vec::new();
+        Frame::write(&mut frame, start, self.witness, |buffer| buffer.extend(encode(item)));
+        self.file.write(start.offset.into(), &frame)
     }
 
     fn write(&mut self) -> Result<(), StoreError> {
@@ -194,7 +213,9 @@ impl Log {
         let follows = (commit.epoch, commit.steps[0].proposal.parent) == (point.epoch, before.anchor.id);
         assert!(follows, "a commit must follow the log's tip, {point:?}");
         let steps = commit.steps.iter().map(|step| self.put_step(commit.epoch, step)).collect();
-        let (keys, fingerprints) = fingerprints(commit);
+        let mut keys = Keys::default();
+        commit.steps.iter().for_each(|step| keys.add(step));
+        let Keys { range: keys, fingerprints } = keys;
         let (epoch, certificate, tip) = (commit.epoch, commit.certificate.clone(), tip_after(before, commit));
         self.put(Item::Commit(Box::new(StoredCommit { epoch, steps, certificate, tip, keys, fingerprints })));
     }

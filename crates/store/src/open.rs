@@ -86,7 +86,9 @@ impl Scan {
         let first = self.prefix.and_then(|prefix| prefix.first);
         let Carried { tip, checkpoint, evidence, .. } = state.carried.clone();
         let view = View::new(first.unwrap_or(current), current, &state, self.base.epochs.handoffs());
-        let shared = Arc::new(Shared { disk: self.disks.data, segment_bytes, view: Mutex::new(view) });
+        let (disk, view, patches) = (self.disks.data, Mutex::new(view), Mutex::default());
+        let history = History(Arc::new(Shared { disk, segment_bytes, view, patches }));
+        history.find_patches(&network)?;
         let checkpoint = checkpoint.map(|stored| stored.checkpoint);
         Ok(Store {
             recovered: Recovered {
@@ -97,9 +99,9 @@ impl Scan {
                 evidence,
                 amnesia,
             },
-            log: Log::new(shared.clone(), network, lapses, state, tail),
-            upkeep: Upkeep::new(History(shared.clone()), mark),
-            history: History(shared),
+            log: Log::new(history.0.clone(), network, lapses, state, tail),
+            upkeep: Upkeep::new(history.clone(), mark),
+            history,
         })
     }
 

@@ -10,8 +10,8 @@ use crate::frame::{Frame, Place, Span};
 use crate::segments::{Segment, damaged, segment_name};
 use crate::{Disk, File, Preamble, StoreError};
 
-/// Covers the frame of a summary.
-const SUMMARY_BYTES_MAX: usize = 128;
+/// Covers the frame of a summary, or of an extent.
+const OPENING_BYTES_MAX: usize = 128;
 
 /// Keeps the last file open, as reads mostly stay in one segment.
 pub(crate) struct Reader {
@@ -42,10 +42,21 @@ impl Reader {
         item.and_then(pick).ok_or_else(|| damaged(span.start))
     }
 
-    pub fn summary(&mut self, segment: u32) -> Result<Summary, StoreError> {
+    fn opening<T>(&mut self, segment: u32, pick: impl FnOnce(Item) -> Option<T>) -> Result<T, StoreError> {
         let start = Place { segment, offset: Preamble::BYTES as u32 };
-        let span = Span { start, bytes: SUMMARY_BYTES_MAX as u32 };
-        self.item(span, |item| if let Item::Summary(summary) = item { Some(summary) } else { None })
+        self.item(Span { start, bytes: OPENING_BYTES_MAX as u32 }, pick)
+    }
+
+    pub fn summary(&mut self, segment: u32) -> Result<Summary, StoreError> {
+        self.opening(segment, |item| if let Item::Summary(summary) = item { Some(summary) } else { None })
+    }
+
+    pub fn extent(&mut self, patch: u32, network: &NetworkId) -> Result<Extent, StoreError> {
+        let start = Place { segment: patch, offset: 0 };
+        if !Preamble::check(&self.bytes(start, Preamble::BYTES)?, network, &segment_name(patch))? {
+            return Err(damaged(start));
+        }
+        self.opening(patch, |item| if let Item::Extent(extent) = item { Some(extent) } else { None })
     }
 
     /// Passes over the segments whose summary is damaged, so that they hide no others.
@@ -57,11 +68,14 @@ impl Reader {
         segments.filter(|segment| !matches!(segment, Err(StoreError::Damaged { .. })))
     }
 
-    /// The index of a segment that has been closed, and whether a gap follows it.
-    pub fn index(&mut self, segment: u32) -> Result<(Vec<IndexEntry>, bool), StoreError> {
-        let Summary { index, follows_gap, .. } = self.summary(segment + 1)?;
-        let span = index.ok_or_else(|| damaged(Place { segment, offset: 0 }))?;
-        self.item(span, |item| if let Item::Index(index) = item { Some((index, follows_gap)) } else { None })
+    /// That of a segment that has been closed.
+    pub fn index(&mut self, segment: u32) -> Result<Vec<IndexEntry>, StoreError> {
+        let span = self.summary(segment + 1)?.index;
+        self.index_at(span.ok_or_else(|| damaged(Place { segment, offset: 0 }))?)
+    }
+
+    pub fn index_at(&mut self, span: Span) -> Result<Vec<IndexEntry>, StoreError> {
+        self.item(span, |item| if let Item::Index(index) = item { Some(index) } else { None })
     }
 
     pub fn stored_commit(&mut self, span: Span) -> Result<StoredCommit, StoreError> {
@@ -94,13 +108,14 @@ impl Reader {
         Ok(batches)
     }
 
+    pub fn step(&mut self, step: &StoredStep) -> Result<Step, StoreError> {
+        let stored = self.proposal(step.proposal)?;
+        let (batches, execution) = (self.batches(stored.bodies())?, self.execution(step.execution)?);
+        Ok(Step { proposal: stored.proposal, batches, execution })
+    }
+
     pub fn commit(&mut self, stored: StoredCommit) -> Result<Commit, StoreError> {
-        let step = |step: &StoredStep| {
-            let stored = self.proposal(step.proposal)?;
-            let (batches, execution) = (self.batches(stored.bodies())?, self.execution(step.execution)?);
-            Ok(Step { proposal: stored.proposal, batches, execution })
-        };
-        let steps = stored.steps.iter().map(step).collect::<Result<_, StoreError>>()?;
+        let steps = stored.steps.iter().map(|step| self.step(step)).collect::<Result<_, _>>()?;
         Ok(Commit { epoch: stored.epoch, steps, certificate: stored.certificate })
     }
 }

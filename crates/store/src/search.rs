@@ -5,8 +5,8 @@ use borsh::BorshSerialize;
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
+use crate::cursor::Cursor;
 use crate::format::{IndexEntry, KeyRange, Reach};
-use crate::history::Cursor;
 use crate::{History, ReadError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,27 +30,38 @@ fn lookups(content: Content) -> impl Iterator<Item = Lookup> {
 }
 
 /// The included submissions' contents, each with the height of its block.
-fn included(commit: &Commit) -> impl Iterator<Item = (Content, Height)> {
-    commit.steps.iter().flat_map(|step| {
-        let submissions = step.batches.iter().flat_map(Batch::submissions).zip(&step.execution.fates);
-        let included = submissions.filter(|(_, fate)| **fate == Fate::Included);
-        let heights = |header: &Header| std::iter::repeat_n(header.height, header.entries as usize);
-        included
-            .map(|((submission, _), _)| submission.content)
-            .zip(step.execution.headers.iter().flat_map(heights))
-    })
+fn included(step: &Step) -> impl Iterator<Item = (Content, Height)> {
+    let submissions = step.batches.iter().flat_map(Batch::submissions).zip(&step.execution.fates);
+    let included = submissions.filter(|(_, fate)| **fate == Fate::Included);
+    let heights = |header: &Header| std::iter::repeat_n(header.height, header.entries as usize);
+    included
+        .map(|((submission, _), _)| submission.content)
+        .zip(step.execution.headers.iter().flat_map(heights))
 }
 
-pub(crate) fn fingerprints(commit: &Commit) -> (KeyRange, Vec<u32>) {
-    let mut keys = KeyRange { earliest: Timestamp(u64::MAX), latest: Timestamp(0), has_names: false };
-    let (mut fingerprints, mut scratch) = (Vec::new(), Vec::new());
-    for (content, _) in included(commit) {
-        let (scope, time) = (content.scope(), content.id.time());
-        (keys.earliest, keys.latest) = (keys.earliest.min(time), keys.latest.max(time));
-        keys.has_names |= content.name.is_some();
-        fingerprints.extend(lookups(content).map(|lookup| fingerprint(scope, &lookup, &mut scratch)));
+/// What a commit stores of its steps' ids and names.
+pub(crate) struct Keys {
+    pub range: KeyRange,
+    pub fingerprints: Vec<u32>,
+}
+
+impl Default for Keys {
+    fn default() -> Self {
+        let range = KeyRange { earliest: Timestamp(u64::MAX), latest: Timestamp(0), has_names: false };
+        Self { range, fingerprints: Vec::new() }
     }
-    (keys, fingerprints)
+}
+
+impl Keys {
+    pub fn add(&mut self, step: &Step) {
+        let (Self { range, fingerprints }, mut scratch) = (self, Vec::new());
+        for (content, _) in included(step) {
+            let (scope, time) = (content.scope(), content.id.time());
+            (range.earliest, range.latest) = (range.earliest.min(time), range.latest.max(time));
+            range.has_names |= content.name.is_some();
+            fingerprints.extend(lookups(content).map(|lookup| fingerprint(scope, &lookup, &mut scratch)));
+        }
+    }
 }
 
 fn look_in(
@@ -59,24 +70,20 @@ fn look_in(
     scope: Scope,
     lookup: &Lookup,
 ) -> Result<Option<Height>, ReadError> {
-    cursor.read(|reader| {
-        let stored = reader.stored_commit(entry.span)?;
-        if !stored.fingerprints.contains(&fingerprint(scope, lookup, &mut Vec::new())) {
-            return Ok(None);
-        }
-        let commit = reader.commit(stored)?;
-        let mut in_scope = included(&commit).filter(|(content, _)| content.scope() == scope);
-        Ok(in_scope
-            .find_map(|(content, height)| lookups(content).any(|its| its == *lookup).then_some(height)))
-    })
+    let stored = cursor.stored(entry)?;
+    if !stored.fingerprints.contains(&fingerprint(scope, lookup, &mut Vec::new())) {
+        return Ok(None);
+    }
+    let commit = cursor.read(|reader| reader.commit(stored))?;
+    let mut in_scope = commit.steps.iter().flat_map(included).filter(|(content, _)| content.scope() == scope);
+    Ok(in_scope.find_map(|(content, height)| lookups(content).any(|its| its == *lookup).then_some(height)))
 }
 
 impl History {
     pub fn find(&self, scope: Scope, id: SubmissionId) -> Result<Search, ReadError> {
-        let (time, first) = (id.time(), self.0.view.lock().first);
+        let time = id.time();
         let has_opened = |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= time;
-        let mut cursor = self.seek_from(first, has_opened)?;
-        let mut incomplete = has_opened(&first.summary.reach);
+        let (mut cursor, mut incomplete) = (Cursor::seek(self, has_opened)?, false);
         while let Some((entry, skipped)) = cursor.next_held()? {
             incomplete |= skipped;
             if (entry.keys.earliest..=entry.keys.latest).contains(&time)
@@ -93,8 +100,8 @@ impl History {
 
     /// The newest block held that includes this part of a named job. It reads the whole index.
     pub fn find_name(&self, scope: Scope, label: &str, part: u32) -> Result<Option<Height>, ReadError> {
-        let (lookup, first) = (Lookup::Name { label: label.into(), part }, self.0.view.lock().first);
-        let (mut cursor, mut newest) = (self.seek_from(first, |_| true)?, None);
+        let lookup = Lookup::Name { label: label.into(), part };
+        let (mut cursor, mut newest) = (Cursor::seek(self, |_| true)?, None);
         while let Some((entry, _)) = cursor.next_held()? {
             if entry.keys.has_names {
                 newest = look_in(&mut cursor, entry, scope, &lookup)?.or(newest);

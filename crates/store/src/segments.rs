@@ -7,20 +7,32 @@ use switchyard_types::*;
 
 use crate::format::{IndexEntry, Point, Summary};
 use crate::frame::Place;
+use crate::patches::Patches;
 use crate::state::State;
 use crate::{Disk, StoreError};
 
 /// A zero-filled file that becomes the next segment.
 pub(crate) const SPARE_FILE: &str = "spare";
 
+/// Patches are numbered from here, so that a place can name either kind of file.
+pub(crate) const FIRST_PATCH: u32 = 1 << 31;
+
 pub(crate) fn segment_name(number: u32) -> String {
-    format!("{number:010}.log")
+    format!("{number:010}{}", if number < FIRST_PATCH { ".log" } else { ".patch" })
 }
 
 /// In ascending order.
 pub(crate) fn list_segments(disk: &dyn Disk) -> Result<Vec<u32>, StoreError> {
+    list(disk, ".log")
+}
+
+pub(crate) fn list_patches(disk: &dyn Disk) -> Result<Vec<u32>, StoreError> {
+    list(disk, ".patch")
+}
+
+fn list(disk: &dyn Disk, suffix: &str) -> Result<Vec<u32>, StoreError> {
     let number =
-        |name: &String| name.strip_suffix(".log")?.parse().ok().filter(|n| segment_name(*n) == *name);
+        |name: &String| name.strip_suffix(suffix)?.parse().ok().filter(|n| segment_name(*n) == *name);
     Ok(disk.list()?.iter().filter_map(number).collect())
 }
 
@@ -44,14 +56,17 @@ pub(crate) struct Segment {
 pub(crate) struct Shared {
     pub disk: Arc<dyn Disk>,
     pub segment_bytes: u32,
-    /// Never held across I/O.
+    /// Neither is held across I/O.
     pub view: Mutex<View>,
+    pub patches: Mutex<Patches>,
 }
 
 /// Covers only what has been written to the files.
 pub(crate) struct View {
     /// The oldest segment whose commits can be read.
     pub first: Segment,
+    /// Files from before here may have been removed since the start.
+    pub pruned_to: Point,
     pub current: Segment,
     /// The current segment's. Those of the others stay on disk, so memory does not grow with history.
     pub index: Vec<IndexEntry>,
@@ -70,6 +85,7 @@ impl View {
     pub fn new(first: Segment, current: Segment, state: &State, handoffs: &[Handoff]) -> Self {
         Self {
             first,
+            pruned_to: Point::default(),
             current,
             index: Vec::new(),
             tip: state.carried.tip.clone(),

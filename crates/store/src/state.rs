@@ -65,7 +65,7 @@ impl State {
                 self.advance(tip);
             }
             Item::Evidence(evidence) => self.carried.evidence.push(*evidence),
-            Item::Summary(_) | Item::Carried(_) | Item::Bodies | Item::Index(_) => {}
+            Item::Summary(_) | Item::Carried(_) | Item::Bodies | Item::Index(_) | Item::Extent(_) => {}
         }
     }
 

@@ -61,7 +61,11 @@ impl Upkeep {
         // Short of `base`, not at it: a durable commit then lies in the segment, so its opening is durable.
         let kept = self.history.last_short_of(first, reader, |reach| reach.point >= base)?;
         if kept.number > first.number {
-            shared.view.lock().first = kept;
+            let (mut view, point) = (shared.view.lock(), kept.summary.reach.point);
+            (view.first, view.pruned_to) = (kept, point);
+            drop(view);
+            let patches = shared.patches.lock().prune(point);
+            patches.iter().try_for_each(|patch| shared.disk.remove(patch))?;
             remove_segments(&*shared.disk, |number| number < kept.summary.needs)?;
         }
         Ok(())

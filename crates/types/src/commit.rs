@@ -72,7 +72,13 @@ pub struct Step {
 impl Step {
     /// Panics unless the execution is that of these batches.
     pub fn blocks(&self) -> Vec<Block> {
-        let submissions = self.batches.iter().flat_map(Batch::submissions).zip(&self.execution.fates);
+        self.blocks_if_whole().expect("the execution is that of the batches")
+    }
+
+    /// None unless the fates and the outcomes add up to what the headers count. No hash is checked.
+    pub fn blocks_if_whole(&self) -> Option<Vec<Block>> {
+        let mut fates = self.execution.fates.iter();
+        let submissions = self.batches.iter().flat_map(Batch::submissions).zip(fates.by_ref());
         let mut included = submissions.filter(|(_, fate)| **fate == Fate::Included);
         let mut outcomes = self.execution.outcomes.iter().copied();
         let block = |header: &Header| {
@@ -83,10 +89,11 @@ impl Step {
                 Entry { submission, index, outcomes: outcomes.by_ref().take(weight).collect() }
             };
             let entries: Vec<_> = included.by_ref().take(header.entries as usize).map(entry).collect();
-            assert_eq!(next_index, header.transfers, "block {} does not match its batches", header.height);
-            Block { header: header.clone(), entries }
+            let is_whole = (entries.len(), next_index) == (header.entries as usize, header.transfers);
+            is_whole.then(|| Block { header: header.clone(), entries })
         };
-        self.execution.headers.iter().map(block).collect()
+        let blocks = self.execution.headers.iter().map(block).collect::<Option<_>>()?;
+        (included.next().is_none() && outcomes.next().is_none() && fates.next().is_none()).then_some(blocks)
     }
 }
 

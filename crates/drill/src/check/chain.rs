@@ -190,11 +190,13 @@ pub fn check_histories(case: &Case, findings: &mut Findings) {
                 format!("validator {validator} holds another block {height}")
             });
         }
-        let may_lack = case.record.setup.pruning || case.timeline.was_away(validator);
         let whole = history.from.0 + history.blocks.len() as u64 + history.pruned == end.height.0 + 1;
         let (pruned, failure) = (history.pruned, history.failure.as_deref().unwrap_or("no error"));
         let describe =
             || format!("validator {validator} does not serve all its history: {pruned} pruned; {failure}");
-        findings.require(Promise::Durable, whole && (pruned == 0 || may_lack), describe);
+        findings.require(Promise::Durable, whole && (pruned == 0 || case.record.setup.pruning), describe);
+        findings.require(Promise::Durable, history.waits == 0 || case.timeline.was_away(validator), || {
+            format!("validator {validator} was never away, and yet lacked some of its history")
+        });
     }
 }

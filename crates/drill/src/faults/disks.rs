@@ -77,15 +77,17 @@ impl Stage {
         Ok(())
     }
 
-    /// Flips a bit in the written part of the log's newest segment, which a start must read.
+    /// Flips a bit in the written part of a segment of the log, if there is one.
     pub fn flip(&mut self, validator: ValidatorId) -> Result<()> {
         let began = self.scene.recorder.now();
         let mut segments = files_in(&self.processes.folder(validator).join("data"))?;
         segments.retain(|path| path.extension().is_some_and(|extension| extension == "log"));
-        let Some(path) = segments.iter().max() else { return Ok(()) };
+        segments.sort();
+        let (which, place): (f64, f64) = (self.rng.random(), self.rng.random_range(0.1..0.9));
+        let Some(path) = segments.get((which * segments.len() as f64) as usize) else { return Ok(()) };
         let bytes = fs::read(path)?;
         let Some(written) = bytes.iter().rposition(|byte| *byte != 0) else { return Ok(()) };
-        let offset = (self.rng.random_range(0.1..0.9) * written as f64) as usize;
+        let offset = (place * written as f64) as usize;
         OpenOptions::new().write(true).open(path)?.write_all_at(&[bytes[offset] ^ 0x10], offset as u64)?;
         self.note(began, &[validator], IncidentKind::Flipped);
         Ok(())

@@ -77,6 +77,9 @@ pub struct Tuning {
     /// Transfers a second during an overload
     #[arg(long, default_value_t = 400_000.0, value_name = "RATE")]
     pub overload_rate: f64,
+    /// Load before the first fault, so that it meets snapshots and old segments
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub lead_in_seconds: u64,
     /// How long the mix lasts
     #[arg(long, default_value_t = 20, value_name = "SECONDS")]
     pub mix_seconds: u64,

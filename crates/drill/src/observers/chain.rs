@@ -16,6 +16,9 @@ use crate::scene::{Scene, plain_hash};
 const FOLLOW_PATIENCE: Duration = Duration::from_millis(500);
 const FOLLOW_PAUSE: Duration = Duration::from_millis(5);
 const HISTORY_PATIENCE: Duration = Duration::from_secs(20);
+/// A validator has a minute in all to fetch blocks that it has skipped, or cannot read.
+const MENDING_WAIT: Duration = Duration::from_millis(500);
+const MENDING_WAITS_MAX: u32 = 120;
 /// Each validator keeps certificates with signers of its own, too many to check them all.
 const HISTORY_FINALITY_STRIDE: u64 = 16;
 
@@ -40,12 +43,17 @@ async fn follow_at(scene: &Scene, validator: ValidatorId) -> anyhow::Result<()> 
 }
 
 pub async fn fetch_history(scene: Arc<Scene>, validator: ValidatorId, from: Height, until: Height) {
-    let mut history = History { validator, from, blocks: Vec::new(), pruned: 0, failure: None };
+    let mut history = History { validator, from, blocks: Vec::new(), pruned: 0, waits: 0, failure: None };
     while let Err(error) = fetch_rest(&scene, &mut history, until).await {
         let next = next_height(&history);
-        match error.downcast_ref::<Status>().and_then(Refusal::from_status) {
-            Some(refusal) if refusal.cause() == Cause::Pruned && refusal.height > next => {
-                history.pruned += refusal.height.min(until.0 + 1) - next;
+        let refusal = error.downcast_ref::<Status>().and_then(Refusal::from_status);
+        match refusal.map(|refusal| (refusal.cause(), refusal.height)) {
+            Some((Cause::Pruned, oldest)) if scene.pruning && oldest > next => {
+                history.pruned += oldest.min(until.0 + 1) - next;
+            }
+            Some((Cause::Pruned | Cause::Busy, _)) if history.waits < MENDING_WAITS_MAX => {
+                history.waits += 1;
+                sleep(MENDING_WAIT).await;
             }
             _ => {
                 history.failure = Some(format!("at block {next}: {error:#}"));

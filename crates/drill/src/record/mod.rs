@@ -139,6 +139,8 @@ pub struct History {
     pub blocks: Vec<(Height, Digest)>,
     /// How many blocks it said were pruned.
     pub pruned: u64,
+    /// How often it lacked the next block, and was given time to fetch it.
+    pub waits: u32,
     pub failure: Option<String>,
 }
 

@@ -130,6 +130,15 @@ fn an_acknowledged_transfer_that_is_lost_moved_or_changed() {
     breaks(Promise::Durable, "got Receipt", |record| placement(record).height.0 -= 1);
     breaks(Promise::Durable, "Frozen", |record| placement(record).outcomes = vec![Outcome::Frozen]);
     breaks(Promise::Durable, "all its history", |record| _ = record.histories[0].blocks.pop());
+    breaks(Promise::Durable, "all its history", |record| {
+        record
+            .histories
+            .iter_mut()
+            .for_each(|history| history.pruned = history.blocks.drain(..1).count() as u64)
+    });
+    breaks(Promise::Durable, "never away", |record| {
+        record.histories.iter_mut().for_each(|its| its.waits = 1)
+    });
 }
 
 #[test]

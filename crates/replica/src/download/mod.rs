@@ -22,6 +22,7 @@ use switchyard_ledger::PieceChecker;
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 use transfer::Transfer;
+pub(crate) use wire::{Ask, Reply};
 
 use crate::snapshot::{Catalog, Manifest, SnapshotWriter, TipProof};
 

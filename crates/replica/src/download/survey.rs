@@ -47,7 +47,7 @@ impl Survey {
         epochs: &mut EpochChain,
         outbox: &mut Outbox,
     ) {
-        if matches!(reply, Reply::Piece { .. } | Reply::Missing { .. }) {
+        if matches!(reply, Reply::Piece { .. } | Reply::Missing { .. } | Reply::History(_)) {
             return;
         }
         let Some(told) = self.asked.remove(&peer) else { return };

@@ -1,10 +1,11 @@
-//! The contents of `Request::Snapshot` and `Message::Snapshot`.
+//! The contents of `Request::Snapshot` and `Message::Snapshot`. What cannot be decoded gets no answer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use switchyard_engine::wire::{Message, Request};
 use switchyard_types::*;
 
+use crate::mend::{Page, PageAsk};
 use crate::snapshot::TipProof;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -17,6 +18,7 @@ pub(crate) enum Ask {
         height: Height,
         number: u32,
     },
+    History(PageAsk),
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -35,6 +37,7 @@ pub(crate) enum Reply {
         height: Height,
     },
     NoSnapshot,
+    History(Page),
 }
 
 impl Ask {

@@ -6,5 +6,6 @@ mod faults;
 mod formats;
 mod history;
 mod machine;
+mod mending;
 mod restarts;
 mod snapshots;

@@ -76,6 +76,34 @@ impl Cluster {
         }
     }
 
+    /// Whether the machine can read every block from its disk. Those that it reads must be the true ones.
+    pub fn holds_all_history(&mut self, machine: MachineId) -> bool {
+        let history = self.process(machine).reader.history().clone();
+        let mut next = Height(1);
+        for commit in history.commits_from(next) {
+            let Ok(commit) = commit else { return false };
+            for block in commit.steps.iter().flat_map(Step::blocks) {
+                let is_true = self.witness.chain.headers().get(next.0 as usize) == Some(&block.header)
+                    && block.tree().root() == block.header.entries_root;
+                self.enforce(machine, is_true.then_some(()).ok_or(Violation::BrokenChain { height: next }));
+                next = next.next();
+            }
+        }
+        history.oldest() == Height(1)
+    }
+
+    #[track_caller]
+    pub fn expect_all_history(&mut self, machine: MachineId, limit: Duration) {
+        let end = self.now() + limit;
+        while !self.holds_all_history(machine) {
+            assert!(
+                self.now() < end,
+                "stalled: expected {machine} to hold every block within {limit:?}\n{self}"
+            );
+            self.run_for(Duration::from_secs(1));
+        }
+    }
+
     pub(super) fn disk_failed(&mut self, machine: MachineId, error: String) {
         let Machine { failing, damaged, .. } = self.machines[machine];
         assert!(failing || damaged, "machine {machine} stopped on a working disk: {error}");

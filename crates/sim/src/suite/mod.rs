@@ -18,6 +18,8 @@ use crate::*;
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Longer than any validator waits to repeat a vote.
 const REST: Duration = Duration::from_secs(3);
+/// Outlasts the longest time for which a source of history is shunned.
+const MENDING: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Panics if a promise is broken. Returns the network as the run leaves it.
@@ -40,6 +42,9 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     let honest = cluster.honest();
     demand_progress(&mut cluster, &honest);
     demand_rest(&mut cluster, &honest);
+    if plan.setup.retain.is_none() {
+        honest.iter().for_each(|&machine| cluster.expect_all_history(machine, MENDING));
+    }
     cluster.audit();
     cluster
 }

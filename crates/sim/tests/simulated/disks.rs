@@ -1,6 +1,7 @@
 //! Disks that lose power, fill up, rot, or come back from the past.
 
 use switchyard_engine::Phase;
+use switchyard_engine::wire::Message;
 
 use crate::fixture::*;
 
@@ -59,6 +60,34 @@ fn a_validator_with_a_flipped_byte_says_why_it_follows_and_recovers_from_its_pee
         }
         cluster.heal_network();
         expect_readmitted(cluster, 2);
+    });
+}
+
+/// The largest payments make proposals that no one frame holds.
+#[test]
+fn a_validator_that_stops_pruning_gets_all_history_back_among_liars_that_alter_it() {
+    run(Setup { segment_bytes: 4 << 10, ..Setup::new("pbft", 7) }, |cluster| {
+        cluster.kill(6);
+        cluster.setup.retain = Some(seconds(1));
+        cluster.restart(6);
+        for machine in [0, 1, 2, 3, 4, 5, 0, 1, 2, 3, 4, 5] {
+            let payment = cluster.largest_payment();
+            cluster.submit(machine, &payment);
+        }
+        cluster.set_load(Some(millis(20)));
+        cluster.run_for(seconds(5));
+        assert!(!cluster.holds_all_history(6));
+
+        let lies = [0, 1].map(|liar| {
+            lie_with(cluster, liar, |pen, truth| {
+                matches!(truth, Message::Snapshot(_)).then(|| vec![liars::mutate(pen, truth)])
+            })
+        });
+        cluster.kill(6);
+        cluster.setup.retain = None;
+        cluster.restart(6);
+        cluster.expect_all_history(6, seconds(15));
+        assert!(lies.iter().all(|count| count.get() > 0));
     });
 }
 

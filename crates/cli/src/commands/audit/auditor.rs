@@ -101,8 +101,13 @@ impl Auditor {
         if !follows || !named.eq(batches.iter().map(Batch::id)) {
             return Err(Flaw::BrokenChain);
         }
-        // The encoding leaves out what only a fresh execution holds.
-        if encode(&self.ledger.execute(proposal, batches)) != encode(execution) {
+        // Why a submission was left out is not certified, and in mended history is a peer's word.
+        let included =
+            |its: &Execution| its.fates.iter().map(|fate| *fate == Fate::Included).collect::<Vec<_>>();
+        let own = self.ledger.execute(proposal, batches);
+        if (own.proposal, &own.headers, &own.outcomes, included(&own))
+            != (execution.proposal, &execution.headers, &execution.outcomes, included(execution))
+        {
             return Err(Flaw::Diverged { epoch, sequence: proposal.sequence });
         }
         self.anchor = proposal.anchor();

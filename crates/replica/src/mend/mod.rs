@@ -1,0 +1,212 @@
+//! Keeps history whole: fetches what the log has skipped or cannot read, and writes it into patches.
+//!
+//! One peer at a time is asked for the page of history that follows the patch. Nothing of a commit is kept
+//! until its certificate has proved all of it.
+
+mod page;
+mod proof;
+mod scrub;
+mod sources;
+
+use std::time::Duration;
+
+pub(crate) use page::{Page, PageAsk};
+use proof::{Flaw, Proof};
+pub(crate) use scrub::Scrub;
+use sources::Sources;
+use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError};
+use switchyard_types::*;
+
+use crate::Settings;
+use crate::download::{Ask, Outbox};
+
+/// A validator that has just started has catching up to do first.
+const QUIET_START: Duration = Duration::from_secs(3);
+const BYTES_PER_SECOND: u64 = 8 << 20;
+/// A peer has this long to prove a commit, and more for each byte that it sends.
+const PATIENCE: Duration = Duration::from_secs(1);
+const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
+/// A peer keeps its turn while it proves history this fast, so that a near one is found and used.
+const BYTES_PER_SECOND_AMPLE: u64 = 2 << 20;
+
+fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
+    Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second)
+}
+
+pub(crate) struct Mender {
+    history: History,
+    epochs: EpochChain,
+    /// A validator that prunes mends only damage.
+    fills_gaps: bool,
+    sources: Sources,
+    /// Chooses the hole, so that one which no peer can fill holds up no other.
+    patches_begun: usize,
+    next_ask: Time,
+    job: Option<Job>,
+}
+
+struct Job {
+    patch: Patch,
+    from: Height,
+    turn: Turn,
+}
+
+/// One peer's attempt at the commit that follows the patch.
+struct Turn {
+    peer: ValidatorId,
+    proof: Proof,
+    began: Time,
+    bytes: usize,
+    /// The parts of a page that have come.
+    page: Vec<u8>,
+    is_asked: bool,
+}
+
+impl Turn {
+    fn new(now: Time, peer: ValidatorId, after: Reach) -> Self {
+        Self { peer, proof: Proof::after(after), began: now, bytes: 0, page: Vec::new(), is_asked: false }
+    }
+
+    fn ask(&self) -> PageAsk {
+        PageAsk { after: self.proof.point(), offset: self.page.len() as u32 }
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        self.is_asked && now - self.began > PATIENCE + time_for(self.bytes, BYTES_PER_SECOND_MIN)
+    }
+}
+
+impl Mender {
+    pub fn new(history: History, epochs: EpochChain, settings: &Settings) -> Self {
+        let sources = Sources::new(settings.me, epochs.current().committee());
+        let (fills_gaps, next_ask) = (settings.retain.is_none(), Time(0) + QUIET_START);
+        Self { history, epochs, fills_gaps, sources, patches_begun: 0, next_ask, job: None }
+    }
+
+    pub fn awaited(&self) -> Option<ValidatorId> {
+        self.job.as_ref().filter(|job| job.turn.is_asked).map(|job| job.turn.peer)
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.job.as_ref().map_or(0, |job| job.turn.page.len())
+    }
+
+    pub fn step(&mut self, now: Time, outbox: &mut Outbox) -> Result<(), StoreError> {
+        if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now)) {
+            self.fail(now, job)?;
+        }
+        if now < self.next_ask {
+            return Ok(());
+        }
+        if self.job.is_none() {
+            self.job = self.begin(now)?;
+        }
+        if let Some(Job { turn, .. }) = self.job.as_mut().filter(|job| !job.turn.is_asked) {
+            turn.is_asked = true;
+            if turn.bytes == 0 {
+                turn.began = now;
+            }
+            outbox.push((turn.peer, Ask::History(turn.ask()).frame()));
+        }
+        Ok(())
+    }
+
+    fn gaps(&self) -> Vec<std::ops::Range<Reach>> {
+        if self.fills_gaps { self.history.gaps() } else { Vec::new() }
+    }
+
+    fn is_hole_after(&self, point: Point) -> bool {
+        self.gaps().iter().any(|gap| (gap.start.point..gap.end.point).contains(&point))
+            || self.history.is_damaged_after(point)
+    }
+
+    fn begin(&mut self, now: Time) -> Result<Option<Job>, StoreError> {
+        let Some(peer) = self.sources.next(now) else { return Ok(None) };
+        let gaps = self.gaps().into_iter().map(|gap| gap.start);
+        let holes: Vec<_> = self.history.next_damage().into_iter().chain(gaps).collect();
+        let Some(turn) = self.patches_begun.checked_rem(holes.len()) else { return Ok(None) };
+        self.patches_begun += 1;
+        let patch = Patch::begin(&self.history, self.epochs.network(), holes[turn])?;
+        Ok(Some(Job { patch, from: holes[turn].height, turn: Turn::new(now, peer, holes[turn]) }))
+    }
+
+    /// Takes a page from the peer that is [awaited](Self::awaited).
+    pub fn take(&mut self, now: Time, page: Page) -> Result<(), StoreError> {
+        let Some(mut job) = self.job.take_if(|job| job.turn.ask() == page.ask) else { return Ok(()) };
+        job.turn.is_asked = false;
+        job.turn.bytes += page.bytes.len();
+        self.next_ask = self.next_ask.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);
+        let unknown = self.history.handoffs().split_off(self.epochs.handoffs().len());
+        unknown.iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
+        let before = job.patch.reach().point;
+        match self.add(&mut job, page) {
+            Ok(()) if job.patch.reach().point == before => self.job = Some(job),
+            Ok(()) => self.advance(now, job)?,
+            Err(Flaw::Store(error)) => return Err(error),
+            Err(Flaw::Missing) => self.fail(now, job)?,
+            Err(flaw) => {
+                tracing::warn!(peer = %job.turn.peer, %flaw, "a peer sent wrong history");
+                self.fail(now, job)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&self, Job { patch, turn, .. }: &mut Job, page: Page) -> Result<(), Flaw> {
+        for Passage { step, end } in page.join(&mut turn.page)? {
+            turn.proof.take_step(self.epochs.network(), &step)?;
+            patch.push(&step)?;
+            let Some((certificate, header)) = end else { continue };
+            turn.proof.check_end(&self.epochs, &certificate, &header)?;
+            // History must not run ahead of the ledger.
+            if self.history.end() < turn.proof.point() {
+                return Err(Flaw::Missing);
+            }
+            patch.commit(certificate, header);
+            turn.proof = Proof::after(patch.reach());
+            if !self.is_hole_after(patch.reach().point) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The peer has proved a commit.
+    fn advance(&mut self, now: Time, mut job: Job) -> Result<(), StoreError> {
+        let Turn { peer, began, bytes, .. } = job.turn;
+        self.sources.forgive(peer);
+        if job.patch.is_full() || !self.is_hole_after(job.patch.reach().point) {
+            return self.finish(job);
+        }
+        if now - began > time_for(bytes, BYTES_PER_SECOND_AMPLE) {
+            return self.pass_turn(now, job);
+        }
+        (job.turn.began, job.turn.bytes) = (now, 0);
+        self.job = Some(job);
+        Ok(())
+    }
+
+    fn fail(&mut self, now: Time, job: Job) -> Result<(), StoreError> {
+        self.sources.shun(now, job.turn.peer);
+        self.pass_turn(now, job)
+    }
+
+    fn pass_turn(&mut self, now: Time, mut job: Job) -> Result<(), StoreError> {
+        let Some(peer) = self.sources.next(now) else { return self.finish(job) };
+        job.patch.rewind()?;
+        job.turn = Turn::new(now, peer, job.patch.reach());
+        self.job = Some(job);
+        Ok(())
+    }
+
+    fn finish(&self, Job { patch, from, .. }: Job) -> Result<(), StoreError> {
+        let Reach { point, height, .. } = patch.reach();
+        patch.finish()?;
+        // If the damage goes on, this notes where the next patch must begin.
+        let more_damage = self.history.is_damaged_after(point);
+        if height > from {
+            tracing::info!(from = %from.next(), to = %height, more_damage, "fetched blocks that it lacked");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! Checks a peer's commit with no ledger. Its certificate names the last proposal and the newest header. Each
+//! of those names the one before by hash, a proposal names its batches, and a header its entries and outcomes.
+//!
+//! Nothing covers the reason for which a submission was left out of the blocks, and no reader relies on it.
+
+use switchyard_engine::budget::PINNED_BYTES_MAX;
+use switchyard_store::{Point, Reach, StoreError};
+use switchyard_types::*;
+
+/// Holds the batches that a validator has room for, and a whole window of steps.
+const COMMIT_BYTES_MAX: usize = 4 * PINNED_BYTES_MAX;
+/// What even an empty step counts for.
+const STEP_BYTES_MIN: usize = 4 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Flaw {
+    #[error("it lacks this history")]
+    Missing,
+    #[error("it cannot be decoded")]
+    Malformed,
+    #[error("it is longer than any commit")]
+    TooLong,
+    #[error("proposal {sequence} does not match its batches or its blocks")]
+    WrongStep { sequence: Sequence },
+    #[error(transparent)]
+    Unproved(#[from] ProofError),
+    /// This validator's own failure.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// The steps since a certified place, which their ends stand for.
+pub(super) struct Proof {
+    point: Point,
+    height: Height,
+    proposal: Option<ProposalId>,
+    header: Option<Digest>,
+    bytes: usize,
+}
+
+impl Proof {
+    pub fn after(Reach { point, height, .. }: Reach) -> Self {
+        Self { point, height, proposal: None, header: None, bytes: 0 }
+    }
+
+    pub fn point(&self) -> Point {
+        self.point
+    }
+
+    pub fn take_step(&mut self, network: &NetworkId, step: &Step) -> Result<(), Flaw> {
+        let Step { proposal, batches, execution } = step;
+        let (id, sequence) = (proposal.id(), self.point.sequence.next());
+        self.bytes += proposal.batch_bytes() + STEP_BYTES_MIN;
+        if self.bytes > COMMIT_BYTES_MAX {
+            return Err(Flaw::TooLong);
+        }
+        if proposal.sequence != sequence || self.proposal.is_some_and(|parent| parent != proposal.parent) {
+            return Err(ProofError::BrokenChain.into());
+        }
+        let is_its_own = execution.proposal == id
+            && proposal.batches.iter().map(|batch| batch.id).eq(batches.iter().map(Batch::id));
+        let blocks = step.blocks_if_whole().filter(|_| is_its_own).ok_or(Flaw::WrongStep { sequence })?;
+        if Batch::check_all(network, batches).contains(&None) {
+            return Err(ProofError::BadSignature.into());
+        }
+        for block in blocks {
+            let header = &block.header;
+            if header.height != self.height.next() || self.header.is_some_and(|hash| hash != header.parent) {
+                return Err(ProofError::BrokenChain.into());
+            }
+            if header.sequence != sequence || header.entries_root != block.tree().root() {
+                return Err(Flaw::WrongStep { sequence });
+            }
+            (self.height, self.header) = (header.height, Some(header.hash()));
+        }
+        (self.point.sequence, self.proposal) = (sequence, Some(id));
+        Ok(())
+    }
+
+    pub fn check_end(
+        &self,
+        epochs: &EpochChain,
+        certificate: &Certificate,
+        newest: &Header,
+    ) -> Result<(), Flaw> {
+        let is_sealed = self.proposal == Some(certificate.statement.subject)
+            && self.height == newest.height
+            && self.header.is_none_or(|hash| hash == newest.hash());
+        if !is_sealed {
+            return Err(ProofError::WrongBlock { height: self.height }.into());
+        }
+        Ok(epochs.get(self.point.epoch)?.check_certificate(newest, certificate)?)
+    }
+}

@@ -1,0 +1,59 @@
+//! Reads all history slowly, so that damage is found while peers still hold what it spoilt.
+
+use std::time::Duration;
+
+use switchyard_store::{History, Passage, Point, ReadError};
+use switchyard_types::*;
+
+use super::{QUIET_START, time_for};
+
+const BYTES_PER_SECOND: u64 = 8 << 20;
+/// What even an empty step counts for.
+const STEP_BYTES_MIN: usize = 4 << 10;
+/// Between the end of one pass and the next.
+const REST: Duration = Duration::from_secs(24 * 3600);
+
+pub(crate) struct Scrub {
+    history: History,
+    pass: Option<Pass>,
+    /// When the work so far is paid for.
+    due: Time,
+}
+
+struct Pass {
+    passages: Box<dyn Iterator<Item = Result<Passage, ReadError>> + Send>,
+    /// The tip when it began.
+    until: Height,
+}
+
+impl Scrub {
+    pub fn new(history: History) -> Self {
+        Self { history, pass: None, due: Time(0) + QUIET_START }
+    }
+
+    /// Reads the share that falls to a step of this length. The history itself notes the damage that is met.
+    pub fn step(&mut self, now: Time, step: Duration) {
+        self.due = self.due.max(now);
+        while self.due < now + step {
+            let Pass { passages, until } = self.pass.get_or_insert_with(|| Pass {
+                passages: Box::new(self.history.passages_after(Point::default())),
+                until: self.history.tip().height,
+            });
+            let is_new =
+                |Passage { end, .. }: &Passage| end.as_ref().is_some_and(|end| end.1.height > *until);
+            let bytes = match passages.next() {
+                Some(Ok(passage)) if !is_new(&passage) => passage.step.proposal.batch_bytes(),
+                Some(Err(ReadError::Store(error))) => {
+                    tracing::warn!(%error, "found damaged history, and will fetch it from peers");
+                    0
+                }
+                Some(Err(_)) => 0,
+                Some(Ok(_)) | None => {
+                    (self.pass, self.due) = (None, now + REST);
+                    return;
+                }
+            };
+            self.due = self.due + time_for(bytes + STEP_BYTES_MIN, BYTES_PER_SECOND);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Whom to ask for history next.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+/// It doubles with each failure in a row.
+const SHUN_MIN: Duration = Duration::from_secs(2);
+const SHUN_DOUBLINGS_MAX: u32 = 5;
+
+#[derive(Clone, Default)]
+struct Source {
+    failures: u32,
+    shunned_until: Time,
+}
+
+pub(super) struct Sources {
+    me: ValidatorId,
+    sources: Vec<Source>,
+    last: ValidatorId,
+}
+
+impl Sources {
+    pub fn new(me: ValidatorId, committee: Committee) -> Self {
+        Self { me, sources: vec![Source::default(); committee.size()], last: me }
+    }
+
+    /// Peers take turns. None if all have failed lately.
+    pub fn next(&mut self, now: Time) -> Option<ValidatorId> {
+        let count = self.sources.len();
+        let mut rotation = (1..=count).map(|step| ValidatorId(((self.last.index() + step) % count) as u16));
+        self.last =
+            rotation.find(|&peer| peer != self.me && self.sources[peer.index()].shunned_until <= now)?;
+        Some(self.last)
+    }
+
+    pub fn shun(&mut self, now: Time, peer: ValidatorId) {
+        let source = &mut self.sources[peer.index()];
+        source.shunned_until = now + SHUN_MIN * (1 << source.failures);
+        source.failures = SHUN_DOUBLINGS_MAX.min(source.failures + 1);
+    }
+
+    pub fn forgive(&mut self, peer: ValidatorId) {
+        self.sources[peer.index()].failures = 0;
+    }
+}

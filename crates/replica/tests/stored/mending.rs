@@ -1,0 +1,246 @@
+//! Damaged and skipped history, fetched again from peers that hold other certificates, lie or lack it.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use switchyard_engine::wire::Message;
+use switchyard_replica::*;
+use switchyard_store::{Disk, Passage, Point};
+use switchyard_types::*;
+
+use crate::chain::Chain;
+use crate::machine::*;
+
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(7, 120));
+static PLAIN: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&CHAIN, SETTINGS).1.replica.reader);
+/// It kept only every third certificate, as after a catch-up.
+static COARSE: LazyLock<Reader> = LazyLock::new(|| {
+    let Replica { mut writer, reader, .. } = Machine::new(&CHAIN, NO_SNAPSHOTS).start().unwrap().replica;
+    for commits in CHAIN.commits.chunk_by(|one, next| one.epoch == next.epoch).flat_map(|all| all.chunks(3)) {
+        let steps = commits.iter().flat_map(|commit| commit.steps.clone()).collect();
+        let commit = Commit { steps, ..Commit::clone(commits.last().unwrap()) };
+        writer.append(&[Record::Commit(Arc::new(commit))], None).unwrap();
+    }
+    writer.finish().unwrap();
+    reader
+});
+/// The first byte of a page of history.
+const REPLY_HISTORY: u8 = 5;
+
+type Lie = fn(&mut Vec<Passage>);
+type Peer = (&'static LazyLock<Reader>, Lie);
+const TRUTH: Lie = |_| {};
+
+fn reply((reader, lie): Peer, frame: &[u8]) -> Vec<u8> {
+    let Ok(Message::Request(request)) = Message::decode(frame) else { panic!("not a request") };
+    let Ok(Message::Snapshot(bytes)) = Message::decode(&reader.serve(&request)[0]) else {
+        panic!("no reply")
+    };
+    let Ok((REPLY_HISTORY, ask, page, true)) = borsh::from_slice::<(u8, (Point, u32), Vec<u8>, bool)>(&bytes)
+    else {
+        return bytes;
+    };
+    let mut rest = &page[..];
+    let mut passages = std::iter::from_fn(|| Passage::deserialize(&mut rest).ok()).take(12).collect();
+    lie(&mut passages);
+    encode(&(REPLY_HISTORY, ask, passages.iter().flat_map(encode).collect::<Vec<_>>(), true))
+}
+
+/// Runs the chores for so many simulated seconds, or until a snapshot is installed.
+fn run(process: &mut Process, peers: [Peer; 3], seconds: u64) -> Result<(), StoreError> {
+    let end = process.now + Duration::from_secs(seconds);
+    while process.now < end && !process.replica.chores.must_reopen() {
+        process.do_chores()?;
+        for (peer, frame) in process.replica.chores.take_frames() {
+            let bytes = reply(peers[peer.index() - 1], &frame);
+            process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes })?;
+        }
+    }
+    Ok(())
+}
+
+fn honest() -> [Peer; 3] {
+    [(&COARSE, TRUTH), (&PLAIN, TRUTH), (&COARSE, TRUTH)]
+}
+
+/// It has followed the chain for `turns`, jumped to a peer's snapshot, and followed the rest.
+fn jumper(turns: usize, settings: Settings) -> Machine<'static> {
+    let mut machine = Machine::new(&CHAIN, settings);
+    let mut process = machine.run_to(turns);
+    process
+        .replica
+        .chores
+        .download(process.now, DownloadInput::Wanted { peers: vec![ValidatorId(2)] })
+        .unwrap();
+    run(&mut process, honest(), 2).unwrap();
+    assert!(machine.run_to(usize::MAX).history().oldest() > Height(100));
+    machine
+}
+
+#[track_caller]
+fn assert_whole(process: &Process) {
+    let history = process.history();
+    assert_eq!(history.oldest(), Height(1));
+    let steps = history.commits_after(Point { epoch: EpochNumber(1), sequence: Sequence(0) });
+    let steps = steps.flat_map(|commit| commit.unwrap().steps);
+    assert!(steps.eq(CHAIN.commits.iter().flat_map(|commit| commit.steps.clone())));
+    for Block { header, entries } in CHAIN.blocks() {
+        assert_eq!(history.header(header.height).unwrap(), header);
+        assert!(history.commit(header.height).unwrap().finality(header.height).is_some());
+        for content in entries.into_iter().take(1).map(|entry| entry.submission.content) {
+            assert_eq!(history.find(content.scope(), content.id).unwrap(), Search::Found(header.height));
+        }
+    }
+}
+
+fn is_readable(process: &Process) -> bool {
+    process.history().commits_from(Height(1)).all(|commit| commit.is_ok())
+}
+
+#[test]
+fn blocks_skipped_by_a_snapshot_are_fetched_and_outlast_a_crash() {
+    for turns in [0, 60] {
+        let machine = jumper(turns, SETTINGS);
+        let mut process = machine.start().unwrap();
+        run(&mut process, honest(), 10).unwrap();
+        assert_whole(&process);
+        machine.crash(None);
+        let mut process = machine.start().unwrap();
+        assert_whole(&process);
+        for height in (1..=CHAIN.tip.header.height.0).map(Height) {
+            process.check_accounts(height).unwrap();
+            process.replica.reader.finality(height).unwrap().check(&CHAIN.epochs).unwrap();
+        }
+        let patches = machine.files(".patch");
+        run(&mut process, honest(), 10).unwrap();
+        assert_eq!(machine.files(".patch"), patches);
+    }
+}
+
+#[test]
+fn damage_anywhere_in_an_old_segment_or_a_patch_is_found_unasked_and_mended() {
+    let (whole, patched) = (Machine::at_tip(&CHAIN, SETTINGS).0, jumper(0, SETTINGS));
+    run(&mut patched.start().unwrap(), honest(), 10).unwrap();
+    for (original, suffix) in [(whole, ".log"), (patched, ".patch")] {
+        for file in &original.files(suffix)[..3] {
+            let bytes = original.data.open(file).unwrap().unwrap().read(0, 1 << 20).unwrap();
+            let written = bytes.iter().rposition(|byte| *byte != 0).unwrap() as u64;
+            for offset in (0..written).step_by(499).chain([60, written]) {
+                let machine = original.backup();
+                machine.spoil(file, offset);
+                let mut process = machine.start().unwrap();
+                assert_eq!(process.replica.recovered.amnesia, None);
+                run(&mut process, honest(), 8).unwrap();
+                assert_whole(&process);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_lost_old_segment_is_fetched_again() {
+    let (machine, _) = Machine::at_tip(&CHAIN, SETTINGS);
+    machine.data.remove(&machine.files(".log")[4]).unwrap();
+    let mut process = machine.start().unwrap();
+    run(&mut process, honest(), 10).unwrap();
+    assert_whole(&process);
+}
+
+#[test]
+fn damage_that_a_read_meets_is_mended_without_waiting_for_the_scrub() {
+    let (machine, mut process) = Machine::at_tip(&CHAIN, SETTINGS);
+    run(&mut process, honest(), 10).unwrap();
+    machine.data.remove(&machine.files(".log")[2]).unwrap();
+    run(&mut process, honest(), 10).unwrap();
+    assert!(!is_readable(&process));
+    run(&mut process, honest(), 1).unwrap();
+    assert_whole(&process);
+}
+
+fn change_executions(passages: &mut [Passage], change: fn(&mut Execution)) {
+    passages.iter_mut().for_each(|passage| change(Arc::make_mut(&mut passage.step.execution)));
+}
+
+const LIES: [Lie; 11] = [
+    |page| page.clear(),
+    |page| _ = page.drain(..1.min(page.len())),
+    |page| page.iter_mut().for_each(|passage| passage.end = None),
+    |page| page.iter_mut().for_each(|passage| passage.step.batches.reverse()),
+    |page| page.iter_mut().flat_map(|passage| &mut passage.end).for_each(|end| _ = end.0.signatures.pop()),
+    |page| {
+        for Passage { step: Step { proposal, execution, .. }, .. } in page {
+            *proposal =
+                Proposal::new(ProposalContent { round: Round(9), ..ProposalContent::clone(proposal) });
+            Arc::make_mut(execution).proposal = proposal.id();
+        }
+    },
+    |page| change_executions(page, |its| its.outcomes.fill(Outcome::Frozen)),
+    |page| change_executions(page, |its| its.outcomes.push(Outcome::Settled)),
+    |page| change_executions(page, |its| its.fates.fill(Fate::Late)),
+    |page| change_executions(page, |its| its.headers.iter_mut().for_each(|it| it.state_root = Digest::ZERO)),
+    |page| change_executions(page, |its| (its.headers, its.fates, its.outcomes) = Default::default()),
+];
+
+#[test]
+fn nothing_false_is_kept_and_one_honest_peer_is_enough() {
+    let original = jumper(0, SETTINGS);
+    for lie in LIES {
+        let machine = original.backup();
+        let mut process = machine.start().unwrap();
+        run(&mut process, [(&COARSE, lie), (&PLAIN, lie), (&COARSE, lie)], 20).unwrap();
+        assert!(!is_readable(&process));
+        run(&mut process, [(&COARSE, lie), (&PLAIN, lie), (&COARSE, TRUTH)], 90).unwrap();
+        assert_whole(&process);
+    }
+}
+
+#[test]
+fn a_crash_while_mending_loses_nothing_and_the_mending_goes_on() {
+    let original = jumper(60, SETTINGS);
+    for changes in (0..120).step_by(3) {
+        let machine = original.backup();
+        let mut process = machine.start().unwrap();
+        machine.data.fail_after(Some(changes));
+        _ = run(&mut process, honest(), 10);
+        machine.crash(Some(changes));
+        let mut process = machine.start().unwrap();
+        assert_eq!(process.replica.recovered.amnesia, None);
+        run(&mut process, honest(), 10).unwrap();
+        assert_whole(&process);
+    }
+}
+
+#[test]
+fn a_validator_that_prunes_fills_no_gap_and_prunes_its_patches() {
+    let machine = jumper(0, PRUNING);
+    run(&mut machine.start().unwrap(), honest(), 10).unwrap();
+    assert_eq!(machine.files(".patch"), [""; 0]);
+
+    let mut machine = Machine::new(&CHAIN, SETTINGS);
+    machine.run_to(150);
+    machine.data.remove(&machine.files(".log")[1]).unwrap();
+    run(&mut machine.start().unwrap(), honest(), 10).unwrap();
+    assert_ne!(machine.files(".patch"), [""; 0]);
+    machine.settings = PRUNING;
+    machine.run_to(usize::MAX);
+    assert_eq!(machine.files(".patch"), [""; 0]);
+}
+
+#[test]
+fn a_patch_never_takes_history_past_the_log() {
+    for turns in 100..110 {
+        let mut machine = Machine::new(&CHAIN, NO_SNAPSHOTS);
+        let mut process = machine.run_to(turns);
+        for file in machine.files(".log") {
+            machine.data.open(&file).unwrap().unwrap().truncate(500).unwrap();
+        }
+        assert!(!is_readable(&process));
+        run(&mut process, [(&COARSE, TRUTH); 3], 10).unwrap();
+        assert_ne!(machine.files(".patch"), [""; 0]);
+        for process in [process, machine.start().unwrap()] {
+            let past_the_tip = process.history().commit(process.history().tip().height.next());
+            assert!(matches!(past_the_tip, Err(ReadError::Behind { .. })));
+        }
+    }
+}
