@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::congestion::Control;
 use crate::hello::{Greeting, Hello, LinkError, Refusal, check_key, handshake_bytes, metered};
 use crate::lobby::Lobby;
 
@@ -266,12 +267,6 @@ fn session(greeting: Greeting<'_>) -> rustls::Connection {
 }
 
 fn tune(socket: &TcpStream) -> io::Result<()> {
-    // BBR, the default on some systems, holds a link to four packets in flight for 200 ms of every 10 s,
-    // which delays votes by up to a round trip.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = SockRef::from(socket).set_tcp_congestion(b"cubic") {
-        static WARNING: std::sync::Once = std::sync::Once::new();
-        WARNING.call_once(|| tracing::warn!(%error, "CUBIC is not allowed here: using the system's default"));
-    }
+    Control::Cubic.apply(SockRef::from(socket));
     socket.set_nodelay(true)
 }

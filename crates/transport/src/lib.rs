@@ -8,8 +8,12 @@
 //! 3. [`Transport::flush`] writes them, with one system call for each connection.
 
 mod alarm;
+mod congestion;
 mod connector;
 mod fairness;
+#[cfg(test)]
+mod fixture;
+mod gauge;
 mod hello;
 mod inbox;
 mod lobby;
@@ -17,6 +21,7 @@ mod mirror;
 mod outbox;
 mod stalls;
 mod stream;
+mod tcp_info;
 mod tls;
 mod transport;
 mod wan;

@@ -6,8 +6,6 @@
 
 mod copier;
 mod datagram;
-mod gauge;
-mod tcp_info;
 #[cfg(test)]
 mod tests;
 
@@ -21,15 +19,15 @@ use switchyard_types::ValidatorId;
 
 pub(crate) use self::copier::Copier;
 pub(crate) use self::datagram::Datagram;
-use self::datagram::{DATAGRAM_BYTES_MAX, Opener, Sealer};
-pub(crate) use self::gauge::{Gauge, READING_INTERVAL, Reading};
-pub(crate) use self::tcp_info::TcpInfo;
+use self::datagram::{DATAGRAM_BYTES_MAX, OVERHEAD_BYTES, Opener, Sealer};
 use crate::stream::Stream;
 use crate::wan::Path;
 use crate::{Connection, Counters, LinkError};
 
 /// Bytes are mirrored only this long after an answer, so none go to a firewall or to an older release.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(3);
+/// Fits a packet on any IPv4 path.
+const DATAGRAM_BYTES_MIN: usize = 512;
 /// The most that one turn reads.
 const TURN_DATAGRAMS: usize = 8;
 
@@ -42,10 +40,10 @@ pub(crate) struct End {
 
 pub(crate) struct Mirror {
     pub socket: UdpSocket,
-    pub gauge: Gauge,
     sealer: Sealer,
     opener: Opener,
     path: Path,
+    datagram_bytes: usize,
     wanted: bool,
     answered: Option<Instant>,
     /// A call or an answer with a lower number is a replay.
@@ -58,10 +56,10 @@ impl Mirror {
         let (local, remote) = (connection.socket.local_addr()?, connection.socket.peer_addr()?);
         Ok(Self {
             socket: connect(at_port(local, me.port), at_port(remote, peer.port))?,
-            gauge: Gauge::default(),
             sealer: Sealer::new(&datagram::secret(&connection.tls, me.validator)?),
             opener: Opener::new(&datagram::secret(&connection.tls, peer.validator)?),
             path,
+            datagram_bytes: DATAGRAM_BYTES_MIN,
             wanted: false,
             answered: None,
             next_signal: 0,
@@ -74,6 +72,17 @@ impl Mirror {
         if wanted {
             self.send(Datagram::Call);
         }
+    }
+
+    /// Makes datagrams as large as TCP's segments, which fit the path.
+    pub fn fit(&mut self, segment_bytes: usize) {
+        self.datagram_bytes =
+            self.path.packet_bytes(segment_bytes).clamp(DATAGRAM_BYTES_MIN, DATAGRAM_BYTES_MAX);
+    }
+
+    /// How many of a lane's bytes one datagram holds.
+    pub fn piece_bytes(&self) -> usize {
+        self.datagram_bytes - OVERHEAD_BYTES
     }
 
     pub fn is_on(&self, now: Instant) -> bool {
@@ -89,11 +98,16 @@ impl Mirror {
     }
 
     /// Gives one turn's datagrams to their lanes. Returns whether there may be more.
-    pub fn receive(&mut self, now: Instant, lanes: &mut [Stream; 2], counters: &mut Counters) -> bool {
-        let mut buffer = [0; DATAGRAM_BYTES_MAX];
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        lanes: &mut [Stream; 2],
+        scratch: &mut [u8],
+        counters: &mut Counters,
+    ) -> bool {
         for _ in 0..TURN_DATAGRAMS {
-            let sealed = match self.socket.recv(&mut buffer) {
-                Ok(bytes) => &mut buffer[..bytes],
+            let sealed = match self.socket.recv(&mut scratch[..DATAGRAM_BYTES_MAX]) {
+                Ok(bytes) => &mut scratch[..bytes],
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 // The news that an earlier datagram found no socket.
                 Err(_) => continue,

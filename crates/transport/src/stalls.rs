@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use crate::mirror::Reading;
+use crate::gauge::Reading;
 use crate::wan::{Path, packets};
 
 struct Held {

@@ -164,7 +164,9 @@ impl Stream {
         self.transmit(now)?;
         match mirror {
             _ if scratch.is_empty() => {}
-            Some(mirror) => self.copier.copy(now, scratch, |datagram| mirror.send(datagram)),
+            Some(mirror) => {
+                self.copier.copy(now, scratch, mirror.piece_bytes(), |datagram| mirror.send(datagram))
+            }
             None => self.copier.skip(now, scratch),
         }
         Ok((mirrored || !self.is_blocked()) && self.outbox.is_pressing(by))

@@ -1,6 +1,6 @@
 //! All of a validator's links, driven by one thread.
 
-mod mirroring;
+mod loss;
 mod receiving;
 mod riders;
 mod sending;
@@ -16,10 +16,12 @@ use switchyard_engine::wire::Lane;
 use switchyard_engine::{Leeway, Recipient};
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 
-use self::mirroring::Mirroring;
+use self::loss::LossWatch;
 use self::receiving::Receiving;
 use self::sending::Sending;
 use crate::alarm::Alarm;
+use crate::congestion::Control;
+use crate::gauge::Gauge;
 use crate::mirror::Mirror;
 use crate::stream::Stream;
 use crate::wan::Path;
@@ -57,7 +59,9 @@ pub struct Counters {
     /// Turns of peers that had used up their share of the processor.
     pub turns_throttled: u64,
     pub links_lost: u64,
-    /// To which this validator sends copies at present.
+    /// At present.
+    pub links_lossy: u32,
+    /// Those of them to which this validator sends copies.
     pub links_mirrored: u32,
     pub datagrams_received: u64,
     /// Bytes that datagrams brought sooner than TCP.
@@ -76,7 +80,7 @@ pub struct Transport {
     links: Links,
     receiving: Receiving,
     sending: Sending,
-    mirroring: Mirroring,
+    loss: LossWatch,
     next_inspection: Instant,
     woke: Instant,
 }
@@ -94,6 +98,8 @@ struct OpenLink {
     key: PublicKey,
     lanes: [Stream; 2],
     mirror: Option<Mirror>,
+    gauge: Gauge,
+    control: Control,
     _lease: tokio::sync::oneshot::Sender<()>,
 }
 
@@ -129,7 +135,7 @@ impl Links {
 impl Transport {
     pub fn start(options: Options, budget: Budget, wan: Option<Wan>) -> io::Result<Self> {
         let (me, committee, now) = (options.me, options.epochs.current().committee(), Instant::now());
-        let (poll, mirroring) = (Poll::new()?, Mirroring::new(now, &options)?);
+        let (poll, loss) = (Poll::new()?, LossWatch::new(now, &options)?);
         let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
         let (arrive, arrivals) = mpsc::sync_channel(committee.size());
         let ring = waker.clone();
@@ -152,7 +158,7 @@ impl Transport {
             links: Links { committee, open, lost: Vec::new(), counters: Counters::default() },
             receiving: Receiving::new(now, committee),
             sending: Sending::new(budget, committee),
-            mirroring,
+            loss,
             next_inspection: now,
             woke: now,
         })
@@ -267,10 +273,11 @@ impl Transport {
         self.links.close(peer, &LinkError::Replaced);
         self.links.report_lost(deliver);
         let path = self.wan.as_ref().map_or_else(Path::default, |wan| wan.path(self.me, peer));
-        let mirror = self.mirroring.open(peer, &votes, path);
+        let mirror = self.loss.open_mirror(peer, &votes, path);
         let stream = |connection, lane| Stream::new(self.woke, connection, lane, path, self.links.committee);
         let lanes = [stream(votes, Lane::Votes), stream(bulk, Lane::Bulk)];
-        let mut link = OpenLink { key, lanes, mirror, _lease: lease };
+        let mut link =
+            OpenLink { key, lanes, mirror, gauge: Gauge::default(), control: Control::Cubic, _lease: lease };
         if let Err(error) = link.watch(self.poll.registry(), peer) {
             return tracing::warn!(%peer, %error, "cannot watch a new link");
         }
@@ -287,7 +294,7 @@ impl Transport {
                 self.links.close(peer, &error);
             }
         }
-        self.mirroring.inspect(now, &mut self.links);
+        self.loss.inspect(now, &mut self.links);
     }
 
     fn inspect_link(&mut self, now: Instant, peer: ValidatorId) -> Result<(), LinkError> {

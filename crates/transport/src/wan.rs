@@ -79,6 +79,11 @@ impl Path {
         self.loss > 0.0
     }
 
+    /// Where packets are lost they have the usual size, whatever loopback allows.
+    pub fn packet_bytes(&self, real_bytes: usize) -> usize {
+        if self.is_lossy() { real_bytes.min(PACKET_BYTES) } else { real_bytes }
+    }
+
     pub fn loses(&self, bytes: usize) -> bool {
         self.is_lossy() && rand::random::<f64>() >= (1.0 - self.loss).powf(packets(bytes).into())
     }

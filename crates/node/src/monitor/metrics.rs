@@ -126,11 +126,8 @@ impl Page<'_> {
             links.turns_throttled,
         );
         self.counter("links_lost", "Links that went down", links.links_lost);
-        self.gauge(
-            "links_mirrored",
-            "Links that lose packets, and so are sent copies by UDP",
-            links.links_mirrored,
-        );
+        self.gauge("links_lossy", "Links that are losing packets", links.links_lossy);
+        self.gauge("links_mirrored", "Lossy links that are sent copies by UDP", links.links_mirrored);
         self.counter("datagrams_received", "Datagrams from peers", links.datagrams_received);
         self.counter("rescued_bytes", "Bytes that datagrams brought sooner than TCP", links.bytes_rescued);
     }

@@ -9,16 +9,15 @@ use switchyard_engine::wire::Lane;
 use switchyard_types::Committee;
 
 use super::Datagram;
-use super::datagram::PIECE_BYTES_MAX;
 
 /// Datagrams have no congestion window, so a lane is mirrored only while it is slower than its even share of
 /// the first limit, and than the second.
-const BYTES_PER_S_TO_ALL_MAX: usize = 12 << 20;
-const BYTES_PER_S_MAX: usize = 512 << 10;
+const BYTES_PER_S_TO_ALL_MAX: usize = 48 << 20;
+const BYTES_PER_S_MAX: usize = 1 << 20;
 /// How far a lane may run ahead of its rate.
 const BURST: Duration = Duration::from_millis(250);
 /// A longer write is not kept: both its copies leave at once.
-const KEPT_BYTES_MAX: usize = 8 << 10;
+const KEPT_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) struct Copier {
     lane: Lane,
@@ -51,10 +50,16 @@ impl Copier {
         self.kept = Vec::new();
     }
 
-    pub fn copy(&mut self, now: Instant, write: &[u8], mut send: impl FnMut(Datagram<'_>)) {
+    pub fn copy(
+        &mut self,
+        now: Instant,
+        write: &[u8],
+        piece_bytes: usize,
+        mut send: impl FnMut(Datagram<'_>),
+    ) {
         let (lane, start) = (self.lane, self.written_bytes);
         let mut cut = |start: u64, bytes: &[u8]| {
-            for (offset, bytes) in (start..).step_by(PIECE_BYTES_MAX).zip(bytes.chunks(PIECE_BYTES_MAX)) {
+            for (offset, bytes) in (start..).step_by(piece_bytes).zip(bytes.chunks(piece_bytes)) {
                 send(Datagram::Bytes { lane, offset, bytes });
             }
         };
@@ -100,24 +105,24 @@ mod tests {
     fn a_lane_is_mirrored_only_while_it_keeps_to_its_rate() {
         let start = Instant::now();
         let mut copier = Copier::new(start, Lane::Bulk, Committee::new(49));
-        assert_eq!(mirrored(&mut copier, start, 2_500), 1_000);
-        assert_eq!(mirrored(&mut copier, start + Duration::from_secs(10), 25_000), 3);
+        assert_eq!(mirrored(&mut copier, start, 10_000), 1_000);
+        assert_eq!(mirrored(&mut copier, start + Duration::from_secs(10), 100_000), 3);
         assert!(mirrored(&mut copier, start + Duration::from_secs(20), 100) > 950);
     }
 
     proptest! {
         #[test]
-        fn each_byte_travels_twice_at_its_offset(sizes in vec(1..2 * KEPT_BYTES_MAX, 1..8)) {
+        fn each_byte_travels_twice_at_its_offset(sizes in vec(1..2 * KEPT_BYTES_MAX, 1..8), piece_bytes in 500..9_000usize) {
             let (now, skipped) = (Instant::now(), 5);
             let stream: Vec<u8> = (0..=skipped + sizes.iter().sum::<usize>()).map(|at| (at % 251) as u8).collect();
             let mut copier = Copier::new(now, Lane::Votes, Committee::new(4));
             let (mut copies, mut rest) = (vec![0; stream.len()], &stream[..]);
             copier.skip(now, rest.split_off(..skipped).unwrap());
             for size in sizes.into_iter().chain([1]) {
-                copier.copy(now, rest.split_off(..size).unwrap(), |datagram| {
+                copier.copy(now, rest.split_off(..size).unwrap(), piece_bytes, |datagram| {
                     let Datagram::Bytes { offset, bytes, .. } = datagram else { panic!("{datagram:?}") };
                     let range = offset as usize..offset as usize + bytes.len();
-                    assert!(bytes.len() <= PIECE_BYTES_MAX && bytes == &stream[range.clone()]);
+                    assert!(bytes.len() <= piece_bytes && bytes == &stream[range.clone()]);
                     copies[range].iter_mut().for_each(|count| *count += 1);
                 });
             }

@@ -5,9 +5,9 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, No
 use switchyard_engine::wire::Lane;
 use switchyard_types::ValidatorId;
 
-/// Fits a packet on any IPv6 path.
-pub(super) const DATAGRAM_BYTES_MAX: usize = 1_232;
-pub(super) const PIECE_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - NUMBER_BYTES - 1 - OFFSET_BYTES - MAX_TAG_LEN;
+pub(super) const DATAGRAM_BYTES_MAX: usize = 32 << 10;
+/// What a datagram holds beside a lane's bytes.
+pub(super) const OVERHEAD_BYTES: usize = NUMBER_BYTES + 1 + OFFSET_BYTES + MAX_TAG_LEN;
 const NUMBER_BYTES: usize = size_of::<u64>();
 const OFFSET_BYTES: usize = size_of::<u64>();
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-switchyard-mirror-1";
@@ -138,11 +138,11 @@ mod tests {
     proptest! {
         #[test]
         fn a_datagram_opens_only_unchanged_and_with_its_key(
-            offset: u64, bytes in vec(any::<u8>(), 0..=PIECE_BYTES_MAX), place: Index, change in 1..=255u8,
+            offset: u64, bytes in vec(any::<u8>(), 0..2_000), place: Index, change in 1..=255u8,
         ) {
             let datagram = Datagram::Bytes { lane: Lane::Bulk, offset, bytes: &bytes };
             let (sealed, opener) = (Sealer::new(&SECRET).seal(datagram).to_vec(), Opener::new(&SECRET));
-            prop_assert!(sealed.len() <= DATAGRAM_BYTES_MAX);
+            prop_assert_eq!(sealed.len(), bytes.len() + OVERHEAD_BYTES);
             let [mut whole, mut foreign, mut cut, mut changed] = [(); 4].map(|()| sealed.clone());
             *place.get_mut(&mut changed) ^= change;
             prop_assert_eq!(opener.open(&mut whole), Some((0, datagram)));

@@ -1,73 +1,21 @@
-//! Two ends of a link on loopback, on a clock that the test sets.
-
-use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream};
-
 use bytes::Bytes;
-use rustls::{ClientConnection, ServerConnection};
 use switchyard_engine::wire::Lane;
-use switchyard_types::Committee;
 
 use super::*;
+use crate::fixture::{Side, link, peek};
 use crate::stream::TURN_BYTES;
-
-struct Side {
-    mirror: Mirror,
-    lanes: [Stream; 2],
-}
 
 impl Side {
     /// Returns once a datagram has come.
     fn receive(&mut self, now: Instant) {
-        self.peek();
-        self.mirror.receive(now, &mut self.lanes, &mut Counters::default());
-    }
-
-    fn peek(&self) -> Vec<u8> {
-        let (start, mut buffer) = (Instant::now(), [0; DATAGRAM_BYTES_MAX]);
-        loop {
-            if let Ok(bytes) = self.mirror.socket.peek(&mut buffer) {
-                return buffer[..bytes].to_vec();
-            }
-            assert!(start.elapsed() < Duration::from_secs(30), "no datagram came");
-        }
+        peek(&self.mirror);
+        self.mirror.receive(now, &mut self.lanes, &mut [0; TURN_BYTES], &mut Counters::default());
     }
 
     fn write(&mut self, now: Instant, frame: &[u8]) {
         self.lanes[0].outbox.push(now, Bytes::copy_from_slice(frame), Duration::ZERO);
         self.lanes[0].write(now, now, &mut Vec::new(), Some(&mut self.mirror)).unwrap();
     }
-}
-
-fn connections() -> [Connection; 2] {
-    let ((client, server), listener) =
-        (crate::tls::endpoints(&[1; 32]), TcpListener::bind("127.0.0.1:0").unwrap());
-    let client = ClientConnection::new(client.config().clone(), IpAddr::from(Ipv4Addr::LOCALHOST).into());
-    let server = ServerConnection::new(server.config().clone());
-    let dialled = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let shake = |mut socket: TcpStream, mut tls: rustls::Connection| {
-        std::thread::spawn(move || {
-            tls.complete_io(&mut socket).unwrap();
-            socket.set_nonblocking(true).unwrap();
-            Connection { socket, tls }
-        })
-    };
-    let ends =
-        [shake(dialled, client.unwrap().into()), shake(listener.accept().unwrap().0, server.unwrap().into())];
-    ends.map(|end| end.join().unwrap())
-}
-
-fn link(now: Instant) -> [Side; 2] {
-    let ([a, b], [a_bulk, b_bulk]) = (connections(), connections());
-    let end = |id, votes: &Connection| End {
-        validator: ValidatorId(id),
-        port: votes.socket.local_addr().unwrap().port(),
-    };
-    let (first, second, path) = (end(0, &a), end(1, &b), Path::default());
-    let stream = |connection, lane| Stream::new(now, connection, lane, path, Committee::new(2));
-    [(a, a_bulk, first, second), (b, b_bulk, second, first)].map(|(votes, bulk, me, peer)| Side {
-        mirror: Mirror::open(&votes, me, peer, path).unwrap(),
-        lanes: [stream(votes, Lane::Votes), stream(bulk, Lane::Bulk)],
-    })
 }
 
 #[test]
@@ -77,7 +25,7 @@ fn an_answer_lasts_a_while_and_its_replay_does_not_renew_it() {
     a.mirror.want(true);
     assert!(!a.mirror.is_on(now));
     b.receive(now);
-    let answer = a.peek();
+    let answer = peek(&a.mirror);
     a.receive(now);
     assert!(a.mirror.is_on(now));
     b.mirror.socket.send(&answer).unwrap();
@@ -107,7 +55,7 @@ fn a_vote_is_mirrored_while_tcp_is_blocked() {
     let queued = a.lanes[0].outbound_bytes();
     a.write(now, b"vote");
     let expected = Datagram::Bytes { lane: Lane::Votes, offset: written, bytes: b"\x04\0\0\0vote" };
-    assert_eq!(b.mirror.opener.open(&mut b.peek()), Some((0, expected)));
+    assert_eq!(b.mirror.opener.open(&mut peek(&b.mirror)), Some((0, expected)));
     assert!(a.lanes[0].outbound_bytes() > queued || !a.lanes[0].is_blocked(), "it counts until TCP takes it");
 }
 

@@ -26,6 +26,7 @@ pub(super) struct Receiving {
     datagrams: Line,
     /// Apart from the lanes', since anyone who can forge a peer's address can use it up.
     datagram_allowances: Vec<Allowance>,
+    datagram_reserve: Allowance,
     scratch: Box<[u8]>,
 }
 
@@ -41,6 +42,7 @@ impl Receiving {
             reserve: Allowance::reserve(now),
             datagrams: Line::default(),
             datagram_allowances: committee.validators().map(|_| Allowance::of_peer(now, committee)).collect(),
+            datagram_reserve: Allowance::reserve(now),
             scratch: vec![0; TURN_BYTES].into(),
         }
     }
@@ -94,18 +96,19 @@ impl Receiving {
         }
     }
 
-    /// Past its allowance, a peer's datagrams are left for the kernel to drop.
+    /// Past its allowance and the reserve, a peer's datagrams are left for the kernel to drop.
     fn read_datagrams(&mut self, links: &mut Links, peer: ValidatorId) {
         let Some(OpenLink { lanes, mirror: Some(mirror), .. }) = &mut links.open[peer.index()] else {
             return;
         };
-        let (now, allowance) = (Instant::now(), &mut self.datagram_allowances[peer.index()]);
-        if allowance.is_spent(now) {
+        let allowances = [&mut self.datagram_allowances[peer.index()], &mut self.datagram_reserve];
+        let now = Instant::now();
+        let Some(allowance) = allowances.into_iter().find(|allowance| !allowance.is_spent(now)) else {
             return;
-        }
+        };
         let (stopwatch, before) =
             (Stopwatch::start(now, allowance), lanes.each_ref().map(|lane| lane.inbox.end()));
-        if mirror.receive(now, lanes, &mut links.counters) {
+        if mirror.receive(now, lanes, &mut self.scratch, &mut links.counters) {
             self.datagrams.join(peer);
         }
         allowance.spend(now, READ_COST + stopwatch.stop());

@@ -18,6 +18,8 @@ const LOST_SHARE_MAX: f32 = 0.08;
 const QUEUEING_MAX: Duration = Duration::from_millis(100);
 /// Allowed beyond the share, so that a quiet link's few losses prove nothing.
 const LOST_BY_CHANCE: f32 = 5.0;
+/// With fewer packets in a reading, the round trip may be one old and unlucky sample.
+const TIMED_PACKETS_MIN: f32 = 10.0;
 const REST_READINGS: u32 = 40;
 
 /// A sender's packets since its connection began. The counts wrap.
@@ -60,7 +62,8 @@ impl Gauge {
         self.score = (self.score * SCORE_FADE + lost.clamp(-1.0, 1.0)).max(0.0);
         self.lossy = self.score >= if self.lossy { SCORE_CLEAN } else { SCORE_LOSSY };
         self.excess = self.excess * COUNT_FADE + lost - sent * LOST_SHARE_MAX;
-        let congested = self.excess > LOST_BY_CHANCE || reading.queueing > QUEUEING_MAX;
+        let queued = reading.queueing > QUEUEING_MAX && sent >= TIMED_PACKETS_MIN;
+        let congested = queued || self.excess > LOST_BY_CHANCE;
         self.rest_readings = if congested { REST_READINGS } else { self.rest_readings.saturating_sub(1) };
     }
 
@@ -112,7 +115,9 @@ mod tests {
     fn heavy_loss_or_a_long_queue_means_a_rest() {
         assert!(!after(&[5; 100]).is_resting());
         let mut queued = Gauge::default();
-        queued.record(Reading { queueing: 2 * QUEUEING_MAX, ..Reading::default() });
+        queued.record(Reading { sent: 3, lost: 0, queueing: 2 * QUEUEING_MAX });
+        assert!(!queued.is_resting());
+        queued.record(Reading { sent: 100, ..queued.last });
         for mut gauge in [after(&[1, 1, 1, 20, 20]), queued] {
             record(&mut gauge, &[1; 30]);
             assert!(gauge.is_resting());
