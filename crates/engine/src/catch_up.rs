@@ -7,11 +7,14 @@ use switchyard_types::*;
 
 use crate::budget::PINNED_BYTES_MAX;
 use crate::fetcher::{Fetching, grace, patience};
+use crate::peers::Peer;
 use crate::wire::{Message, Position, Request};
 use crate::{Output, ms};
 
 /// With nothing committed for this long, what has been gathered may be unusable, and is asked for again.
 const STUCK: Duration = ms(1000);
+/// A near peer gets this part of the usual patience.
+const NEAR_PATIENCE_SHARE: u32 = 3;
 const AHEAD_SEQUENCES_MAX: u64 = 2048;
 /// Further behind than this, a snapshot is quicker than a replay.
 const REPLAY_BLOCKS_MAX: u64 = 10_000;
@@ -26,6 +29,8 @@ struct Asked {
 #[derive(Default)]
 pub struct CatchUp {
     asked: Option<Asked>,
+    /// Every other request goes to any peer, so that near liars cannot hold a laggard back.
+    asked_near: bool,
     /// The last commit, or the last fresh start from the anchor.
     moved: Time,
     /// Those that lack what follows this validator's position.
@@ -37,7 +42,9 @@ impl CatchUp {
     pub fn committed(&mut self, now: Time, ends_epoch: bool) {
         self.moved = now;
         self.pruned = ValidatorSet::default();
-        self.asked.take_if(|_| ends_epoch);
+        if ends_epoch {
+            (self.asked, self.asked_near) = (None, false);
+        }
     }
 
     pub fn take_pruned(&mut self, from: ValidatorId) {
@@ -46,7 +53,8 @@ impl CatchUp {
         }
     }
 
-    pub fn run(&mut self, context: &mut Fetching, position: Position) {
+    /// A validator that `has_just_started` is sure to have missed what its peers hold beyond it.
+    pub fn run(&mut self, context: &mut Fetching, position: Position, has_just_started: bool) {
         let Fetching { now, epoch, tree, .. } = *context;
         let reach = tree.final_reach();
         if let Some(asked) = self.asked.take_if(|asked| reach > asked.after || now >= asked.until)
@@ -68,11 +76,14 @@ impl CatchUp {
         let (grace, patience) = (grace(context.peers), patience(context.peers));
         // A peer is often a moment ahead; it matters once that lasts, or a certificate names a gap.
         let gap = tree.wants.values().any(|want| want.is_final() && now - want.since >= grace);
-        let chosen = context.peers.pick(now, |_, peer| {
+        let is_ahead = |_, peer: &Peer| {
             let has_led = peer.ahead_since.is_some_and(|since| now - since >= patience);
-            peer.position >= place && (gap || has_led)
-        });
-        let Some(peer) = chosen else { return };
+            peer.position >= place && (gap || has_led || has_just_started)
+        };
+        let near = if self.asked_near { None } else { context.peers.pick_near(now, is_ahead) };
+        let Some(peer) = near.or_else(|| context.peers.pick(now, is_ahead)) else { return };
+        self.asked_near = near.is_some();
+        let patience = if self.asked_near { patience / NEAR_PATIENCE_SHARE } else { patience };
         context.outbox.send_to(peer, &Message::Request(Request::Stretch { epoch, after }));
         self.asked = Some(Asked { peer, after: reach, until: now + patience });
         if stuck {

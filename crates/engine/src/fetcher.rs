@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::outbox::Outbox;
-use crate::peers::Peers;
+use crate::peers::{Peer, Peers};
 use crate::pool::Pool;
 use crate::tree::{Node, Tree, Want};
 use crate::wire::{FETCH_BYTES_MAX, Message, Position, Request};
@@ -172,7 +172,9 @@ fn choose_peer(
         peers.others().filter(|&peer| peers.is_live(now, peer) && peers[peer].position >= place).count();
     // Liars may claim any position, so a few claims count only for a final proposal, and not every time.
     if ahead > peers.committee().liars_max() || (ahead > 0 && node.is_final() && attempts % 2 == 1) {
-        return peers.pick(now, |id, peer| peer.position >= place && has_room(id));
+        let holds = |id, peer: &Peer| peer.position >= place && has_room(id);
+        let near = if node.is_final() && attempts == 0 { peers.pick_near(now, holds) } else { None };
+        return near.or_else(|| peers.pick(now, holds));
     }
     if attempts.is_multiple_of(4)
         && peers.is_peer(proposer)

@@ -357,6 +357,19 @@ impl Peers {
         Some(picked)
     }
 
+    /// The same among those that are much nearer than a quorum, and have not failed lately.
+    pub fn pick_near(
+        &mut self,
+        now: Time,
+        suitable: impl Fn(ValidatorId, &Peer) -> bool,
+    ) -> Option<ValidatorId> {
+        let near = self.round_trip / 3;
+        self.pick(now, |id, peer| {
+            let is_sound = peer.shunned_until.max(peer.convicted_until) <= now;
+            is_sound && peer.distance.is_some_and(|distance| distance < near) && suitable(id, peer)
+        })
+    }
+
     /// Whether `peer` may cost `checks` more signature checks now.
     pub fn afford_checks(&mut self, now: Time, peer: ValidatorId, checks: usize) -> bool {
         let validators = self.peers.len() as u32;

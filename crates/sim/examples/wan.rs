@@ -29,6 +29,9 @@ struct Args {
     /// Starts with this protocol, and orders the switch as the measuring begins.
     #[arg(long)]
     from: Option<String>,
+    /// Starts killed victims again at the end, and measures how long they take to vote.
+    #[arg(long)]
+    back: bool,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
     #[arg(long, default_value_t = 0)]
@@ -125,6 +128,18 @@ fn main() {
         cluster.status(rest[0]).expect("it is running").counters.leader_changes - before.leader_changes,
         cluster.leader(),
     );
+    if args.back {
+        println!("back to voting in {} ms", bring_back(&mut cluster, &victims).as_millis());
+    }
+}
+
+fn bring_back(cluster: &mut Cluster, victims: &[MachineId]) -> Duration {
+    let (began, rest) = (cluster.now(), cluster.others(victims));
+    victims.iter().for_each(|&victim| cluster.restart(victim));
+    while !victims.iter().all(|&victim| cluster.is_voting(victim)) {
+        load(cluster, &rest, PAYMENT_GAP);
+    }
+    cluster.now() - began
 }
 
 fn impose_wan(cluster: &mut Cluster) {

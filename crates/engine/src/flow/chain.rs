@@ -273,6 +273,7 @@ impl Core {
         self.guard.start_epoch();
         self.outbox.start_epoch();
         self.catch_up.committed(self.now, true);
+        self.fetcher.wake(self.now, ms(0));
         self.watchdog.observe_leader(self.now, None);
         self.leader = None;
         self.schedule.heartbeat = self.now;

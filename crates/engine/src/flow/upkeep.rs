@@ -72,7 +72,7 @@ impl Core {
             let Self { pool, peers, outbox, .. } = self;
             let mut context = Fetching { now, epoch, tree: &self.epoch.tree, pool, peers, outbox };
             self.fetcher.run(&mut context);
-            self.catch_up.run(&mut context, position);
+            self.catch_up.run(&mut context, position, self.recovery.is_asking());
             self.catch_up.consider_snapshot(&mut context, position);
         }
     }
