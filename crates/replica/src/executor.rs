@@ -22,14 +22,17 @@ impl Executor {
             LedgerJob::Execute { proposal, batches } => {
                 return Some(Arc::new(self.ledger.write().execute(&proposal, &batches)));
             }
-            LedgerJob::Commit(commit) => {
-                self.ledger.write().commit(&commit);
-                if self.schedule.count(&commit) {
-                    self.schedule.take(&commit, &self.ledger);
-                }
-            }
+            LedgerJob::Commit(commit) => self.commit(&commit),
         }
         None
+    }
+
+    /// A replay takes the snapshot that a crash cut short, so that the next start has less to replay.
+    fn commit(&mut self, commit: &Commit) {
+        self.ledger.write().commit(commit);
+        if self.schedule.count(commit) {
+            self.schedule.take(commit, &self.ledger);
+        }
     }
 
     /// Executes a stored commit again, which must give the same blocks.
@@ -40,8 +43,8 @@ impl Executor {
                 return Err(ReplicaError::Diverged { after: ledger.certified().height });
             }
         }
-        ledger.commit(&commit);
-        self.schedule.count(&commit);
+        drop(ledger);
+        self.commit(&commit);
         Ok(())
     }
 }

@@ -20,6 +20,19 @@ fn a_start_replays_from_the_newest_snapshot_and_not_from_the_genesis() {
 }
 
 #[test]
+fn a_snapshot_that_a_crash_cut_short_is_taken_again_by_the_next_start() {
+    let chain = Chain::new(4, 60);
+    let machine = Machine::new(&chain, SETTINGS);
+    let mut process = machine.start().unwrap();
+    chain.turns.iter().for_each(|_| _ = process.take_turn().unwrap());
+    assert_eq!(machine.files(".snapshot").len(), 0);
+    let mut process = machine.start().unwrap();
+    (0..50).for_each(|_| process.do_chores().unwrap());
+    assert_eq!(machine.files(".snapshot").len(), 1);
+    assert_eq!(machine.recover().tip, process.replica.recovered.tip);
+}
+
+#[test]
 fn damaged_snapshots_cost_only_a_longer_replay() {
     let chain = Chain::new(4, 60);
     let (machine, _) = Machine::at_tip(&chain, SETTINGS);
