@@ -50,6 +50,20 @@ fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
     });
 }
 
+/// From its far peers, each of the six epochs would take two round trips of 300 ms.
+#[test]
+fn a_laggard_catches_up_from_its_near_peer() {
+    run(Setup::new("pbft", 7), |cluster| {
+        cluster.kill(6);
+        for protocol in ["hotstuff", "pbft"].repeat(3) {
+            switch(cluster, protocol, &[0, 1, 2, 3, 4, 5]);
+        }
+        cluster.impose(Rule::between(&[6], &[1, 2, 3, 4, 5], Effect::Delay(millis(150))));
+        cluster.restart(6);
+        cluster.expect_voting(&[6], seconds(2));
+    });
+}
+
 #[test]
 fn a_validator_that_wakes_up_behind_gives_the_new_value_or_none() {
     for paused in [true, false] {
