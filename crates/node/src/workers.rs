@@ -1,11 +1,13 @@
 //! The threads that do the engine's slow work.
+//!
+//! Their channels park a thread at once. One that spins and yields first costs a busy machine four turns a job.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
 use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_engine::wire::Request;
@@ -24,9 +26,12 @@ const RECORD_BYTES: usize = 4 << 10;
 
 /// Work with the time at which it was asked for.
 type Job<T> = (Instant, T);
+/// Jobs for whichever thread is free. This lock, too, does not yield before it parks.
+type Shared<T> = std::sync::Mutex<Receiver<T>>;
+type Check = (u64, Vec<Batch>);
 
 pub struct Workers {
-    checks: Sender<Job<(u64, Vec<Batch>)>>,
+    checks: Sender<Job<Check>>,
     ledger: Sender<Job<LedgerJob>>,
     log: Sender<Job<(Vec<Record>, Option<u64>)>>,
     history: Sender<(ValidatorId, Request)>,
@@ -61,7 +66,7 @@ impl Workers {
         monitor: Arc<Monitor>,
     ) -> io::Result<Self> {
         let Storage { executor, writer, reader, chores } = storage;
-        let (_running, running) = unbounded();
+        let (_running, running) = channel();
         let worker = Worker { mailbox, monitor, _running };
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
         let replies = Arc::new(Mutex::new(ReplyRoom::new(genesis.committee())));
@@ -135,7 +140,7 @@ impl Worker {
         name: &str,
         work: impl FnOnce(&Self, Receiver<T>) -> Result<(), NodeError> + Send + 'static,
     ) -> io::Result<Sender<T>> {
-        let (sender, jobs) = unbounded();
+        let (sender, jobs) = channel();
         self.start_thread(name, move |worker| work(worker, jobs)).map(|()| sender)
     }
 
@@ -143,11 +148,11 @@ impl Worker {
         &self,
         name: &str,
         threads: usize,
-        work: impl Fn(&Self, Receiver<T>) -> Result<(), NodeError> + Copy + Send + 'static,
+        work: impl Fn(&Self, &Shared<T>) -> Result<(), NodeError> + Copy + Send + 'static,
     ) -> io::Result<Sender<T>> {
-        let (sender, jobs) = unbounded();
-        for jobs in std::iter::repeat_n(jobs, threads) {
-            self.start_thread(name, move |worker| work(worker, jobs))?;
+        let (sender, jobs) = channel();
+        for jobs in std::iter::repeat_n(Arc::new(Shared::new(jobs)), threads) {
+            self.start_thread(name, move |worker| work(worker, &jobs))?;
         }
         Ok(sender)
     }
@@ -167,9 +172,9 @@ impl Worker {
         self.monitor.observe(stage, asked.elapsed());
     }
 
-    fn verify(&self, network: &NetworkId, jobs: Receiver<Job<(u64, Vec<Batch>)>>) -> Result<(), NodeError> {
+    fn verify(&self, network: &NetworkId, jobs: &Shared<Job<Check>>) -> Result<(), NodeError> {
         let mut allocations = self.monitor.allocations("verifier");
-        for (asked, (job, batches)) in jobs {
+        for (asked, (job, batches)) in std::iter::from_fn(|| jobs.lock().ok()?.recv().ok()) {
             self.answer(
                 Input::Checked { job, verdicts: Batch::check_all(network, &batches) },
                 Stage::Check,
@@ -201,7 +206,8 @@ impl Worker {
         let mut allocations = self.monitor.allocations("log");
         for first in &jobs {
             let (mut bytes, mut first_asked) = (0, None);
-            for (asked, (records, ticket)) in [first].into_iter().chain(jobs.try_iter().take(jobs.len())) {
+            let waiting: Vec<_> = jobs.try_iter().collect();
+            for (asked, (records, ticket)) in [first].into_iter().chain(waiting) {
                 writer.append(&records, ticket)?;
                 bytes += weigh(&records);
                 first_asked = first_asked.or(ticket.map(|_| asked));
@@ -231,7 +237,7 @@ impl Worker {
         let clock = Clock::start();
         let mut next = clock.now();
         while !chores.must_reopen() {
-            match inputs.recv_deadline(clock.instant(next)) {
+            match inputs.recv_timeout(next - clock.now()) {
                 Ok(input) => {
                     if let DownloadInput::Reply { peer, bytes } = &input {
                         room.lock().leave(*peer, bytes.len());
