@@ -3,7 +3,9 @@
 
 mod bytes;
 mod hash;
+mod lanes;
 mod signature;
 
 pub use hash::{Digest, HashDomain};
+pub use lanes::{hash_all, hash_each};
 pub use signature::{Context, PublicKey, Purpose, SecretKey, Signature, SignatureBatch};

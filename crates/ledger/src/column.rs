@@ -5,9 +5,9 @@
 
 use std::borrow::Cow;
 
+use switchyard_crypto::hash_each;
 use switchyard_types::*;
 
-use crate::hashing::hash_each;
 use crate::pages::Pages;
 
 /// Four siblings, in two cache lines.

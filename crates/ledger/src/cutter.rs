@@ -18,7 +18,7 @@ const UNAPPROVED_MOTIONS_MAX: usize = 4;
 
 struct OpenBlock {
     stamp: Stamp,
-    leaves: Vec<Digest>,
+    leaves: Leaves,
     transfers: usize,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
@@ -28,7 +28,7 @@ impl OpenBlock {
     fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
         let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
         state.forget(stamp.time);
-        Self { stamp, leaves: Vec::new(), transfers: 0, unapproved: Vec::new() }
+        Self { stamp, leaves: Leaves::default(), transfers: 0, unapproved: Vec::new() }
     }
 }
 
@@ -38,7 +38,6 @@ pub struct Cutter<'a> {
     proposal: &'a Proposal,
     block: OpenBlock,
     execution: Execution,
-    scratch: Vec<u8>,
 }
 
 pub fn execution_without_blocks(proposal: &Proposal) -> Execution {
@@ -61,7 +60,7 @@ impl<'a> Cutter<'a> {
     pub fn new(state: &'a mut State, versions: &'a mut VecDeque<Version>, proposal: &'a Proposal) -> Self {
         let block = OpenBlock::after(newest(versions), proposal, state);
         let execution = execution_without_blocks(proposal);
-        Self { state, versions, proposal, block, execution, scratch: Vec::new() }
+        Self { state, versions, proposal, block, execution }
     }
 
     /// Makes at least one block.
@@ -86,7 +85,7 @@ impl<'a> Cutter<'a> {
         let Execution { headers, fates, outcomes, starts, .. } = &mut self.execution;
         if starts.len() <= batch as usize {
             let entries =
-                headers.iter().map(|header| header.entries).sum::<u32>() + self.block.leaves.len() as u32;
+                headers.iter().map(|header| header.entries).sum::<u32>() + self.block.leaves.count();
             let start = BatchStart { fates: fates.len() as u32, entries, outcomes: outcomes.len() as u32 };
             starts.resize(batch as usize + 1, start);
         }
@@ -145,7 +144,7 @@ impl<'a> Cutter<'a> {
             }
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
-        self.block.leaves.push(Entry::hash_parts(candidate.encoding, index, outcomes, &mut self.scratch));
+        self.block.leaves.push(candidate.encoding, index, outcomes);
         self.block.transfers += outcomes.len();
     }
 
@@ -182,8 +181,8 @@ impl<'a> Cutter<'a> {
         let undo = Arc::new(self.state.close_block());
         let outline = self.state.outline();
         let (summary, governance) = (outline.summary(), &outline.governance);
-        let entries = self.block.leaves.len() as u32;
-        let tree = MerkleTree::new(std::mem::take(&mut self.block.leaves));
+        let entries = self.block.leaves.count();
+        let tree = std::mem::take(&mut self.block.leaves).into_tree();
         let header = Header {
             height: stamp.height,
             parent: newest(self.versions).hash(),

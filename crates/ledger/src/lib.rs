@@ -9,7 +9,6 @@ mod column;
 mod cutter;
 mod genesis;
 mod governance;
-mod hashing;
 mod ledger;
 mod memo;
 mod pages;

@@ -3,10 +3,9 @@
 //! Keys have 112 bits, so nobody can hit another's id or name. The other hashes only tell a retry from a
 //! conflict, and neither of those moves money.
 
-use switchyard_crypto::HashDomain;
+use switchyard_crypto::{HashDomain, hash_each};
 use switchyard_types::*;
 
-use crate::hashing::hash_each;
 use crate::register::{KEY_BYTES, Key};
 
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");

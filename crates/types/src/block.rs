@@ -1,13 +1,17 @@
 //! Blocks: submissions in order, with what became of them.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use switchyard_crypto::HashDomain;
+use switchyard_crypto::{HashDomain, hash_all};
 
 use crate::*;
 
 const HEADER: HashDomain = HashDomain::new("switchyard 1 header");
 const ENTRY: HashDomain = HashDomain::new("switchyard 1 entry");
+/// Enough entries to fill the lanes, in few enough bytes to stay in the cache.
+const UNHASHED_ENTRIES_MAX: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
@@ -115,13 +119,42 @@ impl Entry {
     pub fn hash(&self) -> Digest {
         ENTRY.hash_value(self)
     }
+}
 
-    /// The same hash, from the submission's encoding. `scratch` saves an allocation.
-    pub fn hash_parts(submission: &[u8], index: u32, outcomes: &[Outcome], scratch: &mut Vec<u8>) -> Digest {
-        scratch.clear();
-        scratch.extend_from_slice(submission);
-        BorshSerialize::serialize(&(index, outcomes), scratch).expect("writing to memory cannot fail");
-        ENTRY.hash(scratch)
+/// Makes a block's tree from the parts of its entries, which it hashes many at once.
+#[derive(Default)]
+pub struct Leaves {
+    hashed: Vec<Digest>,
+    /// Encoded entries, and where each lies among them.
+    unhashed: Vec<u8>,
+    places: Vec<Range<usize>>,
+}
+
+impl Leaves {
+    /// `submission` is encoded.
+    pub fn push(&mut self, submission: &[u8], index: u32, outcomes: &[Outcome]) {
+        let start = self.unhashed.len();
+        self.unhashed.extend_from_slice(submission);
+        borsh::to_writer(&mut self.unhashed, &(index, outcomes)).expect("writing to memory cannot fail");
+        self.places.push(start..self.unhashed.len());
+        if self.places.len() == UNHASHED_ENTRIES_MAX {
+            self.hash();
+        }
+    }
+
+    pub fn count(&self) -> u32 {
+        (self.hashed.len() + self.places.len()) as u32
+    }
+
+    pub fn into_tree(mut self) -> MerkleTree {
+        self.hash();
+        MerkleTree::new(self.hashed)
+    }
+
+    fn hash(&mut self) {
+        let entries: Vec<_> = self.places.drain(..).map(|place| &self.unhashed[place]).collect();
+        hash_all(&ENTRY, &entries, |leaf| self.hashed.push(leaf));
+        self.unhashed.clear();
     }
 }
 

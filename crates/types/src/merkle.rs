@@ -1,6 +1,6 @@
 //! The binary tree over a block's entries. A node without a sibling moves up unchanged.
 
-use switchyard_crypto::HashDomain;
+use switchyard_crypto::{HashDomain, hash_each};
 
 use crate::Digest;
 
@@ -20,8 +20,15 @@ impl MerkleTree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let join = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| parent(&pair[0], right));
-            levels.push(level.chunks(2).map(join).collect());
+            let (pairs, odd) = level.as_chunks::<2>();
+            let join = |[left, right]: &[Digest; 2]| {
+                std::array::from_fn(|i| if i < 32 { left.0[i] } else { right.0[i - 32] })
+            };
+            let pairs: Vec<[u8; 64]> = pairs.iter().map(join).collect();
+            let mut parents = Vec::with_capacity(level.len().div_ceil(2));
+            hash_each(&NODE, pairs.len(), |i| &pairs[i], |_, parent| parents.push(Digest(parent)));
+            parents.extend(odd);
+            levels.push(parents);
         }
         Self { levels }
     }

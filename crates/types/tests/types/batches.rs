@@ -58,9 +58,10 @@ fn the_largest_submission_fits_a_batch_and_a_larger_one_is_refused_though_signed
 fn an_entry_has_one_hash_however_it_is_computed() {
     let entry =
         Entry { submission: network().payment(1), index: 7, outcomes: vec![Outcome::Opened(AccountId(3))] };
-    let from_parts =
-        Entry::hash_parts(&encode(&entry.submission), entry.index, &entry.outcomes, &mut vec![1, 2]);
-    assert_eq!(from_parts, entry.hash());
+    let (mut leaves, count) = (Leaves::default(), 70);
+    (0..count).for_each(|_| leaves.push(&encode(&entry.submission), entry.index, &entry.outcomes));
+    assert_eq!(leaves.count(), count);
+    assert_eq!(leaves.into_tree(), MerkleTree::new(vec![entry.hash(); count as usize]));
 }
 
 #[test]
