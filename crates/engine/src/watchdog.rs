@@ -31,6 +31,7 @@ const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
 const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
 /// A quarantined batch that no quorum has claimed in this time was given to few.
 const UNCLAIMED_AGE: Duration = ms(1000);
+const LARGE_BATCH_BYTES: u32 = 64 << 10;
 /// A new leader gets a round trip to take over, and one more for each before it that committed nothing.
 const TAKEOVER_ROUND_TRIPS_MAX: u32 = 8;
 const REMOTE_PATIENCE_FIRST: Duration = ms(3000);
@@ -61,6 +62,9 @@ pub struct Watchdog {
     strays: Map<BatchId, Stray>,
     stray_counts: Vec<usize>,
     senders: Vec<Sender>,
+    /// While anybody is in quarantine, so are everybody's large batches: it may have accomplices, and a
+    /// proposal full of batches that only its leader holds takes seconds to fetch.
+    wary_until: Time,
     leader: Option<(ValidatorId, Time)>,
     /// How many have taken over since the last commit.
     takeovers: u32,
@@ -102,6 +106,7 @@ impl Watchdog {
             strays: Map::default(),
             stray_counts: vec![0; committee.size()],
             senders: vec![Sender::default(); committee.size()],
+            wary_until: Time(0),
             leader: None,
             takeovers: 0,
             remote: Patience::new(REMOTE_PATIENCE_FIRST, 4),
@@ -253,6 +258,7 @@ impl Watchdog {
 
     fn is_quarantined(&self, source: ValidatorId, held: &Held) -> bool {
         held.arrived < self.senders[source.index()].quarantined_until
+            || (held.arrived < self.wary_until && held.batch.id().bytes > LARGE_BATCH_BYTES)
     }
 
     /// Quarantines the senders that more than f validators name, and at most f of them. A quarantine goes on
@@ -277,7 +283,8 @@ impl Watchdog {
             pool.queue(*source).next().is_some_and(is_unclaimed)
         }));
         for source in named {
-            self.senders[source.index()].quarantined_until = now + HEARTBEAT_INTERVAL * 2;
+            self.wary_until = now + HEARTBEAT_INTERVAL * 2;
+            self.senders[source.index()].quarantined_until = self.wary_until;
         }
         let counts = &mut self.stray_counts;
         self.strays.retain(|_, stray| {

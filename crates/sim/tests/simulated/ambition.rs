@@ -30,6 +30,15 @@ fn keep_paying(cluster: &mut Cluster, span_seconds: u64) {
     }
 }
 
+/// How many batches the honest validators have had to fetch.
+fn fetched(cluster: &Cluster) -> u64 {
+    cluster
+        .honest()
+        .into_iter()
+        .map(|machine| cluster.status(machine).unwrap().counters.batches_fetched)
+        .sum()
+}
+
 fn view(cluster: &Cluster, machine: MachineId) -> Round {
     cluster.status(machine).unwrap().round
 }
@@ -148,16 +157,26 @@ fn a_quarantine_holds_while_liars_give_each_batch_to_one_honest_validator_and_al
             _ => vec![message],
         };
         row.iter().for_each(|liar| cluster.corrupt(liar.index(), Box::new(lie)));
-        let fetched = |cluster: &Cluster| -> u64 {
-            cluster
-                .honest()
-                .into_iter()
-                .map(|machine| cluster.status(machine).unwrap().counters.batches_fetched)
-                .sum()
-        };
         keep_paying(cluster, 3);
         let before = fetched(cluster);
         keep_paying(cluster, 10);
+        assert_eq!(fetched(cluster), before);
+    });
+}
+
+#[test]
+fn one_withholder_makes_leaders_wary_of_large_batches_from_all() {
+    evenly_spaced(7, |cluster| {
+        cluster.run_for(seconds(2));
+        cluster.corrupt(5, liars::withholder(Starved::Followers, ValidatorSet::default()));
+        keep_paying(cluster, 1);
+        cluster.corrupt(6, liars::truthful());
+        let (before, junk) = (fetched(cluster), batch_of(&cluster.largest_payment()));
+        cluster.inject(6, id(cluster.leader().unwrap()), &Message::Batch(junk));
+        let large = cluster.largest_payment();
+        cluster.submit(1, &large);
+        cluster.expect("an honest one commits", millis(600), |cluster| cluster.is_final(&large));
+        cluster.run_for(millis(500));
         assert_eq!(fetched(cluster), before);
     });
 }
