@@ -41,7 +41,8 @@ pub fn link(now: Instant) -> [Side; 2] {
         validator: ValidatorId(id),
         port: votes.socket.local_addr().unwrap().port(),
     };
-    let (first, second, path) = (end(0, &a), end(1, &b), Path::default());
+    // Between these two, the mirror starts in the ramp's first step.
+    let (first, second, path) = (end(0, &a), end(8, &b), Path::default());
     let stream = |connection, lane| Stream::new(now, connection, lane, path, Committee::new(2));
     [(a, a_bulk, first, second), (b, b_bulk, second, first)].map(|(votes, bulk, me, peer)| Side {
         mirror: Mirror::open(&votes, me, peer, path).unwrap(),

@@ -11,16 +11,13 @@ const SCORE_FADE: f32 = 0.95;
 const SCORE_LOSSY: f32 = 1.5;
 /// About 20 s without a loss.
 const SCORE_CLEAN: f32 = 0.25;
-/// The share of packets lost is judged over about 2 s.
-const COUNT_FADE: f32 = 0.75;
 /// More loss or a longer queue than this means congestion, which more packets would feed.
-const LOST_SHARE_MAX: f32 = 0.08;
-const QUEUEING_MAX: Duration = Duration::from_millis(100);
+const LOST_SHARE_MAX: f32 = 0.04;
+const QUEUEING_MAX: Duration = Duration::from_millis(50);
 /// Allowed beyond the share, so that a quiet link's few losses prove nothing.
 const LOST_BY_CHANCE: f32 = 5.0;
 /// With fewer packets in a reading, the round trip may be one old and unlucky sample.
 const TIMED_PACKETS_MIN: f32 = 10.0;
-const REST_READINGS: u32 = 40;
 
 /// A sender's packets since its connection began. The counts wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -51,7 +48,7 @@ pub(crate) struct Gauge {
     lossy: bool,
     /// Recent losses beyond the share that is allowed.
     excess: f32,
-    rest_readings: u32,
+    congested: bool,
 }
 
 impl Gauge {
@@ -61,19 +58,17 @@ impl Gauge {
         self.last = reading;
         self.score = (self.score * SCORE_FADE + lost.clamp(-1.0, 1.0)).max(0.0);
         self.lossy = self.score >= if self.lossy { SCORE_CLEAN } else { SCORE_LOSSY };
-        self.excess = self.excess * COUNT_FADE + lost - sent * LOST_SHARE_MAX;
+        self.excess = (self.excess / 2.0 + lost - sent * LOST_SHARE_MAX).max(0.0);
         let queued = reading.queueing > QUEUEING_MAX && sent >= TIMED_PACKETS_MIN;
-        let congested = queued || self.excess > LOST_BY_CHANCE;
-        self.rest_readings = if congested { REST_READINGS } else { self.rest_readings.saturating_sub(1) };
+        self.congested = queued || self.excess > LOST_BY_CHANCE;
     }
 
     pub fn is_lossy(&self) -> bool {
         self.lossy
     }
 
-    /// Whether it is congested, or lately was.
-    pub fn is_resting(&self) -> bool {
-        self.rest_readings > 0
+    pub fn is_congested(&self) -> bool {
+        self.congested
     }
 }
 
@@ -106,23 +101,19 @@ mod tests {
     fn steady_loss_is_seen_at_once_and_forgotten_slowly() {
         let mut gauge = after(&[1, 0, 0, 1]);
         record(&mut gauge, &[0; 30]);
-        assert!(gauge.is_lossy() && !gauge.is_resting());
+        assert!(gauge.is_lossy());
         record(&mut gauge, &[0; 15]);
         assert!(!gauge.is_lossy());
     }
 
     #[test]
-    fn heavy_loss_or_a_long_queue_means_a_rest() {
-        assert!(!after(&[5; 100]).is_resting());
+    fn heavy_loss_or_a_long_queue_means_congestion() {
+        assert!(!after(&[5; 100]).is_congested());
+        assert!(after(&[0, 0, 0, 12]).is_congested() && !after(&[12, 1]).is_congested());
         let mut queued = Gauge::default();
         queued.record(Reading { sent: 3, lost: 0, queueing: 2 * QUEUEING_MAX });
-        assert!(!queued.is_resting());
+        assert!(!queued.is_congested());
         queued.record(Reading { sent: 100, ..queued.last });
-        for mut gauge in [after(&[1, 1, 1, 20, 20]), queued] {
-            record(&mut gauge, &[1; 30]);
-            assert!(gauge.is_resting());
-            record(&mut gauge, &[1; 15]);
-            assert!(!gauge.is_resting());
-        }
+        assert!(queued.is_congested());
     }
 }

@@ -6,6 +6,7 @@
 
 mod copier;
 mod datagram;
+mod ramp;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use switchyard_types::ValidatorId;
 pub(crate) use self::copier::Copier;
 pub(crate) use self::datagram::Datagram;
 use self::datagram::{DATAGRAM_BYTES_MAX, OVERHEAD_BYTES, Opener, Sealer};
+use self::ramp::Ramp;
 use crate::stream::Stream;
 use crate::wan::Path;
 use crate::{Connection, Counters, LinkError};
@@ -44,6 +46,7 @@ pub(crate) struct Mirror {
     opener: Opener,
     path: Path,
     datagram_bytes: usize,
+    ramp: Ramp,
     wanted: bool,
     answered: Option<Instant>,
     /// A call or an answer with a lower number is a replay.
@@ -60,6 +63,7 @@ impl Mirror {
             opener: Opener::new(&datagram::secret(&connection.tls, peer.validator)?),
             path,
             datagram_bytes: DATAGRAM_BYTES_MIN,
+            ramp: Ramp::new(me.validator, peer.validator),
             wanted: false,
             answered: None,
             next_signal: 0,
@@ -67,9 +71,9 @@ impl Mirror {
     }
 
     /// Call it after each reading.
-    pub fn want(&mut self, wanted: bool) {
-        self.wanted = wanted;
-        if wanted {
+    pub fn want(&mut self, wanted: bool, congested: bool) {
+        self.wanted = self.ramp.advance(wanted, congested);
+        if self.wanted {
             self.send(Datagram::Call);
         }
     }

@@ -22,7 +22,7 @@ impl Side {
 fn an_answer_lasts_a_while_and_its_replay_does_not_renew_it() {
     let now = Instant::now();
     let [mut a, mut b] = link(now);
-    a.mirror.want(true);
+    a.mirror.want(true, false);
     assert!(!a.mirror.is_on(now));
     b.receive(now);
     let answer = peek(&a.mirror);

@@ -73,7 +73,7 @@ impl LossWatch {
         for link in links.open.iter_mut().flatten() {
             let lossy = everywhere || link.gauge.is_lossy();
             link.set_control(if lossy { Control::Bbr } else { Control::Cubic });
-            let mirrored = link.want_mirror(now, lossy && !busy && !link.gauge.is_resting());
+            let mirrored = link.want_mirror(now, lossy && !busy);
             counters.links_lossy += u32::from(lossy);
             counters.links_mirrored += u32::from(mirrored);
         }
@@ -103,7 +103,7 @@ impl OpenLink {
         if wanted && let Ok(segment_bytes) = SockRef::from(&self.lanes[0].socket).tcp_mss() {
             mirror.fit(segment_bytes as usize);
         }
-        mirror.want(wanted);
+        mirror.want(wanted, self.gauge.is_congested());
         mirror.is_on(now)
     }
 }
@@ -179,7 +179,7 @@ mod tests {
     fn a_congested_link_is_not_mirrored() {
         let mut watched = Watched::new(1);
         let gauge = &mut watched.links.open[0].as_mut().unwrap().gauge;
-        gauge.record(Reading { lost: 50, ..Reading::default() });
+        gauge.record(Reading { lost: (-50i32).cast_unsigned(), ..Reading::default() });
         assert_eq!(watched.inspect(), (1, 0));
     }
 
