@@ -125,7 +125,7 @@ pub enum Standing {
     /// Voting, and among the closest to all the others.
     Central,
     Live,
-    /// Unreachable, silent, not voting, or lately caught lying or neglecting work.
+    /// Unreachable, silent, not seen voting, or lately caught lying or neglecting work.
     Unfit,
 }
 
