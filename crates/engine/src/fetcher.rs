@@ -6,6 +6,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::outbox::Outbox;
+use crate::pace::Pace;
 use crate::peers::{Peer, Peers};
 use crate::pool::Pool;
 use crate::tree::{Node, Tree, Want};
@@ -46,7 +47,8 @@ pub struct Fetching<'a> {
 
 /// How long something that is probably on its way is given.
 pub fn grace(peers: &Peers) -> Duration {
-    ms(15) + peers.round_trip() / 4
+    let rider = Pace::new(peers.committee(), Duration::ZERO).rider();
+    ms(15).max(rider * 3 / 2) + peers.round_trip() / 4
 }
 
 pub fn patience(peers: &Peers) -> Duration {
