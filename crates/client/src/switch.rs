@@ -10,7 +10,7 @@ use crate::{Client, Confirmation, Error, PeerOverview};
 
 /// A validator that takes longer to give its status counts as down.
 const SURVEY_WAIT_MAX: Duration = Duration::from_secs(2);
-/// A status is a snapshot, and may not yet show validators that have just started.
+/// A status is a snapshot, and may not yet show validators that have just started or stopped.
 const STATUS_LAG_MAX: Duration = Duration::from_secs(1);
 
 /// Who could take part in a switch now. It rests on what validators say, so it can only warn.
@@ -30,6 +30,7 @@ impl Support {
 
 impl Client {
     /// Asks every validator about its peers. One is able if most of those that answer say so.
+    /// Enough must be able twice in a row.
     pub async fn support(&self, switch: &Switch, newest: &Header) -> Result<Support, Error> {
         let committee = self.network().committee();
         let current = match &newest.next_epoch {
@@ -37,12 +38,14 @@ impl Client {
             None => self.epoch(newest.epoch).await?.config.model,
         };
         let needed = committee.quorum(current.max(switch.model));
-        let began = Instant::now();
+        let (began, mut was_enough) = (Instant::now(), false);
         loop {
             let support = Support { able: self.able_to_run(&switch.protocol).await, needed };
-            if support.is_enough() || began.elapsed() > STATUS_LAG_MAX {
+            let is_settled = if support.is_enough() { was_enough } else { began.elapsed() > STATUS_LAG_MAX };
+            if is_settled {
                 return Ok(support);
             }
+            was_enough = support.is_enough();
             sleep(STATUS_LAG_MAX / 5).await;
         }
     }
