@@ -138,6 +138,15 @@ fn damage_anywhere_in_an_old_segment_or_a_patch_is_found_unasked_and_mended() {
     }
 }
 
+/// Later releases must read this file, so a change of its checksum needs a new format version.
+#[test]
+fn a_patch_is_written_as_it_always_was() {
+    let machine = jumper(0, SETTINGS);
+    run(&mut machine.start().unwrap(), honest(), 10).unwrap();
+    let bytes = machine.data.open("2147483648.patch").unwrap().unwrap().read(0, 1 << 20).unwrap();
+    assert_eq!((bytes.len(), crc32fast::hash(&bytes)), (18_474, 3_058_603_146));
+}
+
 #[test]
 fn a_lost_old_segment_is_fetched_again() {
     let (machine, _) = Machine::at_tip(&CHAIN, SETTINGS);
