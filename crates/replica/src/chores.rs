@@ -11,7 +11,7 @@ use crate::download::{Download, DownloadInput, Outbox, Reply};
 use crate::mend::{Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
 
-const STEP_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// How far the mark file may lag behind the log.
 const MARK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -42,7 +42,7 @@ impl Chores {
             }
         }
         self.download.step(now)?;
-        self.scrub.step(now, STEP_INTERVAL);
+        self.scrub.step(now);
         self.mender.step(now, &mut self.download.outbox)?;
         Ok(now + STEP_INTERVAL)
     }

@@ -18,6 +18,7 @@ use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError};
 use switchyard_types::*;
 
 use crate::Settings;
+use crate::chores::STEP_INTERVAL;
 use crate::download::{Ask, Outbox};
 
 /// A validator that has just started has catching up to do first.
@@ -41,7 +42,8 @@ pub(crate) struct Mender {
     sources: Sources,
     /// Chooses the hole, so that one which no peer can fill holds up no other.
     patches_begun: usize,
-    next_ask: Time,
+    /// When the pages so far are paid for. It may ask for one step's worth ahead.
+    paid_until: Time,
     job: Option<Job>,
 }
 
@@ -79,8 +81,8 @@ impl Turn {
 impl Mender {
     pub fn new(history: History, epochs: EpochChain, settings: &Settings) -> Self {
         let sources = Sources::new(settings.me, epochs.current().committee());
-        let (fills_gaps, next_ask) = (settings.retain.is_none(), Time(0) + QUIET_START);
-        Self { history, epochs, fills_gaps, sources, patches_begun: 0, next_ask, job: None }
+        let (fills_gaps, paid_until) = (settings.retain.is_none(), Time(0) + QUIET_START);
+        Self { history, epochs, fills_gaps, sources, patches_begun: 0, paid_until, job: None }
     }
 
     pub fn awaited(&self) -> Option<ValidatorId> {
@@ -95,7 +97,7 @@ impl Mender {
         if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now)) {
             self.fail(now, job)?;
         }
-        if now < self.next_ask {
+        if now + STEP_INTERVAL < self.paid_until {
             return Ok(());
         }
         if self.job.is_none() {
@@ -135,7 +137,7 @@ impl Mender {
         let Some(mut job) = self.job.take_if(|job| job.turn.ask() == page.ask) else { return Ok(()) };
         job.turn.is_asked = false;
         job.turn.bytes += page.bytes.len();
-        self.next_ask = self.next_ask.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);
+        self.paid_until = self.paid_until.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);
         let unknown = self.history.handoffs().split_off(self.epochs.handoffs().len());
         unknown.iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
         let before = job.patch.reach().point;

@@ -6,6 +6,7 @@ use switchyard_store::{History, Passage, Point, ReadError};
 use switchyard_types::*;
 
 use super::{QUIET_START, time_for};
+use crate::chores::STEP_INTERVAL;
 
 const BYTES_PER_SECOND: u64 = 8 << 20;
 /// What even an empty step counts for.
@@ -31,10 +32,10 @@ impl Scrub {
         Self { history, pass: None, due: Time(0) + QUIET_START }
     }
 
-    /// Reads the share that falls to a step of this length. The history itself notes the damage that is met.
-    pub fn step(&mut self, now: Time, step: Duration) {
+    /// Reads the share that falls to one step of the chores. The history itself notes the damage that is met.
+    pub fn step(&mut self, now: Time) {
         self.due = self.due.max(now);
-        while self.due < now + step {
+        while self.due < now + STEP_INTERVAL {
             let Pass { passages, until } = self.pass.get_or_insert_with(|| Pass {
                 passages: Box::new(self.history.passages_after(Point::default())),
                 until: self.history.tip().height,

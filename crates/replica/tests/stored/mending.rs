@@ -138,6 +138,21 @@ fn damage_anywhere_in_an_old_segment_or_a_patch_is_found_unasked_and_mended() {
     }
 }
 
+#[test]
+fn pages_are_asked_for_back_to_back_within_the_rate() {
+    let machine = jumper(0, Settings { segment_bytes: 1 << 20, ..SETTINGS });
+    let mut process = machine.start().unwrap();
+    while process.replica.chores.awaited().is_none() {
+        process.do_chores().unwrap();
+    }
+    let (chores, mut now) = (&mut process.replica.chores, process.now);
+    while let Some((peer, frame)) = chores.take_frames().pop() {
+        now = now + Duration::from_micros(100);
+        chores.download(now, DownloadInput::Reply { peer, bytes: reply((&PLAIN, TRUTH), &frame) }).unwrap();
+    }
+    assert_whole(&process);
+}
+
 /// Later releases must read this file, so a change of its checksum needs a new format version.
 #[test]
 fn a_patch_is_written_as_it_always_was() {
