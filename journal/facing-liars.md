@@ -54,7 +54,7 @@ clients. An earlier mixed HotStuff run, before the last three changes and with a
   validators' batches waited up to about 3 s then.
 - HotStuff with batches given only to leaders misses the bound of 1 s. Virtual time shows it too: 1,120 ms. The likely
   cause is that every leader holds batches that nobody else has, until the quarantine begins and whenever it lapses.
-  A longer first quarantine is untried.
+  [doubting-leaders.md](doubting-leaders.md) has the causes that were found later.
 - Evidence costs a message for each pair of validators, for each liar, at most every 30 s.
 
 ## Wrong guesses

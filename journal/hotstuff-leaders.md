@@ -87,6 +87,5 @@ by the limit of 512 batches a proposal. These are single runs of `full/hotstuff-
 Some transfers still wait 2 to 5 s in the first 5 s of a freeze, although no gap between commits exceeds 677 ms. The cause
 has not been traced.
 
-**Not solved.** A mute liar keeps in touch, so nobody finds it unfit, and each costs a full timeout. The order of leaders
-is public, so 16 that hold consecutive turns stall the chain for 4.5 s before all are benched. Drawing the turns after a
-failure from `Start::succession` might mend that, and has not been tried.
+**Mute liars** keep in touch, so nobody found them unfit, and each cost a full timeout.
+[doubting-leaders.md](doubting-leaders.md) takes that up.

@@ -1,0 +1,69 @@
+# Liars that cost one timeout each
+
+**Problem.** With 16 liars among 49 on real processes, HotStuff missed its bound of 1 s under `mute` (steady p99 7,849 ms)
+and `withhold-from-followers` (15,940 ms). Those runs shared their machine, so the attacks were first rebuilt in virtual
+time. There the liars had never claimed to be central. Once they did, 24 honest validators benched themselves as remote,
+and liars held 16 of the 25 turns.
+
+**Constraint.** Release 0.1.0 must run in the same network. Its voters check the memo, so the bench's rules had to stay,
+and everything new goes through the set that a timeout names.
+
+## Leaders
+
+| Option | Verdict |
+|---|---|
+| Suspect whoever is not seen voting, at once | Ruled out on paper. With 16 mute, all 33 votes are needed, and one wrong opinion sinks the round |
+| Give a doubted leader a short wait, and name all who are doubted | Chosen. An honest leader that is wrongly doubted is nearly always in time |
+| Doubt validators that miss certified proposals | Chosen, but it learns nothing while no proposal is certified |
+| Doubt validators that send no timeout for a failed round, or no complaint in PBFT | Chosen. It covers that case |
+| After two failures, give up the next 22 rounds | Ruled out on paper. Liars could send 16 honest validators ahead, and then stop voting |
+| After two failures, substitutes in every other round | Chosen. It is the one rule that 0.1.0 lacks |
+| Doubt withholders | Ruled out on paper. A lying leader can name any sender for a batch, and would bench whom it likes |
+| PBFT complains early of a new leader that sent no complaint | Written, and dropped before it ran. Liars could keep one honest validator a view ahead for ever |
+
+At first the last good leader was the first substitute in only three proposals of four, like the understudy. Those are
+the very proposals after which two rounds fail, and with every third validator shy the p99 rose from 925 to 1,461 ms.
+
+## Batches
+
+Three gaps in the quarantine explained `withhold-from-followers`:
+
+- A sender was named only when its batch committed. A lying leader that serves nothing commits nothing.
+- 16 accomplices and one honest holder made 17 claims, so each leader fetched the batch and proposed it as the holder's.
+- The quarantine lapsed after 10 s, since it left nobody anything to fetch.
+
+`flood-bytes` then failed on real processes, with a steady p99 of 1,579 ms. Its first 3 s lost three rounds. The likely
+cause: flooders were named a few at a time, and each slow round left the next leader more junk. Holding back all large
+batches always would slow payment files, so they wait for a quorum only while somebody is in quarantine. The next run
+gave 536 ms. A flood of batches under 64 KiB gets past that rule, and has not been measured.
+
+## In virtual time
+
+HotStuff, 49 validators, the first 15 s of the attack, one run each. A *shy* liar does everything but propose. "In turn" is
+the 16 that would lead one after another.
+
+| p99, and longest gap between commits, in ms | Every third, before | After | In turn, before | After |
+|---|---|---|---|---|
+| `mute` | 1,136, 1,081 | 651, 588 | 5,082, 5,098 | 866, 845 |
+| `withhold-from-followers` | 2,246, 2,175 | 587, 510 | 4,571, 4,519 | 879, 941 |
+| `shy` | 925, 939 | 1,048, 952 | 4,461, 4,519 | 2,042, 2,087 |
+| `equivocate`, never caught | 939, 939 | 1,048, 952 | 4,468, 4,519 | 2,032, 2,087 |
+| `slow` | 629, 290 | 614, 296 | 643, 289 | 657, 302 |
+| `censor` | 406, 244 | 406, 244 | 843, 763 | 843, 763 |
+
+With no fault the p99 is 281 ms, before and after. Under `slow`, every third, the median fell from 305 to 208 ms.
+
+## An idle network that never rested
+
+Seed 55789 had one dead validator of six, and honest ones that still distrusted each other. They named four for a bench of
+three, the dead one lost its seat, and each filler brought its turn again. The bench's rule could not change, so a
+validator now starts only one change of leader while it has nothing to order.
+
+## What it still costs
+
+- Liars that look healthy until their turn cost a timeout each, once, and miss the bound while that lasts.
+- A leader that stays inside the short wait is never benched.
+- On paper, two lying leaders in a row can keep their proposals and votes from 16 honest validators, who then look absent
+  and can be benched. That has not been measured.
+- Ten validators, five of each release, kept every promise under freezes, kills, switches and three mute liars. The
+  longest gap was 1,713 ms.
