@@ -6,6 +6,7 @@
 
 mod copier;
 mod datagram;
+mod gaps;
 mod ramp;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use switchyard_types::ValidatorId;
 pub(crate) use self::copier::Copier;
 pub(crate) use self::datagram::Datagram;
 use self::datagram::{DATAGRAM_BYTES_MAX, OVERHEAD_BYTES, Opener, Sealer};
+use self::gaps::Gaps;
 use self::ramp::Ramp;
 use crate::stream::Stream;
 use crate::wan::Path;
@@ -30,6 +32,8 @@ use crate::{Connection, Counters, LinkError};
 const ANSWER_LIFETIME: Duration = Duration::from_secs(3);
 /// Fits a packet on any IPv4 path.
 const DATAGRAM_BYTES_MIN: usize = 512;
+/// Lasts through a pause of the reading thread, which would otherwise look like congestion.
+const SOCKET_BYTES_MAX: usize = 512 << 10;
 /// The most that one turn reads.
 const TURN_DATAGRAMS: usize = 8;
 
@@ -46,10 +50,13 @@ pub(crate) struct Mirror {
     opener: Opener,
     path: Path,
     datagram_bytes: usize,
+    gaps: Gaps,
     ramp: Ramp,
+    /// By the peer, since the last reading.
+    stopped: bool,
     wanted: bool,
     answered: Option<Instant>,
-    /// A call or an answer with a lower number is a replay.
+    /// A signal with a lower number is a replay.
     next_signal: u64,
 }
 
@@ -64,6 +71,8 @@ impl Mirror {
             path,
             datagram_bytes: DATAGRAM_BYTES_MIN,
             ramp: Ramp::new(me.validator, peer.validator),
+            gaps: Gaps::default(),
+            stopped: false,
             wanted: false,
             answered: None,
             next_signal: 0,
@@ -72,7 +81,7 @@ impl Mirror {
 
     /// Call it after each reading.
     pub fn want(&mut self, wanted: bool, congested: bool) {
-        self.wanted = self.ramp.advance(wanted, congested);
+        self.wanted = self.ramp.advance(wanted, std::mem::take(&mut self.stopped) || congested);
         if self.wanted {
             self.send(Datagram::Call);
         }
@@ -117,21 +126,27 @@ impl Mirror {
                 Err(_) => continue,
             };
             counters.datagrams_received += 1;
-            match self.opener.open(sealed) {
-                Some((_, Datagram::Bytes { lane, offset, bytes })) => {
-                    lanes[lane as usize].inbox.insert(offset, bytes);
+            let Some((number, datagram)) = self.opener.open(sealed) else { continue };
+            if self.gaps.note(number) {
+                self.send(Datagram::Stop);
+            }
+            match datagram {
+                Datagram::Bytes { lane, offset, bytes } => {
+                    _ = lanes[lane as usize].inbox.insert(offset, bytes)
                 }
-                Some((number, signal)) if number >= self.next_signal => {
-                    self.next_signal = number.saturating_add(1);
-                    match signal {
-                        Datagram::Call => self.send(Datagram::Answer),
-                        _ => self.answered = Some(now),
-                    }
-                }
-                _ => {}
+                _ if !self.is_new_signal(number) => {}
+                Datagram::Call => self.send(Datagram::Answer),
+                Datagram::Answer => self.answered = Some(now),
+                Datagram::Stop => (self.stopped, self.wanted) = (true, false),
             }
         }
         true
+    }
+
+    fn is_new_signal(&mut self, number: u64) -> bool {
+        let new = number >= self.next_signal;
+        self.next_signal = self.next_signal.max(number.saturating_add(1));
+        new
     }
 }
 
@@ -144,6 +159,7 @@ fn at_port(mut address: SocketAddr, port: u16) -> SocketAddr {
 fn connect(local: SocketAddr, remote: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
     socket.set_reuse_port(true)?;
+    socket.set_recv_buffer_size(SOCKET_BYTES_MAX)?;
     socket.set_nonblocking(true)?;
     socket.bind(&local.into())?;
     socket.connect(&remote.into())?;

@@ -16,8 +16,8 @@ const BYTES_PER_S_TO_ALL_MAX: usize = 48 << 20;
 const BYTES_PER_S_MAX: usize = 1 << 20;
 /// How far a lane may run ahead of its rate.
 const BURST: Duration = Duration::from_millis(250);
-/// A longer write is not kept: both its copies leave at once.
-const KEPT_BYTES_MAX: usize = 16 << 10;
+/// A longer write is left to TCP, which paces it.
+const WRITE_BYTES_MAX: usize = 32 << 10;
 
 pub(crate) struct Copier {
     lane: Lane,
@@ -57,22 +57,17 @@ impl Copier {
         piece_bytes: usize,
         mut send: impl FnMut(Datagram<'_>),
     ) {
-        let (lane, start) = (self.lane, self.written_bytes);
-        let mut cut = |start: u64, bytes: &[u8]| {
-            for (offset, bytes) in (start..).step_by(piece_bytes).zip(bytes.chunks(piece_bytes)) {
-                send(Datagram::Bytes { lane, offset, bytes });
-            }
-        };
+        if write.len() > WRITE_BYTES_MAX {
+            return self.skip(now, write);
+        }
         let earlier = self.kept.len();
         self.kept.extend_from_slice(write);
-        cut(start - earlier as u64, &self.kept);
-        if write.len() <= KEPT_BYTES_MAX {
-            self.kept.drain(..earlier);
-            self.count(now, write);
-        } else {
-            cut(start, write);
-            self.skip(now, write);
+        let offsets = (self.written_bytes - earlier as u64..).step_by(piece_bytes);
+        for (offset, bytes) in offsets.zip(self.kept.chunks(piece_bytes)) {
+            send(Datagram::Bytes { lane: self.lane, offset, bytes });
         }
+        self.kept.drain(..earlier);
+        self.count(now, write);
     }
 
     /// A lane that is too fast stays so by this count, since a copy with gaps is of little use.
@@ -112,7 +107,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn each_byte_travels_twice_at_its_offset(sizes in vec(1..2 * KEPT_BYTES_MAX, 1..8), piece_bytes in 500..9_000usize) {
+        fn each_byte_travels_twice_at_its_offset(sizes in vec(1..=WRITE_BYTES_MAX, 1..8), piece_bytes in 500..9_000usize) {
             let (now, skipped) = (Instant::now(), 5);
             let stream: Vec<u8> = (0..=skipped + sizes.iter().sum::<usize>()).map(|at| (at % 251) as u8).collect();
             let mut copier = Copier::new(now, Lane::Votes, Committee::new(4));

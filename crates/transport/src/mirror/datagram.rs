@@ -16,6 +16,7 @@ const VOTES: u8 = 0;
 const BULK: u8 = 1;
 const CALL: u8 = 2;
 const ANSWER: u8 = 3;
+const STOP: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Datagram<'a> {
@@ -27,6 +28,8 @@ pub(crate) enum Datagram<'a> {
     /// Asks whether datagrams get through.
     Call,
     Answer,
+    /// Too many datagrams are being lost.
+    Stop,
 }
 
 impl<'a> Datagram<'a> {
@@ -39,6 +42,7 @@ impl<'a> Datagram<'a> {
             }
             Self::Call => body.push(CALL),
             Self::Answer => body.push(ANSWER),
+            Self::Stop => body.push(STOP),
         }
     }
 
@@ -48,6 +52,7 @@ impl<'a> Datagram<'a> {
             [BULK, rest @ ..] => (Lane::Bulk, rest),
             [CALL] => return Some(Self::Call),
             [ANSWER] => return Some(Self::Answer),
+            [STOP] => return Some(Self::Stop),
             _ => return None,
         };
         let (offset, bytes) = rest.split_first_chunk()?;
@@ -125,12 +130,14 @@ mod tests {
     fn datagrams_keep_their_layout() {
         let mut sealer = Sealer::new(&SECRET);
         let bytes = |lane| Datagram::Bytes { lane, offset: 258, bytes: b"vote" };
-        let datagrams = [bytes(Lane::Votes), bytes(Lane::Bulk), Datagram::Call, Datagram::Answer];
+        let datagrams =
+            [bytes(Lane::Votes), bytes(Lane::Bulk), Datagram::Call, Datagram::Answer, Datagram::Stop];
         let expected = [
             "00000000000000003786280c606b04fdc0046b74ac9620380b5709c6beba6f588a62b7f47d",
             "0100000000000000ca8084863081ee7937905129c3095778bcf3312ee960be18d88586a7bc",
             "0200000000000000ca763c6e01a40d4db24bceccb39e86d4ee",
             "03000000000000009a6949a74254d0cb056b4bdb8866017f9d",
+            "0400000000000000153a44964bbbc2ea2cd3c6010616e2084b",
         ];
         assert_eq!(datagrams.map(|datagram| hex::encode(sealer.seal(datagram))), expected);
     }
@@ -152,7 +159,7 @@ mod tests {
         }
 
         #[test]
-        fn any_body_is_refused_or_has_one_encoding(body in vec(0..5u8, 0..20)) {
+        fn any_body_is_refused_or_has_one_encoding(body in vec(0..6u8, 0..20)) {
             if let Some(datagram) = Datagram::decode(&body) {
                 let mut encoded = Vec::new();
                 datagram.encode(&mut encoded);

@@ -77,3 +77,20 @@ fn tcp_is_read_on_when_its_first_bytes_join_an_inbox_full_of_copies() {
     }
     assert!(frames == [frame, b"next".to_vec()]);
 }
+
+#[test]
+fn a_receiver_that_misses_many_datagrams_stops_the_mirror_for_a_rest() {
+    let now = Instant::now();
+    let [mut a, mut b] = link(now);
+    a.mirror.want(true, false);
+    b.receive(now);
+    a.receive(now);
+    assert!(a.mirror.is_on(now));
+    (0..20).for_each(|_| _ = a.mirror.sealer.seal(Datagram::Call));
+    a.write(now, b"vote");
+    b.receive(now);
+    a.receive(now);
+    assert!(!a.mirror.is_on(now));
+    (0..5).for_each(|_| a.mirror.want(true, false));
+    assert!(!a.mirror.is_on(now));
+}
