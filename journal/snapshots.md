@@ -32,5 +32,5 @@ piled up at the source. A first version kept the checked pieces as a second ledg
 replay overtook the download.
 
 **Gaps.** The first design dropped a validator's history when it jumped to a snapshot. A rolling upgrade with a few minutes'
-outage each would then have erased all old receipts from the network. The log keeps what it has and records a gap. Nothing
-fills the gap later, so an old block is held only by the validators that were following at the time.
+outage each would then have erased all old receipts from the network. The log keeps what it has and records a gap, which
+is [filled later](mending-history.md).
