@@ -32,3 +32,8 @@ machine with twice the load.
 on one thread and 17 µs on thirteen, where one process carried 301,000/s to four validators at a p99 of 73 ms. The profile is
 flat, led by the allocator and the Merkle path. One table for each stream, with no tasks, would be cheaper and much harder to
 read. Each true refusal costs the network 17 copies.
+
+**Frozen stand-ins.** With every third of 49 validators frozen under HotStuff, transfers sent to them waited 6 to 10.8 s
+while the chain was healthy. The 33 that remained had become slower, so the frozen ones had the best recorded waits, and a
+copy went through all 16 before it reached a live one. Five rounds of copies take about 6 s, which is when the first
+arrived. A validator that has answered nothing for a normal wait is now asked after those that have.

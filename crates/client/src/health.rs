@@ -28,6 +28,7 @@ const RETRIES: Allowance = Allowance { burst: 5000.0, per_second: 1000.0, per_an
 
 pub(crate) struct Health {
     committee: Committee,
+    began: Instant,
     standings: Vec<Standing>,
     answers: AtomicU64,
     normal_wait_ns: AtomicU64,
@@ -40,6 +41,8 @@ struct Standing {
     suspected: AtomicBool,
     /// Its recent waits; zero until it has answered.
     wait_ns: AtomicU64,
+    /// When it was first asked after its last answer, by [`Health::clock_ns`]; zero if it has not been.
+    asked_ns: AtomicU64,
     suspicion: Mutex<Option<Suspicion>>,
 }
 
@@ -53,6 +56,7 @@ impl Health {
     pub fn new(committee: Committee, assumed_wait: Duration) -> Self {
         Self {
             committee,
+            began: Instant::now(),
             standings: committee.validators().map(|_| Standing::default()).collect(),
             answers: AtomicU64::new(0),
             normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
@@ -66,12 +70,25 @@ impl Health {
         (2 * Duration::from_nanos(self.normal_wait_ns.load(Relaxed))).clamp(PATIENCE_MIN, PATIENCE_MAX)
     }
 
+    /// Never zero.
+    fn clock_ns(&self, now: Instant) -> u64 {
+        (now - self.began).as_nanos() as u64 + 1
+    }
+
+    pub fn record_request(&self, validator: ValidatorId, now: Instant) {
+        let asked_ns = &self.standings[validator.index()].asked_ns;
+        if asked_ns.load(Relaxed) == 0 {
+            asked_ns.store(self.clock_ns(now), Relaxed);
+        }
+    }
+
     /// Two threads may lose each other's sample, which an average can bear.
     pub fn record_answer(&self, validator: ValidatorId, wait: Duration) {
         let samples = SAMPLES_MAX.min(self.answers.fetch_add(1, Relaxed) + 1);
         let sample = wait.min(2 * self.patience()).as_nanos() as u64;
         self.normal_wait_ns
             .store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
+        self.standings[validator.index()].asked_ns.store(0, Relaxed);
         let its = &self.standings[validator.index()].wait_ns;
         let before = Some(its.load(Relaxed)).filter(|&wait| wait > 0).unwrap_or(sample);
         its.store(((before * 7 + sample) / 8).max(1), Relaxed);
@@ -103,11 +120,19 @@ impl Health {
     }
 
     /// The most promising validator not in `asked`; among equals, a random one, which spreads the load.
-    pub fn pick(&self, asked: &ValidatorSet) -> Option<ValidatorId> {
+    /// Those that have gone quiet come late: when many freeze, the others slow down, so theirs are the best waits.
+    pub fn pick(&self, asked: &ValidatorSet, now: Instant) -> Option<ValidatorId> {
+        let overdue_ns = self.clock_ns(now).saturating_sub(self.patience().as_nanos() as u64 / 2);
         let rank = |validator: &ValidatorId| {
             let standing = &self.standings[validator.index()];
             let wait_ns = standing.wait_ns.load(Relaxed);
-            (standing.suspected.load(Relaxed), wait_ns == 0, wait_ns / EQUAL_WAITS.as_nanos() as u64)
+            let is_quiet = (1..overdue_ns).contains(&standing.asked_ns.load(Relaxed));
+            (
+                standing.suspected.load(Relaxed),
+                is_quiet,
+                wait_ns == 0,
+                wait_ns / EQUAL_WAITS.as_nanos() as u64,
+            )
         };
         let size = self.committee.size();
         let from_random = self.committee.validators().cycle().skip(rand::random_range(0..size)).take(size);
@@ -152,5 +177,24 @@ impl Bucket {
         let granted = self.tokens >= 1.0;
         self.tokens -= f64::from(granted);
         granted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_validator_that_answers_stands_in_before_a_quick_one_that_has_gone_quiet() {
+        let (health, now) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let (quick, slow) = (ValidatorId(0), ValidatorId(1));
+        health.record_answer(quick, Duration::from_millis(200));
+        [quick, slow].into_iter().for_each(|validator| health.record_request(validator, now));
+        health.record_answer(slow, Duration::from_millis(400));
+        let (nobody, later) = (ValidatorSet::default(), now + health.patience());
+        assert_eq!(health.pick(&nobody, now), Some(quick));
+        assert_eq!(health.pick(&nobody, later), Some(slow));
+        health.record_answer(quick, Duration::from_millis(200));
+        assert_eq!(health.pick(&nobody, later), Some(quick));
     }
 }

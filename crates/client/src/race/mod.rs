@@ -162,7 +162,7 @@ where
     fn pick(&self) -> Option<ValidatorId> {
         match self.client.only {
             Some(only) => Some(only).filter(|only| !self.asked.contains(*only)),
-            None => self.health.pick(&self.asked),
+            None => self.health.pick(&self.asked, Instant::now()),
         }
     }
 
@@ -179,6 +179,7 @@ where
 
     fn launch(&mut self, validator: ValidatorId, now: Instant) {
         self.asked.insert(validator);
+        self.health.record_request(validator, now);
         self.owed = self.owed.saturating_sub(1);
         self.hedge_at = now + self.health.patience() * (1 << self.hedges.saturating_sub(2).min(3));
         let attempt = Attempt { validator, started: now, at_suspect: self.health.is_suspected(validator) };
