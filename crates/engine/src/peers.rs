@@ -85,6 +85,8 @@ pub struct Peers {
     /// The order in which peers are asked. Neighbours, which tend to fail together, are far apart in it.
     rotation: Vec<ValidatorId>,
     next_to_ask: usize,
+    /// Near peers have turns of their own, or the rest would never get theirs.
+    next_near: usize,
 }
 
 fn offset_us(wall_clock: Timestamp, now: Time) -> i64 {
@@ -122,6 +124,7 @@ impl Peers {
             knows_time: false,
             rotation,
             next_to_ask: me.index(),
+            next_near: me.index(),
         }
     }
 
@@ -364,10 +367,13 @@ impl Peers {
         suitable: impl Fn(ValidatorId, &Peer) -> bool,
     ) -> Option<ValidatorId> {
         let near = self.round_trip / 3;
-        self.pick(now, |id, peer| {
+        let next_to_ask = std::mem::replace(&mut self.next_to_ask, self.next_near);
+        let picked = self.pick(now, |id, peer| {
             let is_sound = peer.shunned_until.max(peer.convicted_until) <= now;
             is_sound && peer.distance.is_some_and(|distance| distance < near) && suitable(id, peer)
-        })
+        });
+        self.next_near = std::mem::replace(&mut self.next_to_ask, next_to_ask);
+        picked
     }
 
     /// Whether `peer` may cost `checks` more signature checks now.

@@ -34,7 +34,7 @@ fn a_network_of_the_full_size_passes() {
 /// report from a peer that then lost its certificate.
 #[test]
 fn seeds_in_which_a_validator_once_never_caught_up_pass() {
-    for seed in [14_274, 106_977, 69_557, 72_381, 86_947] {
+    for seed in [14_274, 106_977, 69_557, 72_381, 86_947, 3_510, 3_515] {
         sample(seed..seed + 1, None);
     }
 }
