@@ -40,9 +40,10 @@ impl Pace {
         }
     }
 
-    /// The longest that a message waits to share a packet.
+    /// The longest that a message waits to share a packet. It does not grow with queueing, under which
+    /// distances say little about whose votes a quorum will need.
     pub fn leeway_max(&self) -> Duration {
-        self.proposal * 2
+        self.quickest * 2
     }
 
     /// How long a small batch may wait for a vote's packet, however soon the peer needs it.
