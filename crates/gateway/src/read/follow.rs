@@ -17,6 +17,10 @@ use crate::outlet::{Outlet, Replies};
 use crate::room::Caller;
 use crate::stored::{self, StoredBlock};
 
+/// A commit from a catch-up has hundreds of blocks, and the reply for each holds the headers of all. Charged
+/// at once, they would overdraw the room and close the connection.
+const REPLIES_BYTES_AMPLE: usize = 1 << 20;
+
 pub fn blocks(
     context: &Arc<Context>,
     caller: Arc<Caller>,
@@ -77,10 +81,16 @@ pub fn each_block<T: Message + 'static>(
 ) -> Result<Replies<T>, Refusal> {
     follow(context, caller, span, move |context, heights| {
         let blocks = StoredBlock::read_commit(context, *heights.start())?;
-        let wanted = blocks.iter().filter(|stored| heights.contains(&stored.height()));
-        let replies =
-            wanted.filter_map(|stored| reply(context, stored, stored.height() == *heights.end()).transpose());
-        Ok((replies.collect::<Result<_, _>>()?, blocks[0].finality.last))
+        let (mut replies, mut bytes) = (Vec::new(), 0);
+        for stored in blocks.iter().filter(|stored| heights.contains(&stored.height())) {
+            let Some(reply) = reply(context, stored, stored.height() == *heights.end())? else { continue };
+            bytes += reply.encoded_len();
+            replies.push(reply);
+            if bytes >= REPLIES_BYTES_AMPLE {
+                return Ok((replies, stored.height()));
+            }
+        }
+        Ok((replies, blocks[0].finality.last))
     })
 }
 

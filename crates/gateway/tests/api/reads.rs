@@ -155,6 +155,15 @@ async fn all<T>(stream: Result<tonic::Response<tonic::Streaming<T>>, Status>) ->
 }
 
 #[tokio::test]
+async fn a_commit_as_long_as_one_from_a_catch_up_can_be_followed() {
+    let mut validator = Validator::new();
+    let proposals = (0..500).map(|_| vec![batch(&[validator.chain.pay(0, 1, 1)])]).collect();
+    validator.commit(proposals).await;
+    let replies = all(validator.api().follow_blocks(span(1, 500)).await).await;
+    assert!(replies.iter().map(|reply| reply.height).eq(1..=500));
+}
+
+#[tokio::test]
 async fn following_goes_from_old_blocks_to_new_without_a_gap() {
     let mut validator = Validator::new();
     three_blocks(&mut validator).await;
