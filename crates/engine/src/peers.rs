@@ -177,10 +177,13 @@ impl Peers {
         }
         let travel = peer.distance.unwrap_or_default() / 2;
         let is_delayed = echo.is_some_and(|echo| now - echo > CLOCK_SAMPLE_LIFETIME);
+        let before = peer.clock_offset_us;
         if !is_delayed || peer.clock_offset_us.is_none() {
             peer.take_clock(now, offset_us(heartbeat.wall_clock + travel, now));
         }
-        if !self.knows_time {
+        let jump = peer.clock_offset_us.zip(before).map_or(0, |(after, before)| after.saturating_sub(before));
+        // The estimate may rest on a sample that was long on its way.
+        if !self.knows_time || jump > CLOCK_JITTER_US {
             self.estimate_time(now);
         }
     }

@@ -40,6 +40,11 @@ fn seeds_in_which_a_validator_once_never_caught_up_pass() {
 }
 
 #[test]
+fn the_seed_in_which_a_leader_once_kept_a_stale_time_passes() {
+    sample(259_319..259_320, None);
+}
+
+#[test]
 fn the_seeds_cover_every_protocol_and_every_ordered_pair() {
     let names = |seed| Plan::new(seed, None).protocols().map(|protocol| protocol.name).collect::<Vec<_>>();
     let protocols = switchyard_modules::all().len();
