@@ -1,4 +1,4 @@
-# CUBIC, not BBR, between validators
+# CUBIC on clean links, BBR on lossy ones
 
 **Problem.** The first run on 49 separate machines had a good median and a poor tail: Frankfurt's clients saw a p50 of
 211 ms and a p99 of 276 ms, though processors, disks and signature checks were all quick.
@@ -17,13 +17,11 @@ Each cell is the p99 of one region's clients, in ms.
 | BBR, 1% loss | 269 | 391 | 290 | 421 | 375 |
 | CUBIC, 1% loss | 263 | 392 | 285 | 433 | 382 |
 
-**Choice.** CUBIC. No test on one machine could have shown this, as the delay there is added above TCP.
+**Choice.** CUBIC for a clean link. No test on one machine could have shown this, as the delay there is added above TCP.
 
-**Cost and what is untested.** These machines allow packets of 60,000 bytes, which flatters CUBIC under loss. With
-1,500-byte packets and 1% loss, it may not carry a busy member's batches. Changing to BBR once a link is seen to lose
-packets should serve both cases; it was not built.
+**What that trial hid.** Those machines allow packets of 60,000 bytes, which flatters CUBIC under loss. With 1,500-byte
+packets and 1% loss, CUBIC's window was 6 to 24 packets and a network of 12 carried 3,831 of 13,000 transfers/s. BBR carried
+them all. So a link changes to BBR while it is seen to lose packets. [A second path](a-second-path.md) has the method,
+and deals with the delay that loss adds under either algorithm.
 
-Under loss the *median* rises by 100 ms with either algorithm. A follower gets thousands of batch packets a second and
-votes in order, so it is nearly always waiting for one to be sent again. Repeating votes by a second path would not
-help with that, and QUIC's independent streams would not bring a lost batch sooner. Sending batches with redundancy
-might. None of the three was built, so this is reasoning, not measurement.
+**Cost.** An unprivileged process may use BBR only where the system allows it. Elsewhere the validator warns and stays on CUBIC.
