@@ -6,7 +6,7 @@ use switchyard_types::ValidatorId;
 
 /// A sender's links, and a receiver's, start in this many steps.
 const STEPS: u32 = 8;
-const REST_MIN: u32 = 20;
+const REST_MIN: u32 = 10;
 const REST_MAX: u32 = 1_200;
 /// After mirroring for this long without congestion, the next rest is short again.
 const FORGIVEN: u32 = 240;
@@ -27,7 +27,7 @@ impl Ramp {
 
     /// Whether to mirror until the next reading.
     pub fn advance(&mut self, wanted: bool, congested: bool) -> bool {
-        if congested && self.calm >= self.rest {
+        if congested && self.ready > self.step {
             self.rest = (4 * self.rest).clamp(REST_MIN, REST_MAX);
         } else if self.calm >= self.rest + FORGIVEN {
             self.rest = 0;
@@ -53,6 +53,13 @@ mod tests {
     }
 
     #[test]
+    fn congestion_before_the_start_only_puts_it_off() {
+        let mut ramp = Ramp::new(ValidatorId(0), ValidatorId(2));
+        assert!(!ramp.advance(true, false) && !ramp.advance(true, true));
+        assert_eq!(readings_until_on(&mut ramp), 2);
+    }
+
+    #[test]
     fn each_spell_of_congestion_lengthens_the_rest_until_it_is_forgiven() {
         let mut ramp = Ramp::new(ValidatorId(3), ValidatorId(5));
         let mut rest_after = |calm| {
@@ -60,7 +67,7 @@ mod tests {
             (0..3).for_each(|_| assert!(!ramp.advance(true, true)));
             readings_until_on(&mut ramp)
         };
-        assert_eq!([1, 1, 1, FORGIVEN + 1].map(&mut rest_after), [20, 80, 320, 20]);
+        assert_eq!([1, 1, 1, FORGIVEN + 1].map(&mut rest_after), [10, 40, 160, 10]);
         assert_eq!((0..20).map(|_| rest_after(1)).max(), Some(REST_MAX));
     }
 }
