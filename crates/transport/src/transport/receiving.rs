@@ -24,6 +24,8 @@ pub(super) struct Receiving {
     throttled: [Line; 2],
     reserve: Allowance,
     datagrams: Line,
+    /// Looked at again on any wake-up, since a full socket raises no more events.
+    unread_datagrams: Line,
     /// Apart from the lanes', since anyone who can forge a peer's address can use it up.
     datagram_allowances: Vec<Allowance>,
     datagram_reserve: Allowance,
@@ -41,6 +43,7 @@ impl Receiving {
             throttled: Default::default(),
             reserve: Allowance::reserve(now),
             datagrams: Line::default(),
+            unread_datagrams: Line::default(),
             datagram_allowances: committee.validators().map(|_| Allowance::of_peer(now, committee)).collect(),
             datagram_reserve: Allowance::reserve(now),
             scratch: vec![0; TURN_BYTES].into(),
@@ -81,6 +84,9 @@ impl Receiving {
                 }
             }
         }
+        while let Some(peer) = self.unread_datagrams.next() {
+            self.datagrams.join(peer);
+        }
         for _ in 0..self.datagrams.len() {
             let peer = self.datagrams.next().expect("the line was counted");
             self.read_datagrams(links, peer);
@@ -104,7 +110,7 @@ impl Receiving {
         let allowances = [&mut self.datagram_allowances[peer.index()], &mut self.datagram_reserve];
         let now = Instant::now();
         let Some(allowance) = allowances.into_iter().find(|allowance| !allowance.is_spent(now)) else {
-            return;
+            return self.unread_datagrams.join(peer);
         };
         let (stopwatch, before) =
             (Stopwatch::start(now, allowance), lanes.each_ref().map(|lane| lane.inbox.end()));
