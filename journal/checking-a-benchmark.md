@@ -27,6 +27,14 @@ start with 49 validators and 6.4 s with 4, where a first run, which takes its ba
 validator limits reads so that they cannot slow settlement, and we did not want an exception for tests. `bench` now
 shares bulk reads among the validators that answer first. We have not timed that with 49.
 
+## A check that took longer than it should
+
+The replay fetched one block after another from one validator, and proved each certificate on the threads that had been
+sized for sending. It now fetches runs of 64 blocks from all the near validators and proves them on every core; only the
+replay itself is serial. On four cores and 7 validators, the check took 2.9 and 3.0 s for 12,000 and 15,000 blocks
+before, and 0.4 s for 9,400 and 9,800 after. The results used to be written after the check, so one that was stopped
+lost the whole run. They are now written before it too.
+
 ## Signing ahead
 
 An id holds a time and lives for a minute from then. The time need not be that of signing, so `bench` fixes its start in

@@ -66,6 +66,8 @@ choose() {
     dominant) load=(--dominant-member 0.5) ;;
     hot-account) load=(--hot-account 0.5) ;;
     bursts) load=(--burst 3) ;;
+    retries) load=(--retries 0.5) ;;
+    refusals) load=(--overdrafts 0.5 --bad-signatures 0.01) ;;
     file) load=(--file-lines 150000) ;;
     reads) load=(--reads 5000) ;;
     loss)
