@@ -26,6 +26,10 @@ task runs, and close one connection.
 **What it costs.** The libraries' share is an estimate. The room comes out of the peers' shares, which among 49 fall from
 2.97 to 2.47 MiB each. A validator takes 196 connections by default, where it took 512.
 
+**A mistake.** At first a follower was charged for all the replies of a commit at once. A commit from a catch-up has
+hundreds of blocks whose replies each hold every header, so honest readers were closed. The drill found it, and such a
+commit is now sent in parts.
+
 **The log.** Records that wait for the disk hold the same batches as the proposals, but keep them after a commit by
 others, so they could add 48 MiB. A term of their own would have taken another third from the peers' shares. They now
 share the proposals' 48 MiB: the validator stops hearing its peers when the two together pass it.

@@ -33,7 +33,9 @@ Four validators on one machine and one disk, at 20,000/s for 70 s:
 | A snapshot | 911 MB, written over 10 s in every 40 |
 | Longest turn of the consensus thread | 14 ms |
 
-The p99 of single seconds is 7 to 20 ms at best, and about 100 ms for ten seconds at a time, which fits the snapshots.
+The p99 of single seconds is 7 to 20 ms at best, and about 100 ms for ten seconds at a time, while a snapshot is written
+to the disk that all four share. With the data in RAM, a run of 40 s had a p99 of 9 ms and no second above 18, so the
+wait is the disk's and not the ledger's. Validators with disks of their own are not measured at this size.
 An earlier run, while tests and a network of 49 used the same disk and cores, had a p99 of 4.2 s and took 16 s to come
 back.
 
