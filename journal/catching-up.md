@@ -1,0 +1,37 @@
+# Getting back to voting sooner
+
+**Problem.** In `full/switches-16-down`, 16 of 49 validators return together after about 16 s and six switches. They took
+9.2 to 30 s to vote again, against a limit of 10.
+
+**Where the time went** on one of them: 46% of its processor time on clients' signatures, 32% on the consensus thread and
+14% on execution. Each epoch also began with a round trip to a random peer for its proposals and another for its batches,
+and the first request waited 250 ms.
+
+All runs are of that drill's seed 4283066217, on one machine that other work shared. Other changes, such as fewer packets
+for votes, landed between them, so the rows do not isolate the choice.
+
+| Build | Slowest return | Longest gap in receipts |
+|---|---|---|
+| e4ec2eb, beside builds | 13.7 s | 480 ms |
+| A certificate stands in for clients' signatures (ce5f4f2) | 7.2 s | 378 ms |
+| **Every signature checked; near peers; no first wait** (d719219), two runs | 5.8 s; 6.7 s | 359 ms; 313 ms |
+
+Skipping the signatures is safe unless a whole quorum lies, but every validator is to check every signature, so it was removed.
+
+In virtual time, where processors are free, the same change took 16 validators that had been down for 15 s from 835 to 540 ms,
+and across a switch from 1,065 to 465 ms (`wan pbft kill third --seconds 15 --back`, and with `--from hotstuff`).
+
+**A mistake.** At first a request to a near peer moved the rotation of all peers. A laggard could then ask the same two for
+ever, and never learn that enough had pruned to need a snapshot. The simulator stalled in 2 of 12,000 seeds. df1118a mends it.
+
+**A start** after a crash is nearly all execution: 3.0 s for a snapshot of 2 million accounts and the 2,574 blocks after it,
+about as many as can follow one at 20,000 transfers/s. A third of that is the ledger's hashing. So the aim of 3 s is
+missed when a crash comes just before a snapshot. A validator that was killed during each of its turns never finished a
+snapshot and replayed ever more, so a replay now takes the one that was missed.
+
+In `full/disks`, a validator voted 2.9 s after its disk had been full and at most 2.7 s after a harmed one, but the chain was
+under a minute old. On four validators with a minute of history at 20,000 transfers/s, a harmed disk took at most 3.9 s.
+
+**Starved of the processor**, beside runs of 49 validators with a higher priority, the same drills fail on time.
+`small/pruning` broke `progress` twice in that way and passed with the machine to itself. In `small/history` a snapshot
+download failed six times in a row, and the validator took 88 s to vote.
