@@ -53,6 +53,37 @@ the 16 that would lead one after another.
 
 With no fault the p99 is 281 ms, before and after. Under `slow`, every third, the median fell from 305 to 208 ms.
 
+## On real processes
+
+The `long/` drills: 16 liars among 49, `wan5.toml`, 20,000 transfers/s for 20 s, on a 32-core machine that was often busy with
+other work. Each run gives the p99 in ms from 5 s on, the p99 of the whole run, and the view changes or lost rounds. All runs
+are listed, oldest first. They span the changes: the first of PBFT `mute` came before its roll of complaints, and the first of
+HotStuff `flood-bytes` before the rule on large batches.
+
+| Liars | `pbft` | `hotstuff` |
+|---|---|---|
+| `boast` | 758 / 745 / 0; 253 / 312 / 0 | 320 / 346 / 0 |
+| `censor` | not run | 380 / 396 / 0 |
+| `cheat-clients` | not run | 331 / 397 / 0 |
+| `deaf` | 412 / 1,810 / 2 | not run |
+| `equivocate` | 410 / 453 / 8 | not run |
+| `flood-bytes` | 590 / 572 / 0 | 1,579 / 2,082 / 3; 536 / 770 / 1 |
+| `flood-hashes` | 354 / 364 / 1 | 419 / 416 / 2 |
+| `forge` | 367 / 394 / 2 | 451 / 447 / 2 |
+| `hoard` | 397 / 1,093 / 1 | 430 / 1,089 / 2 |
+| 16 kinds mixed | 326 / 601 / 1 | 530 / 943 / 3; 430 / 935 / 3 |
+| `mute` | 1,227 / 3,778 / 5; 394 / 1,840 / 2 | 481 / 1,071 / 3 |
+| `silent` | 436 / 1,452 / 3 | 461 / 614 / 1 |
+| `slow` | 261 / 1,357 / 2 | 666 / 692 / 5 |
+| `usurp` | 276 / 279 / 0 | 412 / 416 / 0 |
+| `withhold-from-followers` | 260 / 1,962 / 2 | 402 / 987 / 1 |
+| `withhold-from-leader` | not run | 421 / 430 / 0 |
+
+`mislead` was not run, nor `flood-future`. HotStuff `equivocate` was run only before the changes, and gave 927 ms.
+
+With 16 frozen, `full/hotstuff-silence` gave a steady p99 of 3,588 ms, and 567 ms once the client was mended:
+see [client-failover.md](client-failover.md).
+
 ## An idle network that never rested
 
 Seed 55789 had one dead validator of six, and honest ones that still distrusted each other. They named four for a bench of
@@ -61,6 +92,8 @@ validator now starts only one change of leader while it has nothing to order.
 
 ## What it still costs
 
+- The first 2 or 3 s of an attack. A faulty PBFT leader costs about 1 s, and so may the next, so a p99 over 20 s that holds the
+  attack's start can exceed 1 s.
 - Liars that look healthy until their turn cost a timeout each, once, and miss the bound while that lasts.
 - A leader that stays inside the short wait is never benched.
 - On paper, two lying leaders in a row can keep their proposals and votes from 16 honest validators, who then look absent
