@@ -15,6 +15,7 @@ use switchyard_engine::budget::Budget;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{Leeway, Recipient};
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
+use tokio::sync::oneshot;
 
 use self::loss::LossWatch;
 use self::receiving::Receiving;
@@ -100,10 +101,14 @@ struct OpenLink {
     mirror: Option<Mirror>,
     gauge: Gauge,
     control: Control,
-    _lease: tokio::sync::oneshot::Sender<()>,
+    _lease: oneshot::Sender<()>,
 }
 
 impl OpenLink {
+    fn new(key: PublicKey, lanes: [Stream; 2], mirror: Option<Mirror>, lease: oneshot::Sender<()>) -> Self {
+        Self { key, lanes, mirror, gauge: Gauge::default(), control: Control::Cubic, _lease: lease }
+    }
+
     fn watch(&mut self, registry: &Registry, peer: ValidatorId) -> io::Result<()> {
         let token = |socket| Token(SOCKETS * peer.index() + socket);
         for (socket, stream) in self.lanes.iter_mut().enumerate() {
@@ -115,6 +120,11 @@ impl OpenLink {
 }
 
 impl Links {
+    fn new(committee: Committee) -> Self {
+        let open = committee.validators().map(|_| None).collect();
+        Self { committee, open, lost: Vec::new(), counters: Counters::default() }
+    }
+
     fn stream(&mut self, peer: ValidatorId, lane: Lane) -> Option<&mut Stream> {
         self.open[peer.index()].as_mut().map(|link| &mut link.lanes[lane as usize])
     }
@@ -145,7 +155,6 @@ impl Transport {
                 ring.wake().ok();
             }
         })?;
-        let open = committee.validators().map(|_| None).collect();
         Ok(Self {
             me,
             wan,
@@ -155,7 +164,7 @@ impl Transport {
             waker,
             connector,
             arrivals,
-            links: Links { committee, open, lost: Vec::new(), counters: Counters::default() },
+            links: Links::new(committee),
             receiving: Receiving::new(now, committee),
             sending: Sending::new(budget, committee),
             loss,
@@ -276,8 +285,7 @@ impl Transport {
         let mirror = self.loss.open_mirror(peer, &votes, path);
         let stream = |connection, lane| Stream::new(self.woke, connection, lane, path, self.links.committee);
         let lanes = [stream(votes, Lane::Votes), stream(bulk, Lane::Bulk)];
-        let mut link =
-            OpenLink { key, lanes, mirror, gauge: Gauge::default(), control: Control::Cubic, _lease: lease };
+        let mut link = OpenLink::new(key, lanes, mirror, lease);
         if let Err(error) = link.watch(self.poll.registry(), peer) {
             return tracing::warn!(%peer, %error, "cannot watch a new link");
         }

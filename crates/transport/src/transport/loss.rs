@@ -111,6 +111,7 @@ impl OpenLink {
 #[cfg(test)]
 mod tests {
     use switchyard_types::{Committee, PublicKey};
+    use tokio::sync::oneshot;
 
     use super::*;
     use crate::Counters;
@@ -136,16 +137,14 @@ mod tests {
                 for lost in [-3, -2, -1, 0].map(i32::cast_unsigned).into_iter().filter(|_| index < lossy) {
                     gauge.record(Reading { lost, ..Reading::default() });
                 }
-                let (key, control, _lease) =
-                    (PublicKey([0; 32]), Control::Cubic, tokio::sync::oneshot::channel().0);
-                open.push(Some(OpenLink { key, lanes, mirror: Some(mirror), gauge, control, _lease }));
+                let link = OpenLink::new(PublicKey([0; 32]), lanes, Some(mirror), oneshot::channel().0);
+                open.push(Some(OpenLink { gauge, ..link }));
                 peers.push(peer);
             }
             let me = End { validator: ValidatorId(3), port: 0 };
             let watch =
                 LossWatch { me, ports: Vec::new(), kernel: None, last_reading: now, bytes_received: 0 };
-            let links =
-                Links { committee: Committee::new(4), open, lost: Vec::new(), counters: Counters::default() };
+            let links = Links { open, ..Links::new(Committee::new(4)) };
             Self { watch, links, peers }
         }
 

@@ -166,3 +166,31 @@ impl Receiving {
         cost + stopwatch.stop()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use switchyard_types::PublicKey;
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::fixture::{Side, link, peek};
+    use crate::mirror::Datagram;
+
+    #[test]
+    fn datagrams_wait_while_their_allowances_are_spent_and_need_no_new_notice() {
+        let (now, committee, peer) = (Instant::now(), Committee::new(2), ValidatorId(1));
+        let ([Side { mirror, lanes }, mut sender], mut links) = (link(now), Links::new(committee));
+        sender.mirror.send(Datagram::Call);
+        peek(&mirror);
+        links.open[1] = Some(OpenLink::new(PublicKey([0; 32]), lanes, Some(mirror), oneshot::channel().0));
+        let mut receiving = Receiving::new(now, committee);
+        receiving.datagram_allowances[1].spend(now, Duration::from_secs(60));
+        receiving.datagram_reserve.spend(now, Duration::from_secs(60));
+        receiving.notice_datagrams(peer);
+        receiving.serve(&mut links, &mut |_| {});
+        assert_eq!((links.counters.datagrams_received, receiving.deadline(now)), (0, None));
+        receiving.datagram_reserve = Allowance::reserve(now);
+        receiving.serve(&mut links, &mut |_| {});
+        assert_eq!(links.counters.datagrams_received, 1);
+    }
+}
