@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
-const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(160);
+const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(280);
 /// Queueing up to this much is noise.
 const QUEUEING_IGNORED: Duration = crate::ms(3);
 const QUEUEING_WEIGHT: u32 = 8;
@@ -36,19 +36,19 @@ impl Pace {
             proposal,
             leader_check: proposal / 8,
             follower_check: proposal * 3 / 4,
-            probe: quickest * 8,
+            probe: quickest * 4,
         }
     }
 
     /// The longest that a message waits to share a packet. It does not grow with queueing, under which
     /// distances say little about whose votes a quorum will need.
     pub fn leeway_max(&self) -> Duration {
-        self.quickest * 2
+        self.quickest * 5 / 4
     }
 
     /// How long a small batch may wait for a vote's packet, however soon the peer needs it.
     pub fn rider(&self) -> Duration {
-        self.quickest * 5 / 4
+        self.quickest
     }
 
     /// Between one validator's batches, unless they are full. Those far from the leader have the slowest
