@@ -31,13 +31,7 @@ impl Pace {
         let quickest = PROPOSAL_PER_VALIDATOR * committee.size() as u32;
         let proposal = (quickest + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
             .min(quickest * SLOWDOWN_MAX);
-        Self {
-            quickest,
-            proposal,
-            leader_check: proposal / 8,
-            follower_check: proposal * 3 / 4,
-            probe: quickest * 4,
-        }
+        Self { quickest, proposal, leader_check: proposal / 8, follower_check: proposal, probe: quickest * 4 }
     }
 
     /// The longest that a message waits to share a packet. It does not grow with queueing, under which
@@ -56,7 +50,7 @@ impl Pace {
     pub fn batch(&self, to_leader: Duration, cadence: &Cadence) -> Duration {
         // A slow machine in a quick network must not make its own clients wait longer still.
         let pace = self.proposal.min(cadence.mean_gap.max(self.quickest));
-        (pace * 5 / 4).saturating_sub(to_leader / 11).max(pace.max(cadence.mean_gap) / 4)
+        (pace * 5 / 4).saturating_sub(to_leader / 6).max(pace.max(cadence.mean_gap) / 4)
     }
 }
 
