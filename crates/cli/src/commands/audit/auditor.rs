@@ -101,13 +101,9 @@ impl Auditor {
         if !follows || !named.eq(batches.iter().map(Batch::id)) {
             return Err(Flaw::BrokenChain);
         }
-        // Why a submission was left out is not certified, and in mended history is a peer's word.
-        let included =
-            |its: &Execution| its.fates.iter().map(|fate| *fate == Fate::Included).collect::<Vec<_>>();
-        let own = self.ledger.execute(proposal, batches);
-        if (own.proposal, &own.headers, &own.outcomes, included(&own))
-            != (execution.proposal, &execution.headers, &execution.outcomes, included(execution))
-        {
+        // What was left out of the blocks is not certified, and in mended history is a peer's word.
+        let own = Step { execution: self.ledger.execute(proposal, batches), ..step.clone() };
+        if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(own.blocks()) {
             return Err(Flaw::Diverged { epoch, sequence: proposal.sequence });
         }
         self.anchor = proposal.anchor();
