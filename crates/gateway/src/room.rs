@@ -142,10 +142,14 @@ pub mod tests {
 
     /// A connection that does nothing until it is closed.
     pub fn connect(room: &Arc<Room>) -> Option<Arc<Caller>> {
+        connect_task(room).map(|(caller, _)| caller)
+    }
+
+    fn connect_task(room: &Arc<Room>) -> Option<(Arc<Caller>, tokio::task::JoinHandle<()>)> {
         let mut admitted = None;
         room.admit(|caller| {
-            admitted = Some(caller);
-            tokio::spawn(std::future::pending::<()>()).abort_handle()
+            let (_, task) = admitted.insert((caller, tokio::spawn(std::future::pending())));
+            task.abort_handle()
         });
         admitted
     }
@@ -157,10 +161,13 @@ pub mod tests {
     #[tokio::test]
     async fn a_connection_that_has_made_no_call_gives_way_and_one_that_has_does_not() {
         let room = Room::new(4 * CONNECTION_OVERHEAD_BYTES);
-        let [first, _stranger] = [(); 2].map(|()| connect(&room).unwrap());
+        let [(first, first_task), (_stranger, stranger_task)] =
+            [(); 2].map(|()| connect_task(&room).unwrap());
         first.keep_place();
         let second = connect(&room).unwrap();
         assert_eq!(open(&room), [true, false, true]);
+        tokio::task::yield_now().await;
+        assert_eq!([first_task.is_finished(), stranger_task.is_finished()], [false, true]);
 
         second.keep_place();
         assert!(connect(&room).is_none());
