@@ -102,7 +102,7 @@ impl Auditor {
             return Err(Flaw::BrokenChain);
         }
         // What was left out of the blocks is not certified, and in mended history is a peer's word.
-        let own = Step { execution: self.ledger.execute(proposal, batches), ..step.clone() };
+        let own = Step { execution: self.ledger.execute(proposal, batches).into(), ..step.clone() };
         if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(own.blocks()) {
             return Err(Flaw::Diverged { epoch, sequence: proposal.sequence });
         }
