@@ -140,11 +140,12 @@ impl Health {
     }
 
     pub fn take_hedge(&self, now: Instant) -> bool {
-        self.hedges.lock().take(now, self.answers.load(Relaxed))
+        self.hedges.lock().take(now, now, self.answers.load(Relaxed))
     }
 
-    pub fn take_retry(&self, now: Instant) -> bool {
-        self.retries.lock().take(now, self.answers.load(Relaxed))
+    /// For a request that `began` then.
+    pub fn take_retry(&self, now: Instant, began: Instant) -> bool {
+        self.retries.lock().take(now, began, self.answers.load(Relaxed))
     }
 }
 
@@ -168,13 +169,15 @@ impl Bucket {
         Self { allowance, tokens: allowance.burst, filled_at: Instant::now(), answers: 0 }
     }
 
-    fn take(&mut self, now: Instant, answers: u64) -> bool {
+    /// A request may borrow what the bucket earns in its age. Young ones, which ask far more often, then
+    /// find it empty, and the oldest go first.
+    fn take(&mut self, now: Instant, began: Instant, answers: u64) -> bool {
         let Allowance { burst, per_second, per_answer } = self.allowance;
         let earned = (now - self.filled_at).as_secs_f64() * per_second
             + answers.saturating_sub(self.answers) as f64 * per_answer;
         (self.filled_at, self.answers) = (now.max(self.filled_at), answers.max(self.answers));
         self.tokens = burst.min(self.tokens + earned);
-        let granted = self.tokens >= 1.0;
+        let granted = self.tokens + (now - began).as_secs_f64() * per_second >= 1.0;
         self.tokens -= f64::from(granted);
         granted
     }
@@ -183,6 +186,16 @@ impl Bucket {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn young_requests_cannot_use_up_an_old_ones_retries() {
+        let (health, began) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let now = began + Duration::from_secs(2);
+        let granted = |began| (0..100_000).filter(|_| health.take_retry(now, began)).count() as f64;
+        assert_eq!(granted(now), RETRIES.burst);
+        assert_eq!(granted(began), 2.0 * RETRIES.per_second);
+        assert_eq!(granted(began + Duration::from_secs(1)), 0.0);
+    }
 
     #[test]
     fn a_slow_validator_that_answers_stands_in_before_a_quick_one_that_has_gone_quiet() {

@@ -2,7 +2,8 @@
 //!
 //! 1. The first attempt goes to the preferred validator, unless that is a suspect.
 //! 2. A validator that is down, behind or lying becomes a suspect, and another is asked at once.
-//! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token.
+//! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
+//!    oldest requests get those first.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
@@ -222,7 +223,7 @@ where
             }
             // The height asked for may be at fault, and all may say the same: get through them quickly.
             (Some(Cause::Behind | Cause::Pruned), Kind::Read) => {
-                if self.asked.len() > 1 && !self.health.take_retry(Instant::now()) {
+                if self.asked.len() > 1 && !self.health.take_retry(Instant::now(), self.began) {
                     return Err(self.tally.give_up(Kind::Read, None));
                 }
                 self.widen(self.running.len() + 2);
@@ -268,7 +269,7 @@ where
     /// Rule 3.
     fn retry(&mut self, now: Instant) {
         while self.owed > 0 {
-            match self.health.take_retry(now).then(|| self.pick_again()).flatten() {
+            match self.health.take_retry(now, self.began).then(|| self.pick_again()).flatten() {
                 Some(next) => self.launch(next, now),
                 None => return self.pause(),
             }
