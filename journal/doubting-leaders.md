@@ -84,6 +84,34 @@ HotStuff `flood-bytes` before the rule on large batches.
 With 16 frozen, `full/hotstuff-silence` gave a steady p99 of 3,588 ms, and 567 ms once the client was mended:
 see [client-failover.md](client-failover.md).
 
+## Three lying PBFT leaders in a row
+
+A later run of `long/pbft-liars-withhold-from-followers` (seed 2342775905) failed: steady p99 2,713 ms, longest gap 4,059 ms.
+Three liars led in a row, about 1.3 s each, and the first honest leader was deposed within 1 s. The causes come from
+reading the code. Each has a test that fails without its fix.
+
+| Cause | Fix |
+|---|---|
+| Every liar claims to be central, against half of the honest validators | That counts for nothing after a view that certified nothing |
+| Quarantine had no bearing on who leads | The last f senders in quarantine are passed over for a minute. A lying leader can name any sender, so this only ranks, and never covers more than f |
+| A proposal that nobody could complete bought its batches six round trips, and its bytes looked like saturation | A *starved* proposal buys neither. It is next in line and lacks a batch, while none of its batches comes and nothing commits |
+| When saturation ended, deadlines shrank eightfold at once, under a leader that was still clearing the backlog | Its time starts again then, and at its first commit |
+
+Counting a proposal only while it is young was ruled out on paper: under overload, honest proposals are old too.
+
+In virtual time, `wan -- pbft withhold-from-followers drawn --seconds 5 --transfers 100`, 49 validators:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Longest gap in ms, before | 1,031 | 1,031 | 1,939 | 1,074 | 1,074 | 1,030 |
+| After | 838 | 854 | 952 | 908 | 1,487 | 884 |
+| Changes of leader, before | 2 | 2 | 3 | 1 | 2 | 2 |
+| After | 1 | 1 | 1 | 1 | 3 | 1 |
+
+Seed 5 got worse, and was not traced. A liar with no batch in the starved proposals is not named, and may lead next. No
+seed was as bad as the drill. Among 25 validators the gap fell from 1,031-1,075 to 830-887 ms on 8 seeds. There, PBFT with
+no fault, `kill` or `mute`, and HotStuff with withholders, gave the same figures before and after.
+
 ## An idle network that never rested
 
 Seed 55789 had one dead validator of six, and honest ones that still distrusted each other. They named four for a bench of
@@ -93,7 +121,8 @@ validator now starts only one change of leader while it has nothing to order.
 ## What it still costs
 
 - The first 2 or 3 s of an attack. A faulty PBFT leader costs about 1 s, and so may the next, so a p99 over 20 s that holds the
-  attack's start can exceed 1 s.
+  attack's start can exceed 1 s. While mute liars let nothing commit, nothing marks them out, so the first successor is
+  one of them about half the time.
 - Liars that look healthy until their turn cost a timeout each, once, and miss the bound while that lasts.
 - A leader that stays inside the short wait is never benched.
 - On paper, two lying leaders in a row can keep their proposals and votes from 16 honest validators, who then look absent

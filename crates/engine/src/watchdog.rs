@@ -29,6 +29,8 @@ const STRAY_LIFETIME: Duration = ms(1000);
 /// How long a sender that withheld a batch is named for it. It doubles while the sender keeps relapsing.
 const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
 const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
+/// How long after its quarantine a sender is still the last choice to lead.
+const LATELY: Duration = ms(60_000);
 /// A quarantined batch that no quorum has claimed in this time was given to few.
 const UNCLAIMED_AGE: Duration = ms(1000);
 const LARGE_BATCH_BYTES: u32 = 64 << 10;
@@ -65,9 +67,13 @@ pub struct Watchdog {
     /// While anybody is in quarantine, so are everybody's large batches: it may have accomplices, and a
     /// proposal full of batches that only its leader holds takes seconds to fetch.
     wary_until: Time,
+    /// The last f senders to be quarantined on their peers' word, newest first.
+    lately_quarantined: Vec<ValidatorId>,
     leader: Option<(ValidatorId, Time)>,
     /// How many have taken over since the last commit.
     takeovers: u32,
+    /// Waits before then are the fault of saturation, or of an earlier leader.
+    excused: Time,
     pub remote: Patience,
     pub dawdling: Patience,
 }
@@ -76,25 +82,27 @@ pub struct Watchdog {
 pub struct Deadlines {
     round_trip: Duration,
     factor: u32,
-    /// The batches in accepted proposals, which get longer.
+    /// The batches in accepted proposals that are not starved, which get longer.
     proposed: Set<BatchId>,
 }
 
 impl Deadlines {
-    pub fn new(peers: &Peers, tree: &Tree, loaded: bool) -> Self {
-        let accepted = tree.ready().chain(tree.gathering());
+    pub fn new(peers: &Peers, tree: &Tree, starved: &Set<ProposalId>, loaded: bool) -> Self {
+        let accepted =
+            tree.ready().chain(tree.gathering().filter(|node| !starved.contains(&node.proposal.id())));
         let proposed = accepted.flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
         let factor = if loaded { LOADED_FACTOR } else { 1 };
         Self { round_trip: peers.round_trip().max(ROUND_TRIP_MIN), factor, proposed }
     }
 
+    /// In a network that is not saturated.
     fn allowance(&self, held: &Held, slack: Duration) -> Duration {
         let round_trips = if self.proposed.contains(&held.batch.id()) { 6 } else { 2 };
-        (self.round_trip * round_trips + slack) * self.factor
+        self.round_trip * round_trips + slack
     }
 
     fn is_late(&self, now: Time, held: &Held) -> bool {
-        now - held.arrived > self.allowance(held, ms(60))
+        now - held.arrived > self.allowance(held, ms(60)) * self.factor
     }
 }
 
@@ -107,8 +115,10 @@ impl Watchdog {
             stray_counts: vec![0; committee.size()],
             senders: vec![Sender::default(); committee.size()],
             wary_until: Time(0),
+            lately_quarantined: Vec::new(),
             leader: None,
             takeovers: 0,
+            excused: Time(0),
             remote: Patience::new(REMOTE_PATIENCE_FIRST, 4),
             dawdling: Patience::new(DAWDLING_PATIENCE_FIRST, 2),
         }
@@ -186,7 +196,8 @@ impl Watchdog {
         asks
     }
 
-    /// Whether some batch that a quorum holds has waited too long under this leader.
+    /// Whether some batch that a quorum holds has waited too long under this leader. No excuse lasts longer
+    /// than saturation would allow.
     pub fn is_neglected(&self, now: Time, pool: &Pool, deadlines: impl FnOnce() -> Deadlines) -> bool {
         let Some((_, leading_since)) = self.leader else { return false };
         let deadlines = std::cell::LazyCell::new(deadlines);
@@ -194,7 +205,8 @@ impl Watchdog {
             let since = held.claimed_since.filter(|_| held.claimers.contains(self.me));
             since.is_some_and(|since| {
                 let in_charge = leading_since + deadlines.round_trip * self.takeovers;
-                now - since.max(in_charge) > deadlines.allowance(held, ms(150))
+                let (since, allowance) = (since.max(in_charge), deadlines.allowance(held, ms(150)));
+                now - since.max(self.excused) > allowance || now - since > allowance * LOADED_FACTOR
             })
         };
         self.committee.validators().any(|source| pool.queue(source).any(is_neglected))
@@ -210,7 +222,16 @@ impl Watchdog {
         self.committee.validators().filter(has_late).count() > self.committee.liars_max()
     }
 
-    pub fn committed(&mut self) {
+    /// Starts the leader's time again, since a backlog outlasts the saturation that shows it.
+    pub fn excuse(&mut self, now: Time) {
+        self.excused = now;
+    }
+
+    /// A new leader may have no room until its first commit clears away its predecessors' proposals.
+    pub fn committed(&mut self, now: Time) {
+        if self.takeovers > 1 {
+            self.excuse(now);
+        }
         self.takeovers = self.takeovers.min(1);
     }
 
@@ -252,6 +273,11 @@ impl Watchdog {
         self.committee.validators().filter(|source| now < self.senders[source.index()].named_until).collect()
     }
 
+    pub fn has_withheld(&self, now: Time, source: ValidatorId) -> bool {
+        self.lately_quarantined.contains(&source)
+            && now - self.senders[source.index()].quarantined_until < LATELY
+    }
+
     pub fn may_propose(&self, source: ValidatorId, held: &Held) -> bool {
         !self.is_quarantined(source, held) || held.claimed_since.is_some()
     }
@@ -277,6 +303,9 @@ impl Watchdog {
             self.committee.validators().filter(|v| names[v.index()] > liars_max).collect();
         named.sort_by_key(|source| std::cmp::Reverse(names[source.index()]));
         named.truncate(liars_max);
+        self.lately_quarantined.retain(|source| !named.contains(source));
+        self.lately_quarantined.splice(..0, named.iter().copied());
+        self.lately_quarantined.truncate(liars_max);
         named.extend(self.committee.validators().filter(|source| {
             let is_unclaimed =
                 |held: &Held| !self.may_propose(*source, held) && now - held.arrived > UNCLAIMED_AGE;

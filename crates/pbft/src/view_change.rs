@@ -45,17 +45,18 @@ impl Replica {
     }
 
     /// The next view with a good leader. The longer that fails, the less picky it gets, until every
-    /// validator has its turn.
+    /// validator has its turn. Any liar can claim to be central, so that counts only while views certify.
     fn preferred_view(&self, host: &dyn Host) -> Round {
         let size = self.committee.size() as u32;
         let good_enough = match self.poor_views {
-            failed if failed < CENTRAL_ATTEMPTS => Standing::Central,
+            failed if failed < CENTRAL_ATTEMPTS && self.anchor.round >= self.view => Standing::Central,
             failed if failed < CENTRAL_ATTEMPTS + size => Standing::Live,
             _ => Standing::Unfit,
         };
         let rank = |leader| {
             let standing = host.standing(leader).max(good_enough);
-            (standing == Standing::Unfit, standing != Standing::Unfit && self.is_absent(leader), standing)
+            let is_fit = standing != Standing::Unfit;
+            (!is_fit, is_fit && self.is_absent(leader), is_fit && host.has_withheld(leader), standing)
         };
         (1..size)
             .map(|ahead| Round(self.view.0 + u64::from(ahead)))

@@ -175,6 +175,10 @@ pub trait Host {
 
     fn standing(&self, validator: ValidatorId) -> Standing;
 
+    /// Whether `validator` was lately quarantined for withholding batches. A lying leader can bring that on an
+    /// honest validator, so it may only break ties. It is never true of more validators than can lie.
+    fn has_withheld(&self, validator: ValidatorId) -> bool;
+
     /// The measured round trip within which a quorum answers this validator, queueing included.
     fn round_trip(&self) -> Duration;
 }

@@ -36,6 +36,9 @@ struct Args {
     seconds: u64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// In each payment after the warm-up, of which there are 200 a second.
+    #[arg(long, default_value_t = 1)]
+    transfers: usize,
     /// The help gives the victims among 49; among fewer they keep their share.
     #[arg(long, default_value_t = 49)]
     validators: usize,
@@ -69,6 +72,8 @@ enum Fault {
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Victims {
     Leader,
+    /// The leader, and 15 that the seed picks.
+    Drawn,
     /// The first 16.
     Row,
     /// Every third, 16 in all.
@@ -95,11 +100,12 @@ fn main() {
     impose_wan(&mut cluster);
     let everyone = cluster.everyone();
     cluster.expect_voting(&everyone, WARM_UP);
-    load(&mut cluster, &everyone, WARM_UP);
+    load(&mut cluster, &everyone, 1, WARM_UP);
 
     let most = cluster.genesis.committee().liars_max();
     let victims: Vec<_> = match args.victims {
         Victims::Leader => cluster.leader().into_iter().collect(),
+        Victims::Drawn => draw_with_leader(&mut cluster, most),
         Victims::Row => (0..most).collect(),
         Victims::Third => (0..3 * most).step_by(3).collect(),
         Victims::Stride => (0..most).map(|turn| turn * HOTSTUFF_STRIDE % args.validators).collect(),
@@ -108,12 +114,12 @@ fn main() {
     victims.iter().for_each(|victim| afflict(&mut cluster, *victim, &victims, args.fault));
     let rest = cluster.others(&victims);
     let before = cluster.status(rest[0]).expect("it is running").counters;
-    load(&mut cluster, &rest, Duration::from_secs(args.after));
+    load(&mut cluster, &rest, args.transfers, Duration::from_secs(args.after));
     if first_protocol != protocol {
         let order = cluster.switch_order(protocol, SWITCH_NOTICE_BLOCKS);
         cluster.submit(rest[0], &order);
     }
-    let (mut waits, gap) = load(&mut cluster, &rest, Duration::from_secs(args.seconds));
+    let (mut waits, gap) = load(&mut cluster, &rest, args.transfers, Duration::from_secs(args.seconds));
     assert_eq!(cluster.epoch().config.protocol, protocol, "the switch needs more --seconds");
     waits.sort();
     let percentile = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_millis();
@@ -133,11 +139,20 @@ fn main() {
     }
 }
 
+fn draw_with_leader(cluster: &mut Cluster, count: usize) -> Vec<MachineId> {
+    let mut drawn: Vec<_> = cluster.leader().into_iter().collect();
+    while drawn.len() < count {
+        let rest = cluster.others(&drawn);
+        drawn.push(cluster.dice.pick(&rest));
+    }
+    drawn
+}
+
 fn bring_back(cluster: &mut Cluster, victims: &[MachineId]) -> Duration {
     let (began, rest) = (cluster.now(), cluster.others(victims));
     victims.iter().for_each(|&victim| cluster.restart(victim));
     while !victims.iter().all(|&victim| cluster.is_voting(victim)) {
-        load(cluster, &rest, PAYMENT_GAP);
+        load(cluster, &rest, 1, PAYMENT_GAP);
     }
     cluster.now() - began
 }
@@ -186,7 +201,12 @@ fn afflict(cluster: &mut Cluster, victim: MachineId, victims: &[MachineId], faul
 /// Pays at an even rate for `span`. Returns the wait of each payment, and the longest gap between two
 /// commits. A payment that is still open counts with its wait so far. Liars are paid too, so that they have
 /// batches to withhold, but those waits do not count: they end when the client turns elsewhere.
-fn load(cluster: &mut Cluster, payers: &[MachineId], span: Duration) -> (Vec<Duration>, Duration) {
+fn load(
+    cluster: &mut Cluster,
+    payers: &[MachineId],
+    transfers: usize,
+    span: Duration,
+) -> (Vec<Duration>, Duration) {
     let mut open: Vec<(Time, MachineId, Submission)> = Vec::new();
     let (mut waits, mut gap) = (Vec::new(), Duration::ZERO);
     let (end, mut next_payment, mut last_commit) = (cluster.now() + span, cluster.now(), cluster.now());
@@ -194,7 +214,7 @@ fn load(cluster: &mut Cluster, payers: &[MachineId], span: Duration) -> (Vec<Dur
     let mut newest = cluster.newest().height;
     while cluster.now() < end {
         if cluster.now() >= next_payment {
-            let (payer, payment) = (cluster.dice.pick(payers), cluster.payment(1));
+            let (payer, payment) = (cluster.dice.pick(payers), cluster.payment(transfers));
             cluster.submit(payer, &payment);
             open.push((cluster.now(), payer, payment));
             if !liars.is_empty() && cluster.dice.below(payers.len()) < liars.len() {

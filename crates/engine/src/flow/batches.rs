@@ -5,6 +5,7 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::Set;
 use crate::pool::Arrival;
 
 const RESEND_FIRST: Duration = ms(1000);
@@ -166,16 +167,20 @@ impl Core {
         }
     }
 
+    pub(super) fn batch_patience(&self) -> Duration {
+        WITHHELD_SLACK + self.peers.round_trip()
+    }
+
     /// Names the senders that a proposal has long been waiting for. One that waits for ever never commits.
     pub(super) fn watch_senders(&mut self) {
-        let patience = WITHHELD_SLACK + self.peers.round_trip();
+        let patience = self.batch_patience();
         let stuck =
             self.epoch.tree.gathering().filter(|node| !node.is_final() && self.now - node.since > patience);
         let missing =
             stuck.flat_map(|node| &node.proposal.batches).filter(|batch| self.pool.get(batch.id).is_none());
         let sources: ValidatorSet =
             missing.map(|batch| batch.source).filter(|&v| self.peers.is_peer(v)).collect();
-        if !sources.is_empty() && !self.is_loaded() {
+        if !sources.is_empty() && !self.is_loaded(&Set::default()) {
             sources.iter().for_each(|source| self.name_withholder(source));
         }
     }

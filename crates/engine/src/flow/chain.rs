@@ -261,7 +261,7 @@ impl Core {
         self.forget_settled_seals();
         self.postpone_vote_repeat();
         self.catch_up.committed(self.now, false);
-        self.watchdog.committed();
+        self.watchdog.committed(self.now);
     }
 
     fn start_epoch(&mut self, handoff: &Handoff) {

@@ -139,6 +139,10 @@ impl Host for Core {
         }
     }
 
+    fn has_withheld(&self, validator: ValidatorId) -> bool {
+        self.watchdog.has_withheld(self.now, validator)
+    }
+
     fn round_trip(&self) -> Duration {
         self.peers.round_trip()
     }

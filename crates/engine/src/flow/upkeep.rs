@@ -5,6 +5,7 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::Set;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::fetcher::{Fetching, take_request};
 use crate::peers::HEARTBEAT_INTERVAL;
@@ -17,6 +18,8 @@ const SWEEP: Duration = ms(250);
 const START_GRACE: Duration = ms(1000);
 const LOADED_BACKLOG_BYTES: usize = 512 << 10;
 const LOADED_DISK_WAIT: Duration = ms(100);
+/// A proposal counts against its leader once it has starved this many times as long as a batch may take to come.
+const STARVED_FACTOR: u32 = 3;
 
 impl Core {
     /// Timers that can give the module something to do.
@@ -90,14 +93,25 @@ impl Core {
         others.into_iter().flatten().fold(tick.min(heartbeat).min(sweep), Time::min)
     }
 
-    pub(super) fn is_loaded(&self) -> bool {
-        self.epoch.tree.pinned_bytes() > PIPELINE_BYTES_MAX / 4
+    /// The proposals that have waited for `patience` for a batch, while nothing came and nothing committed.
+    fn starved(&self, patience: Duration) -> Set<ProposalId> {
+        if self.now - self.last_commit <= patience {
+            return Set::default();
+        }
+        self.epoch.tree.starved(&self.pool, self.last_commit + (self.now - self.last_commit - patience))
+    }
+
+    /// Starved proposals take room, but are no work.
+    pub(super) fn is_loaded(&self, starved: &Set<ProposalId>) -> bool {
+        let tree = &self.epoch.tree;
+        tree.pinned_bytes() - tree.pinned_bytes_of(starved) > PIPELINE_BYTES_MAX / 4
             || self.checker.backlog_bytes() > LOADED_BACKLOG_BYTES
             || self.outbox.disk_wait(self.now) > LOADED_DISK_WAIT
     }
 
     fn deadlines(&self) -> Deadlines {
-        Deadlines::new(&self.peers, &self.epoch.tree, self.is_loaded())
+        let starved = self.starved(self.batch_patience());
+        Deadlines::new(&self.peers, &self.epoch.tree, &starved, self.is_loaded(&starved))
     }
 
     fn send_heartbeats(&mut self) {
@@ -168,18 +182,25 @@ impl Core {
     }
 
     fn watch_leader(&mut self) {
+        let loaded = self.is_loaded(&self.starved(self.batch_patience()));
+        if loaded {
+            self.watchdog.excuse(self.now);
+        }
         let Some(leader) = self.leader else { return };
         if leader == self.me() {
             return self.fetch_strays();
         }
         let now = self.now;
-        let calm = !self.is_loaded() && self.peers.voters(now) >= self.epochs.current().quorum();
+        let calm = !loaded && self.peers.voters(now) >= self.epochs.current().quorum();
         let misplaced = self.watchdog.remote.runs_out(now, calm && self.peers.is_remote(leader));
         let can_tell = calm && !self.is_behind() && !self.peers.is_congested();
         let late = can_tell && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
         let dawdling = self.watchdog.dawdling.runs_out(now, late);
-        let neglectful =
-            !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, || self.deadlines());
+        let deadlines = || {
+            let starved = self.starved(self.batch_patience() * STARVED_FACTOR);
+            Deadlines::new(&self.peers, &self.epoch.tree, &starved, loaded)
+        };
+        let neglectful = !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, deadlines);
         if neglectful {
             self.peers.distrust(now, leader);
         }

@@ -70,6 +70,16 @@ fn a_validator_that_missed_a_view_change_joins_on_a_certificate() {
 }
 
 #[test]
+fn a_claim_to_be_central_counts_for_nothing_after_a_view_that_certified_nothing() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.world.standings[2] = Standing::Live;
+    network.lose(|packet| packet.is_proposal() && packet.from == 1);
+    network.suspect(0, 0..4);
+    network.run(3000);
+    assert_eq!(network.proposers().pop(), Some(2));
+}
+
+#[test]
 fn every_validator_gets_a_turn_when_the_good_ones_fail() {
     let mut network = Network::new(PROTOCOL, 4);
     network.world.standings[3] = Standing::Unfit;

@@ -174,6 +174,10 @@ impl Host for World {
         !self.stale.contains(&proposal.id())
     }
 
+    fn has_withheld(&self, _: ValidatorId) -> bool {
+        false
+    }
+
     fn standing(&self, validator: ValidatorId) -> Standing {
         self.standings[validator.index()]
     }

@@ -1,5 +1,7 @@
 //! Liars that want to lead, or to keep an honest validator from leading.
 
+use std::time::Duration;
+
 use switchyard_engine::wire::Message;
 use switchyard_sim::liars::Starved;
 
@@ -119,6 +121,60 @@ fn a_validator_that_never_votes_is_not_chosen_to_lead() {
         cluster.kill(leader);
         cluster.run_for(millis(300));
         assert_eq!(cluster.leader(), Some(heirs[3].index()));
+    });
+}
+
+/// How long the leader lasts from now, while everybody pays.
+fn remaining_term(cluster: &mut Cluster) -> Duration {
+    let (leader, began) = (cluster.leader(), cluster.now());
+    while cluster.leader() == leader {
+        assert!(cluster.now() - began < SOON, "the leader stays\n{cluster}");
+        cluster.everyone().into_iter().for_each(|machine| drop(cluster.pay(machine)));
+        cluster.run_until(millis(20), |cluster| cluster.leader() != leader);
+    }
+    cluster.now() - began
+}
+
+fn lose_proposals(cluster: &mut Cluster, from: MachineId) {
+    cluster.impose(Rule::one_way(&[from], &cluster.everyone(), Effect::Lose).only(&[Topic::Proposal]));
+}
+
+#[test]
+fn a_leader_whose_proposals_cannot_be_completed_goes_as_soon_as_one_that_proposes_nothing() {
+    let mut idle_term = Duration::ZERO;
+    evenly_spaced(7, |cluster| {
+        lose_proposals(cluster, cluster.leader().unwrap());
+        idle_term = remaining_term(cluster);
+    });
+    evenly_spaced(7, |cluster| {
+        let leader = cluster.leader().unwrap();
+        cluster.corrupt(leader, liars::withholder(Starved::Followers, ValidatorSet::default()));
+        let term = remaining_term(cluster);
+        assert!(term <= idle_term, "{term:?} against {idle_term:?}");
+    });
+}
+
+#[test]
+fn withholders_do_not_succeed_one_another() {
+    evenly_spaced(10, |cluster| {
+        cluster.run_for(seconds(2));
+        let heirs = cluster.epoch().succession();
+        let row: ValidatorSet = heirs[..3].iter().copied().collect();
+        row.iter().for_each(|liar| cluster.corrupt(liar.index(), liars::withholder(Starved::Followers, row)));
+        remaining_term(cluster);
+        assert_eq!(cluster.leader(), Some(heirs[3].index()));
+    });
+}
+
+#[test]
+fn a_new_leader_is_not_blamed_for_its_backlog_when_saturation_ends() {
+    evenly_spaced(7, |cluster| {
+        lose_proposals(cluster, cluster.leader().unwrap());
+        remaining_term(cluster);
+        let heir = cluster.leader();
+        cluster.everyone().into_iter().for_each(|machine| cluster.hang_disk(machine, millis(600)));
+        keep_paying(cluster, 2);
+        assert_eq!(cluster.leader(), heir);
     });
 }
 
