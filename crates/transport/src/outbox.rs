@@ -7,6 +7,11 @@ use bytes::Bytes;
 
 use crate::wan::Path;
 
+/// This many writes may come sooner than the spacing allows.
+const WRITES_AHEAD: u32 = 2;
+/// More than this fills packets, and waiting would save none.
+const SPACED_BYTES_MAX: usize = 16 << 10;
+
 struct Waiting {
     frame: Bytes,
     due: Instant,
@@ -19,11 +24,16 @@ pub(crate) struct Outbox {
     waiting: VecDeque<Waiting>,
     bytes: usize,
     path: Path,
+    /// The round trip over TCP's window, which counts packets however small. Quicker writes would use the
+    /// window up in a burst, and the next frames would wait for most of a round trip.
+    pub spacing: Duration,
+    /// When the writes so far are paid for at that spacing.
+    spaced_until: Option<Instant>,
 }
 
 impl Outbox {
     pub fn new(path: Path) -> Self {
-        Self { waiting: VecDeque::new(), bytes: 0, path }
+        Self { waiting: VecDeque::new(), bytes: 0, path, spacing: Duration::ZERO, spaced_until: None }
     }
 
     /// The memory that `frame` takes while it waits.
@@ -52,7 +62,13 @@ impl Outbox {
             }
             deadline = deadline.min(passable.max(waiting.due + waiting.patience));
         }
-        Some(deadline)
+        let spaced = self.spaced_until.filter(|_| self.bytes <= SPACED_BYTES_MAX);
+        Some(spaced.map_or(deadline, |until| deadline.max(until - self.spacing * WRITES_AHEAD)))
+    }
+
+    pub fn count_write(&mut self, now: Instant) {
+        let from = self.spaced_until.map_or(now, |until| until.clamp(now, now + self.spacing * WRITES_AHEAD));
+        self.spaced_until = Some(from + self.spacing);
     }
 
     pub fn is_pressing(&self, by: Instant) -> bool {
@@ -96,6 +112,20 @@ mod tests {
     fn a_frame_takes_half_the_round_trip_plus_jitter() {
         assert!(delays("", 3).iter().all(|&delay| delay == 40));
         assert!(delays("jitter_ms = 20", 3).iter().all(|delay| (40..=50).contains(delay)));
+    }
+
+    #[test]
+    fn small_writes_are_spread_over_the_window_and_large_ones_are_not() {
+        let (mut outbox, now) = (Outbox::new(Path::default()), Instant::now());
+        outbox.spacing = Duration::from_millis(9);
+        outbox.push(now, Bytes::new(), Duration::ZERO);
+        for _ in 0..=WRITES_AHEAD {
+            assert!(outbox.is_pressing(now));
+            outbox.count_write(now);
+        }
+        assert_eq!(outbox.deadline(), Some(now + outbox.spacing));
+        outbox.push(now, vec![0; SPACED_BYTES_MAX].into(), Duration::ZERO);
+        assert!(outbox.is_pressing(now));
     }
 
     #[test]

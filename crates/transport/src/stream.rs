@@ -154,6 +154,7 @@ impl Stream {
                 scratch.extend_from_slice(&(frame.len() as u32).to_le_bytes());
                 scratch.extend_from_slice(&frame);
             }
+            self.outbox.count_write(now);
             if self.stalls.passes(now, scratch) {
                 self.encrypt(scratch)?;
             }
