@@ -38,3 +38,27 @@ is no such margin. Timing the two alternately on a quiet machine is the next thi
   over 60 s. The stage metrics showed one slow machine of a busy member with an `intake` of 13 ms, where its neighbours
   had 2. Since d50f3ad a validator slows its batches only as far as the leader has slowed its proposals, and queueing
   counts from 3 ms, eightfold. The next three whole runs gave 221, 220 and 262 ms, so that was not the only cause.
+
+## Timed again on a quiet machine
+
+All 49 on one machine with scheduling priority, seed 5, one 12 s run a cell, back to back, with [waiting votes](sharing-packets.md).
+
+| Pace | p50 / p99, ms | Proposals a second |
+|---|---|---|
+| Following, from 8 ms (e709ce0) | 205 / 243 | 74 |
+| Fixed, 12 ms | 204 / 233 | 80 |
+| Fixed, 16 ms | 198 / 222 | 63 |
+| Fixed, 20 ms | 198 / 225 | 51 |
+| **Following, from 14 ms** (d3cd072) | 198 / 221 | 71 |
+| The same, reacting from 1.5 ms of queueing | 201 / 226 | 67 |
+| Following from 10 ms, reacting from 0.7 ms | 201 / 227 | 61 |
+
+So the fixed pace was better than the first choice. A pace that follows queueing settles where there is some, and every hop
+pays for it. It now starts slow enough to need none, and follows only as a defence. Beside builds, a fixed 8 ms gave 1,102 ms
+where following gave 412.
+
+With 49 validators on 11 four-core machines, following from 8 ms gave 692 to 866 ms and a fixed 29 ms gave 413. There a few
+machines were saturated, which the median over peers does not see. That is still so.
+
+**What misled.** Without priority, the same builds gave 239 to 246 ms on an otherwise idle machine, with cores left unused. With it
+they gave 220 to 225. Linux's automatic scheduling groups are the only difference known.
