@@ -36,7 +36,7 @@ or liars who send timetables but no votes, a needed vote may wait 16 ms in each 
 - The longest wait first grew with the pace, to 64 ms. With 49 validators on 11 saturated machines, proposal to certificate
   then took 144 ms against 112 without waiting: under queueing, "late" votes are needed after all. It is now fixed at 16.
 - At the old pace, waiting votes gave nothing on one machine (243 ms either way). The pace rose to use the freed cores.
-- `bench_run`'s machine lacks AVX-512 IFMA and was saturated at 5,000/s. Alternating runs gave 1,171, 569 and 402 ms before and
+- Another 32-core machine, which ran nothing else, lacks AVX-512 IFMA and was saturated at 5,000/s. Alternating runs gave 1,171, 569 and 402 ms before and
   612, 388 and 368 after. The machine itself was speeding up, so that shows no more than that nothing got worse.
 
 ## The slow seconds
