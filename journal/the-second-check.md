@@ -130,7 +130,14 @@ In the ten minutes of `long/flood`, all 11,998,959 transfers got receipts. A val
 These were run by an author, on c6528c1, each on a 4-core machine; the checker did not see their records. 37 were kept.
 **`small/pruning` (seed 4113722787) failed** `progress`: 17 transfers waited up to 5.8 s. Since e939d10 the client gives its
 oldest submissions the retries first, a cause that was inferred and not traced. The same seed was then kept, with a longest
-wait of 2.2 s.
+wait of 2.2 s. On the final code, 6b323c8, all 38 were kept with new seeds.
+
+On that code, one of seven separate machines was also destroyed under 5,000 transfers/s and replaced by an empty one. Its
+peers exposed it, and it voted again 2.0 s after its start. Every promise was kept, with 849,705 receipts. Power cuts,
+partitions and wrong clocks on separate machines were [last tried](the-last-check.md) before release 0.1.0.
+
+**The simulator** stalled on 8 of 60,000 seeds at 6de857e: seven from a fault in the new choice of near peers, and one from an old
+sample of a wrong clock. Both were mended, and those seeds pass.
 
 ## A rolling upgrade
 
