@@ -137,7 +137,8 @@ peers exposed it, and it voted again 2.0 s after its start. Every promise was ke
 partitions and wrong clocks on separate machines were [last tried](the-last-check.md) before release 0.1.0.
 
 **The simulator** stalled on 8 of 60,000 seeds at 6de857e: seven from a fault in the new choice of near peers, and one from an old
-sample of a wrong clock. Both were mended, and those seeds pass.
+sample of a wrong clock. Both were mended, and those seeds pass. On the final code, a run from seed 200,000 had passed 35,000
+with no failure when its time ran out.
 
 ## A rolling upgrade
 
