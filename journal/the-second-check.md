@@ -125,6 +125,25 @@ In the ten minutes of `long/flood`, all 11,998,959 transfers got receipts. A val
 368 MB resident, and its later peak was 1.05 times its earlier one. The consensus thread made 1,076 allocations a block, of
 3,238 in the process, and its longest pause was 45 ms.
 
+## Once more on the final code
+
+A second checker ran these once each on 6b323c8. All were kept.
+
+| `full/` drill | Seed | Steady p99, ms | Longest gap, ms |
+|---|---|---|---|
+| `crashes` | 113616309 | 469 | 441 |
+| `disks` | 4087811897 | | 251 |
+| `switches` | 418293438 | | 138 |
+| `switches-16-down` | 3194303723 | 402 | 375 |
+| `switches-with-kills` | 1176851900 | | 511 |
+| `hotstuff-leader` | 2609282156 | | 206 |
+| `raft-leader` | 2083471202 | | 434 |
+| `mix` | 25979220 | 459 | 621 |
+| `raft-silence` | 957802540 | 747 | 805 |
+| `hotstuff-silence` | 3503798773 | 745 | 693 |
+
+That leaves overload, the flood and HotStuff's single kinds of liar, which ran at 49 validators only on earlier commits.
+
 ## The small drills
 
 These were run by an author, on c6528c1, each on a 4-core machine; the checker did not see their records. 37 were kept.
