@@ -14,6 +14,7 @@ pub mod processes;
 mod replay;
 pub mod schedule;
 pub mod signer;
+pub mod spans;
 pub mod summary;
 pub mod survey;
 pub mod tally;

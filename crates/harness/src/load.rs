@@ -60,6 +60,11 @@ impl Verdict {
 }
 
 impl Answer {
+    /// None without a receipt.
+    pub fn wait(&self) -> Option<Duration> {
+        self.result.is_ok().then(|| self.ended.saturating_sub(self.due))
+    }
+
     pub fn verdict(&self) -> Verdict {
         match &self.result {
             Ok(_) => Verdict::Receipt,

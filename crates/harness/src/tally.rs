@@ -97,7 +97,7 @@ impl Tally {
                 self.record_failure(Verdict::Refused, transfers, &"too many were outstanding to send more")
             }
         }
-        let wait = answer.result.is_ok().then(|| answer.ended.saturating_sub(answer.due));
+        let wait = answer.wait();
         if self.run.window.contains(&answer.due) {
             self.waits.entry(answer.member).or_default().record(wait, transfers);
             self.send_delays.record(Some(answer.sent.saturating_sub(answer.due)), 1);

@@ -34,7 +34,11 @@ impl Waits {
     }
 
     pub fn count(&self) -> u64 {
-        self.answered.values().sum::<u64>() + self.endless
+        self.answered() + self.endless
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.answered.values().sum()
     }
 
     /// The shortest wait that at least `quantile` of all waits do not exceed; zero if there are none.

@@ -33,6 +33,17 @@ fn every_transfer_settles_although_the_leader_is_killed() {
 }
 
 #[test]
+fn spans_hold_every_transfer_of_the_measured_time() {
+    let net = Net::start(1 << 40);
+    let result =
+        net.folder.run("bench --rate 300 --seconds 2 --warm-up 0 --spans spans.csv --span-seconds 1").done();
+    let spans = net.folder.read("spans.csv");
+    let receipts: Vec<u64> =
+        spans.lines().skip(1).map(|row| row.split(',').nth(2).unwrap().parse().unwrap()).collect();
+    assert_eq!((receipts.len(), receipts.iter().sum()), (2, number(&result["sent"])));
+}
+
+#[test]
 fn the_results_of_two_machines_merge() {
     let net = Net::start(1 << 40);
     let start_at = switchyard_client::now().0 / 1000 + 5000;

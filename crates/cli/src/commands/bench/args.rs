@@ -33,6 +33,11 @@ pub struct Args {
     /// Replay blocks during the run instead of after it, for a network that prunes them
     #[arg(long)]
     pub replay_live: bool,
+    /// Keep the receipts and the waits of each --span-seconds in this file, as the run goes on
+    #[arg(long, value_name = "CSV", conflicts_with = "trace")]
+    pub spans: Option<PathBuf>,
+    #[arg(long, value_name = "SECONDS", default_value_t = 300, value_parser = value_parser!(u64).range(1..))]
+    pub span_seconds: u64,
     /// Threads that send transfers and check receipts [default: to suit the rate]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,

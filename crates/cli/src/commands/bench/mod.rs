@@ -1,7 +1,7 @@
 mod args;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,6 +9,7 @@ use switchyard_client::{Client, Error, Network, Options, now};
 use switchyard_harness::bench::{Bench, Plan, Progress, Sent};
 use switchyard_harness::extras::Extras;
 use switchyard_harness::load::{Answer, Routing};
+use switchyard_harness::spans::Spans;
 use switchyard_harness::summary::{Summary, write_tails, write_timeline};
 use switchyard_harness::tally::Tally;
 use switchyard_harness::trace::{self, Trace};
@@ -35,14 +36,16 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     let network = Network::load(&net.net)?;
     let (plan, trace, threads) = plan(&args, &network)?;
     // A path that cannot be written must not cost a whole run.
-    for path in args.files.paths().chain(&args.trace.outcomes).chain(&args.trace.balances) {
+    for path in args.files.paths().chain(&args.spans).chain(&args.trace.outcomes).chain(&args.trace.balances)
+    {
         std::fs::write(path, "").map_err(|error| Failure::file(path, error))?;
     }
     let tally = super::block_on_threads(args.threads.map_or(threads, usize::from), async {
         let client = Client::new(network, Options { only: net.validator, timeout: net.timeout })?;
-        match trace {
-            Some(trace) => replay_trace(&client, plan, trace, &args).await,
-            None => check(measure(&client, plan, |_| {}).await?, &args.files).await,
+        match (trace, &args.spans) {
+            (Some(trace), _) => replay_trace(&client, plan, trace, &args).await,
+            (None, Some(path)) => measure_in_spans(&client, plan, path, &args).await,
+            (None, None) => check(measure(&client, plan, |_| {}).await?, &args.files).await,
         }
     })?;
     Ok(report(&tally))
@@ -91,6 +94,28 @@ async fn measure(
     let sent = bench.send(observe).await;
     progress.abort();
     Ok(sent)
+}
+
+async fn measure_in_spans(client: &Client, plan: Plan, path: &Path, args: &Args) -> Result<Tally, Failure> {
+    let spans = Arc::new(Mutex::new(Spans::new(plan.warm_up, args.span_seconds)));
+    let (recorded, path) = (spans.clone(), path.to_owned());
+    let (running, ended) = mpsc::channel::<()>();
+    // A slow disk must not delay the load, nor a failed write end it.
+    let writer = std::thread::spawn(move || {
+        loop {
+            let over = ended.recv_timeout(PROGRESS_INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout);
+            let copy = spans.lock().clone();
+            let written = copy.write(&path);
+            if over {
+                return written;
+            }
+        }
+    });
+    let sent = measure(client, plan, move |answer| recorded.lock().record(answer)).await?;
+    drop(running);
+    let tally = check(sent, &args.files).await?;
+    writer.join().expect("writing does not panic")?;
+    Ok(tally)
 }
 
 /// The results are written first too, so that a check that is slow or is interrupted loses none.
