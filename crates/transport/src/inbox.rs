@@ -133,18 +133,21 @@ mod tests {
     const FRAME_BYTES_MAX: usize = 40;
 
     /// Feeds `stream` in order, `step` bytes at a time. Before each step comes one of the `early` pieces.
+    /// The inbox may shrink only while those last, so that it is tried both ways.
     fn feed(stream: &[u8], step: usize, early: &[(u64, &[u8])]) -> Result<Vec<Vec<u8>>, LinkError> {
         let (mut inbox, mut frames, mut fed) = (Inbox::new(FRAME_BYTES_MAX), Vec::new(), 0);
         let mut early = early.iter();
         while fed < stream.len() {
-            early.next().map(|(offset, bytes)| inbox.insert(*offset, bytes));
+            let copied = early.next().map(|(offset, bytes)| inbox.insert(*offset, bytes));
             fed += inbox.insert(fed as u64, &stream[fed..stream.len().min(fed + step)]);
             assert!(inbox.allocated_bytes() <= LENGTH_BYTES + FRAME_BYTES_MAX);
             assert!(inbox.islands.len() <= ISLANDS_MAX);
             while let Some(frame) = inbox.pop()? {
                 frames.push(frame.to_vec());
             }
-            inbox.shrink_if_empty();
+            if copied.is_some() {
+                inbox.shrink_if_empty();
+            }
         }
         Ok(frames)
     }
@@ -170,6 +173,12 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn frames_survive_any_split(frames in vec(vec(any::<u8>(), 0..=FRAME_BYTES_MAX), 0..20), step in 1..99usize) {
+            let stream: Vec<u8> = frames.iter().flat_map(switchyard_types::encode).collect();
+            prop_assert_eq!(feed(&stream, step, &[]).unwrap(), frames);
+        }
+
         #[test]
         fn frames_survive_any_split_and_any_early_copies(
             frames in vec(vec(any::<u8>(), 0..=FRAME_BYTES_MAX), 0..20),

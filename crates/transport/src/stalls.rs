@@ -78,7 +78,7 @@ mod tests {
         let wan = Wan::parse("regions = ['a']\nround_trip_ms = [[80]]\nloss_percent = 10").unwrap();
         let mut stalls = Stalls::new(wan.path(ValidatorId(0), ValidatorId(1)));
         let (start, mut delays) = (Instant::now(), Vec::new());
-        for ms in 0..500 * gap_ms {
+        for ms in 0..500 * gap_ms + 280 {
             let (now, write) = (start + Duration::from_millis(ms), ms.to_le_bytes().to_vec());
             let passed = (ms % gap_ms == 0 && stalls.passes(now, &write)).then_some(write);
             for write in passed.into_iter().chain(std::iter::from_fn(|| stalls.pop_due(now))) {
@@ -87,6 +87,7 @@ mod tests {
                 delays.push(ms - sent);
             }
         }
+        assert!(delays.len() >= 500, "every write arrives");
         delays.into_iter().max().unwrap()
     }
 
