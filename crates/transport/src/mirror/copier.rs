@@ -18,6 +18,8 @@ const BYTES_PER_S_MAX: usize = 1 << 20;
 const BURST: Duration = Duration::from_millis(250);
 /// A longer write is left to TCP, which paces it.
 const WRITE_BYTES_MAX: usize = 32 << 10;
+/// What is kept counts against the peer's share of the buffers, and must leave room for the largest frame.
+const IDLE_BYTES_MAX: usize = 8 << 10;
 
 pub(crate) struct Copier {
     lane: Lane,
@@ -67,6 +69,7 @@ impl Copier {
             send(Datagram::Bytes { lane: self.lane, offset, bytes });
         }
         self.kept.drain(..earlier);
+        self.kept.shrink_to(IDLE_BYTES_MAX);
         self.count(now, write);
     }
 
@@ -103,6 +106,16 @@ mod tests {
         assert_eq!(mirrored(&mut copier, start, 10_000), 1_000);
         assert_eq!(mirrored(&mut copier, start + Duration::from_secs(10), 100_000), 3);
         assert!(mirrored(&mut copier, start + Duration::from_secs(20), 100) > 950);
+    }
+
+    #[test]
+    fn long_writes_take_up_a_peers_share_only_until_the_next() {
+        let now = Instant::now();
+        let mut copier = Copier::new(now, Lane::Bulk, Committee::new(199));
+        for bytes in [WRITE_BYTES_MAX - 1, WRITE_BYTES_MAX, WRITE_BYTES_MAX, 4] {
+            copier.copy(now, &vec![0; bytes], 1_400, |_| {});
+            assert!(copier.kept_bytes() <= bytes.max(IDLE_BYTES_MAX));
+        }
     }
 
     proptest! {
