@@ -74,7 +74,11 @@ impl Turn {
     }
 
     fn is_overdue(&self, now: Time) -> bool {
-        self.is_asked && now - self.began > PATIENCE + time_for(self.bytes, BYTES_PER_SECOND_MIN)
+        self.is_asked && now - self.began > PATIENCE + self.earned()
+    }
+
+    fn earned(&self) -> Duration {
+        time_for(self.bytes, BYTES_PER_SECOND_MIN)
     }
 }
 
@@ -189,7 +193,7 @@ impl Mender {
     }
 
     fn fail(&mut self, now: Time, job: Job) -> Result<(), StoreError> {
-        self.sources.shun(now, job.turn.peer);
+        self.sources.shun(now, job.turn.peer, job.turn.earned().min(now - job.turn.began));
         self.pass_turn(now, job)
     }
 

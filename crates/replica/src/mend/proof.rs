@@ -7,8 +7,9 @@ use switchyard_engine::budget::PINNED_BYTES_MAX;
 use switchyard_store::{Point, Reach, StoreError};
 use switchyard_types::*;
 
-/// Holds the batches that a validator has room for, and a whole window of steps.
-const COMMIT_BYTES_MAX: usize = 4 * PINNED_BYTES_MAX;
+/// Holds the batches that a validator has room for, their executions, and a whole window of steps. This much
+/// can go to disk before a certificate shows it to be false.
+const COMMIT_BYTES_MAX: usize = 5 * PINNED_BYTES_MAX;
 /// What even an empty step counts for.
 const STEP_BYTES_MIN: usize = 4 << 10;
 
@@ -50,7 +51,7 @@ impl Proof {
     pub fn take_step(&mut self, network: &NetworkId, step: &Step) -> Result<(), Flaw> {
         let Step { proposal, batches, execution } = step;
         let (id, sequence) = (proposal.id(), self.point.sequence.next());
-        self.bytes += proposal.batch_bytes() + STEP_BYTES_MIN;
+        self.bytes += borsh::object_length(step).map_err(|_| Flaw::TooLong)? + STEP_BYTES_MIN;
         if self.bytes > COMMIT_BYTES_MAX {
             return Err(Flaw::TooLong);
         }

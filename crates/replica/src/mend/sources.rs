@@ -34,9 +34,12 @@ impl Sources {
         Some(self.last)
     }
 
-    pub fn shun(&mut self, now: Time, peer: ValidatorId) {
+    /// `wasted` is how long it kept its turn by sending what it never proved. Each peer is owed as long, so
+    /// liars together get no more than their share of the time.
+    pub fn shun(&mut self, now: Time, peer: ValidatorId, wasted: Duration) {
+        let owed = wasted * self.sources.len() as u32;
         let source = &mut self.sources[peer.index()];
-        source.shunned_until = now + SHUN_MIN * (1 << source.failures);
+        source.shunned_until = now + owed.max(SHUN_MIN * (1 << source.failures));
         source.failures = SHUN_DOUBLINGS_MAX.min(source.failures + 1);
     }
 

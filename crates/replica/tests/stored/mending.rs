@@ -219,6 +219,62 @@ fn nothing_false_is_kept_and_one_honest_peer_is_enough() {
     }
 }
 
+/// The next page of a chain that never comes to a certificate: one empty proposal, with 500 empty blocks.
+fn invented_page(frame: &[u8], last: &mut Option<(ProposalId, Header)>) -> Vec<u8> {
+    let (_, ask): (u8, (Point, u32)) =
+        BorshDeserialize::deserialize(&mut &reply((&PLAIN, TRUTH), frame)[..]).unwrap();
+    let first = &CHAIN.commits[0].steps[0];
+    let blank = Header { height: Height(0), entries: 0, transfers: 0, ..CHAIN.tip.header.clone() };
+    let (parent, mut header) =
+        last.take().filter(|_| ask.0.sequence > Sequence(0)).unwrap_or((Digest::ZERO, blank));
+    let sequence = ask.0.sequence.next();
+    let content =
+        ProposalContent { parent, sequence, batches: Vec::new(), ..ProposalContent::clone(&first.proposal) };
+    let (proposal, entries_root) = (Proposal::new(content), MerkleTree::new(Vec::new()).root());
+    let next = |_| {
+        header = Header {
+            height: header.height.next(),
+            parent: header.hash(),
+            sequence,
+            entries_root,
+            ..header.clone()
+        };
+        header.clone()
+    };
+    let (headers, fates, outcomes) = ((0..500).map(next).collect(), Vec::new(), Vec::new());
+    let execution =
+        Execution { proposal: proposal.id(), headers, fates, outcomes, ..Execution::clone(&first.execution) };
+    *last = Some((proposal.id(), header));
+    let step = Step { proposal, batches: Vec::new(), execution: Arc::new(execution) };
+    encode(&(REPLY_HISTORY, ask, encode(&Passage { step, end: None }), true))
+}
+
+#[test]
+fn a_liar_that_invents_blocks_fills_only_so_much_disk_and_then_waits_as_long_for_each_peer() {
+    let machine = jumper(0, SETTINGS);
+    let (mut process, liar, mut last, mut bytes) = (machine.start().unwrap(), ValidatorId(1), None, 0);
+    let mut times = Vec::new();
+    // The others lack the history. The liar's second turn ends the test.
+    while times.windows(2).all(|pair: &[Time]| pair[1] - pair[0] < Duration::from_secs(70)) {
+        process.do_chores().unwrap();
+        for (peer, frame) in process.replica.chores.take_frames() {
+            let page = if peer == liar {
+                invented_page(&frame, &mut last)
+            } else {
+                reply((&PLAIN, LIES[0]), &frame)
+            };
+            if peer == liar {
+                times.push(process.now);
+                bytes += page.len();
+            }
+            process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes: page }).unwrap();
+        }
+        assert!(bytes < 81 << 20, "it has taken {bytes} bytes on a liar's word");
+    }
+    let [first, .., last, again] = times[..] else { unreachable!() };
+    assert!(bytes > 64 << 20 && again - last >= (last - first) * 3);
+}
+
 #[test]
 fn a_crash_while_mending_loses_nothing_and_the_mending_goes_on() {
     let original = jumper(60, SETTINGS);
