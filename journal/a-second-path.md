@@ -66,6 +66,26 @@ things to try. When loss begins, latency settles after about 5 s.
 Loss is read by `sock_diag`, since the `TCP_INFO` socket option needs unsafe code, and probes would cost a clean network
 packets. That works only on Linux. Elsewhere a validator accepts copies but sends none.
 
+## Judging all links together
+
+One link's counts are too few to show less than about 4% loss, so behind a shared bottleneck the mirrors settled where
+they just overfilled it, and each link tried again on its own. Now a validator also compares the loss on all its links
+with what it was before it mirrored, and a rise rests them all.
+
+Six validators at 4,000 transfers/s for 36 s, through the tun device as above, need 53 Mbit/s by TCP and 167 with mirrors.
+Each cell is one run, p50 / p99 in ms, the first seconds included:
+
+| | No bottleneck | 75 Mbit/s with a 20 ms queue |
+|---|---|---|
+| UDP blocked | | 229 / 370 |
+| Each link on its own (0.2.0) | 174 / 278 | 247 / 659 |
+| All together too (chosen) | 174 / 280 | 232 / 517 |
+
+That halves the harm and does not end it, since only trying shows whether there is room. A rise in loss from another
+cause costs 30 s without mirrors. Two earlier trials with ten validators overloaded the tun program, so that neither
+build kept its mirrors on. They gave a p99 of 923 and 756 before and 860 and 520 after with a bottleneck, and 563 and 445
+before and 829 and 621 after without one.
+
 ## On separate machines
 
 Fourteen validators on a machine each, an 80 ms round trip, 1% loss, 60,000-byte packets, 20,000 transfers/s for 10 s. The

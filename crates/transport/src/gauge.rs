@@ -41,6 +41,28 @@ impl Add for Reading {
     }
 }
 
+/// What was sent between two readings.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Packets {
+    pub sent: f32,
+    pub lost: f32,
+}
+
+impl Packets {
+    /// The losses beyond `share_max`, on top of half of the `earlier` ones.
+    pub fn excess(self, earlier: f32, share_max: f32) -> f32 {
+        (earlier / 2.0 + self.lost - self.sent * share_max).max(0.0)
+    }
+}
+
+impl Add for Packets {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { sent: self.sent + other.sent, lost: self.lost + other.lost }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Gauge {
     last: Reading,
@@ -52,15 +74,17 @@ pub(crate) struct Gauge {
 }
 
 impl Gauge {
-    pub fn record(&mut self, reading: Reading) {
+    pub fn record(&mut self, reading: Reading) -> Packets {
         let change = |new: u32, old: u32| new.wrapping_sub(old).cast_signed() as f32;
         let (sent, lost) = (change(reading.sent, self.last.sent), change(reading.lost, self.last.lost));
         self.last = reading;
         self.score = (self.score * SCORE_FADE + lost.clamp(-1.0, 1.0)).max(0.0);
         self.lossy = self.score >= if self.lossy { SCORE_CLEAN } else { SCORE_LOSSY };
-        self.excess = (self.excess / 2.0 + lost - sent * LOST_SHARE_MAX).max(0.0);
+        let packets = Packets { sent, lost };
+        self.excess = packets.excess(self.excess, LOST_SHARE_MAX);
         let queued = reading.queueing > QUEUEING_MAX && sent >= TIMED_PACKETS_MIN;
         self.congested = queued || self.excess > LOST_BY_CHANCE;
+        packets
     }
 
     pub fn is_lossy(&self) -> bool {

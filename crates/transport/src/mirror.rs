@@ -7,6 +7,7 @@
 mod copier;
 mod datagram;
 mod gaps;
+mod headroom;
 mod ramp;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ pub(crate) use self::copier::Copier;
 pub(crate) use self::datagram::Datagram;
 use self::datagram::{DATAGRAM_BYTES_MAX, OVERHEAD_BYTES, Opener, Sealer};
 use self::gaps::Gaps;
+pub(crate) use self::headroom::Headroom;
 use self::ramp::Ramp;
 use crate::stream::Stream;
 use crate::wan::Path;

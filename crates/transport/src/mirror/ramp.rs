@@ -11,29 +11,47 @@ const REST_MAX: u32 = 1_200;
 /// After mirroring for this long without congestion, the next rest is short again.
 const FORGIVEN: u32 = 240;
 
-pub(super) struct Ramp {
-    step: u32,
+/// A pause after congestion, four times as long after each relapse.
+pub(super) struct Rest {
+    length_min: u32,
+    length: u32,
     /// Since the last sign of congestion.
     calm: u32,
-    rest: u32,
+}
+
+impl Rest {
+    pub fn new(length_min: u32) -> Self {
+        Self { length_min, length: 0, calm: 0 }
+    }
+
+    /// Whether it is over. A `relapse` is congestion that came while mirroring.
+    pub fn advance(&mut self, congested: bool, relapse: bool) -> bool {
+        if relapse {
+            self.length = (4 * self.length).clamp(self.length_min, REST_MAX);
+        } else if self.calm >= self.length + FORGIVEN {
+            self.length = 0;
+        }
+        self.calm = if congested { 0 } else { self.calm.saturating_add(1) };
+        self.calm > self.length
+    }
+}
+
+pub(super) struct Ramp {
+    step: u32,
+    rest: Rest,
     /// Since it could have started.
     ready: u32,
 }
 
 impl Ramp {
     pub fn new(from: ValidatorId, to: ValidatorId) -> Self {
-        Self { step: (u32::from(from.0) + u32::from(to.0)) % STEPS, calm: 0, rest: 0, ready: 0 }
+        Self { step: (u32::from(from.0) + u32::from(to.0)) % STEPS, rest: Rest::new(REST_MIN), ready: 0 }
     }
 
     /// Whether to mirror until the next reading.
     pub fn advance(&mut self, wanted: bool, congested: bool) -> bool {
-        if congested && self.ready > self.step {
-            self.rest = (4 * self.rest).clamp(REST_MIN, REST_MAX);
-        } else if self.calm >= self.rest + FORGIVEN {
-            self.rest = 0;
-        }
-        self.calm = if congested { 0 } else { self.calm.saturating_add(1) };
-        self.ready = if wanted && self.calm > self.rest { self.ready.saturating_add(1) } else { 0 };
+        let rested = self.rest.advance(congested, congested && self.ready > self.step);
+        self.ready = if wanted && rested { self.ready.saturating_add(1) } else { 0 };
         self.ready > self.step
     }
 }

@@ -8,8 +8,8 @@ use switchyard_types::ValidatorId;
 
 use super::{Links, OpenLink};
 use crate::congestion::Control;
-use crate::gauge::{READING_INTERVAL, Reading};
-use crate::mirror::{End, Mirror};
+use crate::gauge::{Packets, READING_INTERVAL, Reading};
+use crate::mirror::{End, Headroom, Mirror};
 use crate::stream::Stream;
 use crate::tcp_info::TcpInfo;
 use crate::wan::Path;
@@ -29,6 +29,7 @@ pub(super) struct LossWatch {
     last_reading: Instant,
     /// At that reading.
     bytes_received: u64,
+    headroom: Headroom,
 }
 
 impl LossWatch {
@@ -43,6 +44,7 @@ impl LossWatch {
             kernel: kernel.ok(),
             last_reading: now,
             bytes_received: 0,
+            headroom: Headroom::new(),
         })
     }
 
@@ -61,10 +63,10 @@ impl LossWatch {
         let received = links.counters.bytes_received - self.bytes_received;
         let busy = received as f64 > RECEIVED_BYTES_PER_S_MAX * elapsed.as_secs_f64();
         (self.last_reading, self.bytes_received) = (now, links.counters.bytes_received);
-        let (mut open, mut lossy) = (0, 0);
+        let (mut open, mut lossy, mut packets) = (0, 0, Packets::default());
         for link in links.open.iter_mut().flatten() {
             if let Ok(reading) = self.read(&mut link.lanes, link.control) {
-                link.gauge.record(reading);
+                packets = packets + link.gauge.record(reading);
             }
             open += 1;
             lossy += usize::from(link.gauge.is_lossy());
@@ -72,11 +74,12 @@ impl LossWatch {
         // Loss on most links is loss near this validator, which the quieter ones have yet to show.
         let everywhere = 2 * lossy > open;
         let counters = &mut links.counters;
+        let has_room = self.headroom.advance(packets, counters.links_mirrored > 0) && !busy;
         (counters.links_lossy, counters.links_mirrored) = (0, 0);
         for link in links.open.iter_mut().flatten() {
             let lossy = everywhere || link.gauge.is_lossy();
             link.set_control(if lossy { Control::Bbr } else { Control::Cubic });
-            let mirrored = link.want_mirror(now, lossy && !busy);
+            let mirrored = link.want_mirror(now, lossy && has_room);
             counters.links_lossy += u32::from(lossy);
             counters.links_mirrored += u32::from(mirrored);
         }
@@ -148,8 +151,14 @@ mod tests {
                 peers.push(peer);
             }
             let me = End { validator: ValidatorId(3), port: 0 };
-            let watch =
-                LossWatch { me, ports: Vec::new(), kernel: None, last_reading: now, bytes_received: 0 };
+            let watch = LossWatch {
+                me,
+                ports: Vec::new(),
+                kernel: None,
+                last_reading: now,
+                bytes_received: 0,
+                headroom: Headroom::new(),
+            };
             let links = Links { open, ..Links::new(Committee::new(4)) };
             Self { watch, links, peers }
         }
@@ -186,6 +195,18 @@ mod tests {
         let gauge = &mut watched.links.open[0].as_mut().unwrap().gauge;
         gauge.record(Reading { lost: (-50i32).cast_unsigned(), ..Reading::default() });
         assert_eq!(watched.inspect(), (1, 0));
+    }
+
+    #[test]
+    fn a_rise_in_loss_too_slight_for_any_one_link_stops_all_mirrors() {
+        let mut watched = Watched::new(3);
+        assert_eq!(watched.inspect(), (3, 3));
+        for link in watched.links.open.iter_mut().flatten() {
+            let [sent, lost] = [-400, -14].map(i32::cast_unsigned);
+            link.gauge.record(Reading { sent, lost, ..Reading::default() });
+        }
+        assert_eq!(watched.inspect(), (3, 0));
+        assert!(watched.links.open.iter().flatten().all(|link| !link.gauge.is_congested()));
     }
 
     #[test]
