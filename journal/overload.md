@@ -20,3 +20,23 @@ the cores with the validators, so it sends more slowly than it is asked to.
 the reference load of 20,000/s. The client's backlog therefore never drained, and it gave up on transfers well after the
 flood had ended. We put that down to the machine, and changed nothing for it. It does show that recovery takes as long as
 the spare capacity needs to clear what waits.
+
+## Offering tenfold without priority
+
+At 800,000 asked, an independent run sent only 490,000 a second against 79,000 committed. The flood encoded, judged and
+recorded as it went, on the eight threads that also carry the reference load, among hundreds of the validators' threads.
+
+Now its messages are encoded beforehand, it has a thread for each core, and replies are only timed as they come. They are
+judged once the overload's end is on record, so that the time for which waits are excused does not grow. A drill that
+offers less than ten times what is committed is incomplete.
+
+| Run, with no priority | Offered; committed, a second | `busy`; unanswered | Verdict |
+|---|---|---|---|
+| `full/overload`, 1,200,000 asked | 1,196,215; 35,851 | 4,403,898; 0 | Kept |
+| `small/pbft-overload`, 400,000 asked, beside other work | 251,586; 44,078 | 1,292,829; 0 | **Incomplete** |
+
+Four validators on one core take in no more than that, and flow control holds back the rest. So the small drills keep
+their load and demand a ratio of 2, where they demanded none.
+
+**Cost.** Refusing takes the validators' cores, so the harder flood halves what they commit on one machine. It is still 15
+times the 79,000. Signing and encoding take about 25 s of the ids' 60; the drill gives up at 52.

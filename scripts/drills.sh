@@ -26,7 +26,7 @@ list() {
         echo "small/$protocol-disks $small --faults wipe,restore,restore-with-mark,flip,full-disk,kill-all-and-wipe"
         echo "small/$protocol-silence --protocol $protocol --validators 10 --faults silent-every-third,silent-in-a-row"
         echo "small/$protocol-mix $small --faults mix --mix-seconds 40"
-        echo "small/$protocol-overload --protocol $protocol --cpus 0 --faults overload"
+        echo "small/$protocol-overload --protocol $protocol --cpus 0 --faults overload --overload-ratio-min 2"
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
     echo "small/pruning --rate 20000 --prune-after-seconds 5 --faults mix,wipe --mix-seconds 130 --compare-last 200"
@@ -45,7 +45,7 @@ list() {
     echo "full/switches-with-kills $full --faults switches-with-kills"
     echo "full/hotstuff-silence $full --protocol hotstuff --faults silent-every-third,silent-in-a-row --p99-max-ms 1000"
     echo "full/raft-silence $full --protocol raft --faults silent-in-a-row --p99-max-ms 1000"
-    echo "full/overload $full --faults overload --overload-rate 800000"
+    echo "full/overload $full --faults overload --overload-rate 1200000"
     echo "full/mix $full --faults mix"
     for protocol in pbft hotstuff; do
         local bounds="--protocol $protocol --seconds 20 --p99-max-ms 1000"

@@ -87,7 +87,7 @@ pub fn drill(
     (faults, tuning): (&[Fault], Tuning),
     record: &Path,
 ) -> Result<()> {
-    let (network, runtime) = (write_network(folder, layout)?, runtime()?);
+    let (network, runtime) = (write_network(folder, layout)?, runtime(CLIENT_THREADS_MAX)?);
     let setup = Setup {
         genesis_json: serde_json::to_string(&network.genesis)?,
         liars: launch.liars.iter().map(|(liar, _)| *liar).collect(),
@@ -113,7 +113,7 @@ pub fn drill(
 
 /// Records against a running test network, whose faults are somebody else's work.
 pub fn attend(net: &Path, liars: Vec<ValidatorId>, load: &Load, record: &Path) -> Result<()> {
-    let (network, runtime) = (Network::load(net)?, runtime()?);
+    let (network, runtime) = (Network::load(net)?, runtime(CLIENT_THREADS_MAX)?);
     let genesis_json = serde_json::to_string(&network.genesis)?;
     let setup = Setup { genesis_json, liars, faults_known: false, pruning: true };
     let scene = open_scene(&runtime, network, &setup, load, record)?;
@@ -141,8 +141,8 @@ fn write_network(folder: &Path, layout: &Layout) -> Result<Network> {
     Ok(spec.write(folder)?)
 }
 
-fn runtime() -> Result<Runtime> {
-    let threads = switchyard_harness::cores().min(CLIENT_THREADS_MAX);
+pub(crate) fn runtime(threads_max: usize) -> Result<Runtime> {
+    let threads = switchyard_harness::cores().min(threads_max);
     Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
 }
 

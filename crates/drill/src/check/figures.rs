@@ -52,6 +52,8 @@ pub struct Overload {
     pub offered_per_s: u64,
     /// While it was offered.
     pub committed_per_s: u64,
+    /// The first divided by the second.
+    pub ratio: f64,
     pub busy: usize,
     pub unanswered: usize,
 }
@@ -204,8 +206,10 @@ fn overload(case: &Case) -> Option<Overload> {
         };
         committed += case.record.writes.iter().filter(is_receipt).count();
     }
+    let offered = flood().count() as f64;
     (seconds > 0.0).then(|| Overload {
-        offered_per_s: (flood().count() as f64 / seconds) as u64,
+        offered_per_s: (offered / seconds) as u64,
+        ratio: offered / committed.max(1) as f64,
         committed_per_s: (committed as f64 / seconds) as u64,
         busy: flood()
             .filter(|write| matches!(&write.answer, Answer::Refused(cause) if cause == "busy"))
@@ -256,8 +260,8 @@ impl fmt::Display for Figures {
             (self.buffered_bytes_max as f64 / 1e6, self.resident_bytes_max as f64 / 1e6);
         write!(f, "memory       at most {buffered:.1} MB buffered and {resident:.0} MB resident")?;
         self.resident_growth.iter().try_for_each(|growth| write!(f, "; growth x{growth:.2}"))?;
-        self.overload.iter().try_for_each(|Overload { offered_per_s, committed_per_s, busy, unanswered }| {
-            write!(f, "\noverload     {offered_per_s}/s offered, {committed_per_s}/s committed; {busy} busy, {unanswered} unanswered")
+        self.overload.iter().try_for_each(|Overload { offered_per_s, committed_per_s, ratio, busy, unanswered }| {
+            write!(f, "\noverload     {offered_per_s}/s offered, {committed_per_s}/s committed (x{ratio:.1}); {busy} busy, {unanswered} unanswered")
         })
     }
 }

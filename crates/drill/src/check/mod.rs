@@ -79,6 +79,9 @@ pub struct Limits {
     /// What a validator may hold beside its buffer cap
     #[arg(long, default_value_t = Self::default().resident_max_mb, value_name = "MB")]
     pub resident_max_mb: u64,
+    /// An overload is incomplete unless it offers this many times what is committed meanwhile
+    #[arg(long, default_value_t = Self::default().overload_ratio_min, value_name = "TIMES")]
+    pub overload_ratio_min: u32,
 }
 
 impl Default for Limits {
@@ -89,6 +92,7 @@ impl Default for Limits {
             p99_max_ms: None,
             view_changes_max: None,
             resident_max_mb: 450,
+            overload_ratio_min: 10,
         }
     }
 }

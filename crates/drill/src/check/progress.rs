@@ -54,6 +54,13 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
             format!("an overload must be answered `busy`: {overload:?}")
         });
     }
+    if !case.timeline.overloads.is_empty() {
+        let ratio = figures.overload.as_ref().map_or(0.0, |overload| overload.ratio);
+        let least = case.limits.overload_ratio_min;
+        findings.require(Promise::Complete, ratio >= least.into(), || {
+            format!("the flood offered {ratio:.2} times what was committed, and not {least}")
+        });
+    }
     case.timeline.stalls.iter().for_each(|stall| check_stall(case, *stall, findings));
 }
 

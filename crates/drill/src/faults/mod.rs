@@ -8,7 +8,7 @@ mod switches;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 pub use launch::{Launch, Liars};
 pub(crate) use stage::Stage;
 use switchyard_types::*;
@@ -160,10 +160,14 @@ impl Stage {
     }
 
     fn overload(&mut self, rate: f64) -> Result<()> {
+        let unsigned = self.scene.recorder.now();
         let flood = Flood::sign(&self.scene, rate, OVERLOAD);
         let began = self.scene.recorder.now();
-        self.runtime.block_on(flood.send(&self.scene))?;
+        // Ids that have expired would be no load.
+        ensure!(began - unsigned + 2 * OVERLOAD < limits::ID_LATE_MAX, "signing the flood took too long");
+        let exchanges = flood.send(&self.scene)?;
         self.note(began, &[], IncidentKind::Overload);
+        exchanges.into_iter().for_each(|exchange| exchange.record(&self.scene));
         self.wait(OVERLOAD_AFTERMATH)
     }
 }

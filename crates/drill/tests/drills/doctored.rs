@@ -242,6 +242,29 @@ fn too_much_memory() {
 }
 
 #[test]
+fn an_overload_that_is_short_of_tenfold_or_was_never_sent() {
+    let span = TRUE_RECORD.end.unwrap().load;
+    let overload = Incident { span, validators: Vec::new(), kind: IncidentKind::Overload };
+    breaks(Promise::Complete, "offered 0.00 times", |record| record.incidents.push(overload.clone()));
+    let flood = |record: &mut Record, times: usize| {
+        let last = Time(span.ended.0 - 1);
+        let (route, answer) = (Route::Flood(ValidatorId(0)), Answer::Refused("busy".into()));
+        let busy =
+            Write { route, answer, span: Span { began: last, ended: last }, ..acknowledged(record).clone() };
+        let is_receipt = |write: &&Write| {
+            matches!(write.answer, Answer::Receipt(_)) && (span.began..last).contains(&write.span.ended)
+        };
+        let committed = record.writes.iter().filter(is_receipt).count();
+        record.writes.extend(vec![busy; times * committed]);
+        record.incidents.push(overload.clone());
+    };
+    breaks(Promise::Complete, "offered 9.00 times", |record| flood(record, 9));
+    let mut enough = TRUE_RECORD.clone();
+    flood(&mut enough, 10);
+    assert!(!report(&enough).broken().contains(&Promise::Complete));
+}
+
+#[test]
 fn a_process_that_dies_or_a_drill_that_is_cut_short() {
     breaks(Promise::Survival, "panicked", |record| {
         let kind = IncidentKind::Exited { status: -6, last_line: "panicked".into() };
