@@ -12,7 +12,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-lies=(equivocate silent mute censor slow usurp withhold-from-followers withhold-from-leader forge
+lies=(equivocate silent mute shy censor slow usurp withhold-from-followers withhold-from-leader forge
     flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients)
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute

@@ -11,6 +11,8 @@ pub enum Kind {
     Silent,
     /// Sends heartbeats, but never proposes or votes
     Mute,
+    /// Does everything but propose
+    Shy,
     /// Leaves one honest member's batches out of its proposals
     Censor,
     /// Sends each proposal just before it would be given up on
@@ -53,6 +55,7 @@ impl Kind {
             Self::Equivocate => Box::<Equivocate>::default(),
             Self::Silent => Box::new(Silent),
             Self::Mute => Box::new(Mute),
+            Self::Shy => Box::new(Shy),
             Self::Censor => Box::new(Censor),
             Self::Slow => Box::new(Slow),
             Self::Usurp => Box::new(Usurp),
