@@ -28,7 +28,7 @@ const CLOCK_SAMPLE_LIFETIME: Duration = ms(1000);
 #[derive(Clone, Default)]
 pub struct Peer {
     pub linked_since: Option<Time>,
-    heard: Option<Time>,
+    pub heard: Option<Time>,
     pub voting: bool,
     pub position: Position,
     /// Since when this validator has not once reached the position in its previous heartbeat.
@@ -286,8 +286,10 @@ impl Peers {
         self.committee.validators().filter(|&v| self.is_voter(now, v)).count()
     }
 
+    /// One that has never echoed a heartbeat may hear nothing.
     fn is_fit(&self, now: Time, validator: ValidatorId) -> bool {
-        self.is_voter(now, validator) && now >= self[validator].distrusted_until
+        let peer = &self[validator];
+        self.is_voter(now, validator) && peer.round_trip.is_some() && now >= peer.distrusted_until
     }
 
     /// Whether it is known to be clearly further from a quorum than an honest validator is.

@@ -35,6 +35,12 @@ impl Votes {
         })
     }
 
+    /// How many have voted for something other than the favourite.
+    fn dissenters(&self) -> usize {
+        let favourite = self.candidates.iter().map(|candidate| candidate.signatures.len()).max();
+        self.voters.len() - favourite.unwrap_or_default()
+    }
+
     fn remove(&mut self, signer: ValidatorId) {
         self.voters.remove(signer);
         self.candidates.retain_mut(|candidate| {
@@ -59,6 +65,8 @@ impl Votes {
 pub enum Counted {
     Nothing,
     Quorum(Verified<Quorum>),
+    /// No statement can get a quorum in the slot, whoever else votes.
+    Split,
     /// These signers' votes had bad signatures, and are gone.
     Forged(Vec<ValidatorId>),
 }
@@ -102,8 +110,10 @@ impl Tally {
         let votes = self.slots.entry((slot.sequence, slot)).or_default();
         let decided = votes.decided;
         let candidate = votes.insert(vote);
-        if decided || candidate.signatures.len() < epoch.signers_needed(&vote.statement) {
-            return Counted::Nothing;
+        let needed = epoch.signers_needed(&vote.statement);
+        if decided || candidate.signatures.len() < needed {
+            let is_split = !decided && votes.dissenters() > self.by_signer.len() - needed;
+            return if is_split { Counted::Split } else { Counted::Nothing };
         }
         candidate.signatures.sort_unstable_by_key(|(voter, _)| *voter);
         let quorum = Quorum { statement: vote.statement, signatures: candidate.signatures.clone() };

@@ -152,6 +152,11 @@ impl Tree {
         self.unready.iter().map(|(_, id)| &self.nodes[id]).filter(|node| node.stage == Stage::Pinned)
     }
 
+    /// Those that are ready, or are being gathered and are not `starved`.
+    pub fn under_way(&self, starved: &Set<ProposalId>) -> impl Iterator<Item = &Node> {
+        self.ready().chain(self.gathering().filter(|node| !starved.contains(&node.proposal.id())))
+    }
+
     /// Those on their proposer's word alone that are next in line, lack a batch and have gained none since
     /// `cutoff`, with their descendants.
     pub fn starved(&self, pool: &Pool, cutoff: Time) -> Set<ProposalId> {

@@ -36,6 +36,10 @@ const UNCLAIMED_AGE: Duration = ms(1000);
 const LARGE_BATCH_BYTES: u32 = 64 << 10;
 /// A new leader gets a round trip to take over, and one more for each before it that committed nothing.
 const TAKEOVER_ROUND_TRIPS_MAX: u32 = 8;
+/// How long after the last commit a leader with nothing under way may take to propose, beside its round trips.
+const STALL_SLACK: Duration = ms(60);
+/// How long claims to be central count for nothing, once a leader has shown that liars are about.
+const BETRAYAL_MEMORY: Duration = ms(60_000);
 const REMOTE_PATIENCE_FIRST: Duration = ms(3000);
 const DAWDLING_PATIENCE_FIRST: Duration = ms(1000);
 /// A leader that lasts this long shows that the network can keep up, so dawdling is again the leader's fault.
@@ -74,6 +78,7 @@ pub struct Watchdog {
     takeovers: u32,
     /// Waits before then are the fault of saturation, or of an earlier leader.
     excused: Time,
+    betrayed_until: Time,
     pub remote: Patience,
     pub dawdling: Patience,
 }
@@ -88,9 +93,8 @@ pub struct Deadlines {
 
 impl Deadlines {
     pub fn new(peers: &Peers, tree: &Tree, starved: &Set<ProposalId>, loaded: bool) -> Self {
-        let accepted =
-            tree.ready().chain(tree.gathering().filter(|node| !starved.contains(&node.proposal.id())));
-        let proposed = accepted.flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
+        let proposed =
+            tree.under_way(starved).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
         let factor = if loaded { LOADED_FACTOR } else { 1 };
         Self { round_trip: peers.round_trip().max(ROUND_TRIP_MIN), factor, proposed }
     }
@@ -119,6 +123,7 @@ impl Watchdog {
             leader: None,
             takeovers: 0,
             excused: Time(0),
+            betrayed_until: Time(0),
             remote: Patience::new(REMOTE_PATIENCE_FIRST, 4),
             dawdling: Patience::new(DAWDLING_PATIENCE_FIRST, 2),
         }
@@ -222,6 +227,25 @@ impl Watchdog {
         self.committee.validators().filter(has_late).count() > self.committee.liars_max()
     }
 
+    /// Whether the leader has had the time to follow up the last commit, and was `heard` in the second half of
+    /// it. One that has gone silent may only have paused, and gets longer.
+    pub fn is_proposal_due(&self, now: Time, last_commit: Time, heard: Time, round_trip: Duration) -> bool {
+        let Some((_, leading_since)) = self.leader else { return false };
+        let since = last_commit.max(leading_since).max(self.excused);
+        let allowance = STALL_SLACK + round_trip.max(ROUND_TRIP_MIN) * self.takeovers;
+        now - since > allowance && heard - since > allowance / 2
+    }
+
+    /// For a leader that was in touch, and lied or would not lead.
+    pub fn note_betrayal(&mut self, now: Time) {
+        self.betrayed_until = now + BETRAYAL_MEMORY;
+    }
+
+    /// Any liar can claim to be central, so a search for a central leader would find liar after liar.
+    pub fn is_betrayed(&self, now: Time) -> bool {
+        now < self.betrayed_until
+    }
+
     /// Starts the leader's time again, since a backlog outlasts the saturation that shows it.
     pub fn excuse(&mut self, now: Time) {
         self.excused = now;
@@ -273,9 +297,13 @@ impl Watchdog {
         self.committee.validators().filter(|source| now < self.senders[source.index()].named_until).collect()
     }
 
+    /// A stalling leader goes before its accomplices can be quarantined, so this validator's own word then counts.
     pub fn has_withheld(&self, now: Time, source: ValidatorId) -> bool {
-        self.lately_quarantined.contains(&source)
-            && now - self.senders[source.index()].quarantined_until < LATELY
+        let is_recent = |sender: &ValidatorId| now - self.senders[sender.index()].quarantined_until < LATELY;
+        let quarantined: ValidatorSet = self.lately_quarantined.iter().copied().filter(is_recent).collect();
+        let named = self.withholders(now);
+        let named = named.iter().filter(|sender| self.is_betrayed(now) && !quarantined.contains(*sender));
+        quarantined.iter().chain(named).take(self.committee.liars_max()).any(|sender| sender == source)
     }
 
     pub fn may_propose(&self, source: ValidatorId, held: &Held) -> bool {

@@ -15,6 +15,8 @@ const PROMPT_SLACK: Duration = Duration::from_millis(40);
 /// Doubts shorten or skip only so many rounds after a quorum. Every later leader gets its whole time, so that
 /// wrong or differing opinions cannot keep the chain from growing.
 const HASTY_ROUNDS: u64 = 2;
+/// The same for the rounds that follow a failed one, and whose leaders have sent nothing.
+const WARY_ROUNDS: u64 = 6;
 
 #[derive(Default)]
 pub struct Doubts {
@@ -73,7 +75,18 @@ impl Replica {
         }
     }
 
-    /// Gives up on a doubted leader that has not earned a vote in time, and doubts one that has sent nothing.
+    /// Whether the last round failed although there were validators to spare. Liars that look healthy may then
+    /// lead in a row, and one validator's haste cannot sink a round.
+    fn is_wary(&self) -> bool {
+        let (last, parent) = (Round(self.round.0 - 1), self.highest().round);
+        let present = self.committee.validators().filter(|peer| self.timeouts.has_left(*peer, last));
+        last > parent
+            && self.round.0 <= parent.0 + WARY_ROUNDS
+            && present.count() > self.committee.quorum(FaultModel::Byzantine)
+    }
+
+    /// Gives up on a doubted leader that has not earned a vote in time. One that has sent nothing is doubted
+    /// from now on, and is given up on too by a wary validator.
     pub fn judge_leader(&mut self, now: Time, host: &mut dyn Host) {
         if !matches!(self.current.promptness, Promptness::DueBy(due) if due <= now) {
             return;
@@ -85,6 +98,9 @@ impl Replica {
             self.give_up(host);
         } else if !self.is_offered() {
             self.doubts.late.insert(leader);
+            if self.is_wary() {
+                self.give_up(host);
+            }
         }
         if self.doubts.late.len() > rota::seats(self.committee) {
             self.doubts.late = ValidatorSet::default();

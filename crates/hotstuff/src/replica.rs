@@ -168,7 +168,8 @@ impl Module for Replica {
                 self.on_timer(now, host);
             }
             Event::Suspect(leader) if Some(leader) == self.current.leader => self.on_suspicion(host),
-            Event::Suspect(_) | Event::Ready(_) | Event::Work => {}
+            Event::Split(round) if round == self.round => self.give_up(host),
+            Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
         self.follow_timeouts(host);
         self.current.leader = self.rota_after(self.highest().id, host).map(|rota| rota.leader(self.round));

@@ -42,6 +42,8 @@ pub struct Replica {
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
+    /// When to see whether the new view's leader has taken part in the change.
+    pub roll_call_at: Option<Time>,
     /// Present while something waits for a certificate.
     pub wait: Option<Wait>,
     resumed: bool,
@@ -77,6 +79,7 @@ impl Replica {
             poor_views: 0,
             failures: 0,
             quiet_until: start.now,
+            roll_call_at: None,
             wait: None,
             resumed: false,
         };
@@ -125,6 +128,7 @@ impl Replica {
         if !std::mem::replace(&mut self.resumed, true) {
             self.resume(now, host);
         }
+        self.call_roll(now, host);
         let Some(wait) = &mut self.wait else { return };
         if now < wait.resend_at {
             return;
@@ -178,7 +182,8 @@ impl Module for Replica {
             Event::Certified(anchor) => self.on_certified(now, Place::of_anchor(&anchor)),
             Event::Timer => self.on_timer(now, host),
             Event::Suspect(leader) if leader == self.leader() => self.complain(now, host),
-            Event::Suspect(_) | Event::Ready(_) | Event::Work => {}
+            Event::Split(view) if view == self.view => self.complain(now, host),
+            Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
         self.prepare(host);
         self.propose(host);
@@ -187,7 +192,8 @@ impl Module for Replica {
     }
 
     fn status(&self) -> Status {
-        Status { leader: Some(self.leader()), round: self.view, timer: self.wait.map(|wait| wait.resend_at) }
+        let timer = self.wait.map(|wait| wait.resend_at).into_iter().chain(self.roll_call_at).min();
+        Status { leader: Some(self.leader()), round: self.view, timer }
     }
 
     fn checkpoint(&self) -> Note {

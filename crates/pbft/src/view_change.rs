@@ -12,6 +12,8 @@ use crate::rules;
 const SHORT_VIEW: Duration = Duration::from_secs(5);
 /// After this many poor views in a row, the central validators may all be liars.
 const CENTRAL_ATTEMPTS: u32 = 3;
+/// How long a new leader's own complaint may take to come, beside a round trip.
+const ROLL_CALL_SLACK: Duration = Duration::from_millis(20);
 
 /// A claim with its proof.
 #[derive(Clone)]
@@ -69,6 +71,13 @@ impl Replica {
         self.anchor.round < self.view && !self.complaints.has_asked(validator, self.view)
     }
 
+    /// An honest validator joins the complaints that make it leader, so one that has not is not waited for.
+    pub fn call_roll(&mut self, now: Time, host: &mut dyn Host) {
+        if self.roll_call_at.take_if(|due| *due <= now).is_some() && self.is_absent(self.leader()) {
+            self.complain(now, host);
+        }
+    }
+
     pub fn on_complaint(
         &mut self,
         now: Time,
@@ -108,6 +117,8 @@ impl Replica {
     fn leave_for(&mut self, now: Time, view: Round, summons: Vec<Verified<Vote>>, host: &mut dyn Host) {
         self.enter(now, view);
         self.summons = summons;
+        // Only once, or liars could keep one honest validator a view ahead of the rest for ever.
+        self.roll_call_at = (self.failures == 1).then(|| now + ROLL_CALL_SLACK + host.round_trip());
         // This shows the others who is taking part, in case the view fails too.
         if self.wished < view {
             self.wish_for(now, view, host);
@@ -135,6 +146,7 @@ impl Replica {
             self.enter(now, view);
         }
         self.tip = Some(tip);
+        self.roll_call_at = None;
         self.summons.clear();
     }
 

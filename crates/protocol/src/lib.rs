@@ -77,6 +77,9 @@ pub enum Event {
     Note(ValidatorId, Note),
     /// A quorum has cast the same [`Host::vote`]. Given once for each slot, in no particular order.
     Quorum(Verified<Quorum>),
+    /// The votes in a slot of this round are so divided that none can get a quorum. Liars cannot bring that
+    /// about unless honest validators have voted for rivals. It may be given more than once.
+    Split(Round),
     /// The proposal, its ancestors and all their batches are held and checked, and will be on disk before
     /// any later vote leaves. Given once for each proposal, parents first, and not for those that were on
     /// disk at the start.

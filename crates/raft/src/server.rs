@@ -164,7 +164,7 @@ impl Module for Server {
             Event::Suspect(leader) if Some(leader) == self.state.leader => {
                 self.doubt_until = self.doubt_until.max(now + DOUBT);
             }
-            Event::Suspect(_) | Event::Work => {}
+            Event::Suspect(_) | Event::Split(_) | Event::Work => {}
         }
         self.campaign(now, host);
         self.propose(host);

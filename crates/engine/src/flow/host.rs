@@ -133,9 +133,10 @@ impl Host for Core {
     }
 
     fn standing(&self, validator: ValidatorId) -> Standing {
-        match self.epoch.attendance.is_truant(validator) {
-            true => Standing::Unfit,
-            false => self.peers.standing(self.now, validator),
+        match self.peers.standing(self.now, validator) {
+            _ if self.epoch.attendance.is_truant(validator) => Standing::Unfit,
+            Standing::Live if self.watchdog.is_betrayed(self.now) => Standing::Central,
+            standing => standing,
         }
     }
 

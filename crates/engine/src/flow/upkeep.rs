@@ -156,8 +156,13 @@ impl Core {
     }
 
     pub fn observe_leader(&mut self, leader: Option<ValidatorId>) {
-        self.leader = leader;
+        // Others may have seen the stall a moment sooner.
+        let deposed = std::mem::replace(&mut self.leader, leader).filter(|last| Some(*last) != leader);
+        if deposed.is_some_and(|last| last != self.me() && self.is_stalling(last)) {
+            self.watchdog.note_betrayal(self.now);
+        }
         if self.watchdog.observe_leader(self.now, leader) {
+            tracing::debug!(leader = leader.map(|leader| leader.0), "the leader has changed");
             self.counters.leader_changes += 1;
             // One that is known to be gone, or to lie, is skipped at once.
             if leader
@@ -181,6 +186,31 @@ impl Core {
             && !executed.any(|(_, newest)| self.ends_epoch(newest))
     }
 
+    /// Whether the leader is in touch and has nothing under way, while batches that it must hold are late.
+    fn is_stalling(&self, leader: ValidatorId) -> bool {
+        let (now, tree, heard) = (self.now, &self.epoch.tree, self.peers[leader].heard.unwrap_or_default());
+        let round_trip = self.peers.round_trip();
+        // The leader may begin an epoch later than this validator does.
+        let idle_since = self.last_commit + round_trip * u32::from(tree.anchor.sequence == Sequence(0));
+        if !self.watchdog.is_proposal_due(now, idle_since, heard, round_trip) || self.is_behind() {
+            return false;
+        }
+        let factor = if self.owes_own_batch(leader) { 1 } else { STARVED_FACTOR };
+        let starved = self.starved(self.batch_patience() * factor);
+        tree.under_way(&starved).all(|node| node.proposal.proposer != leader)
+            && self
+                .watchdog
+                .is_dawdling(now, &self.pool, || Deadlines::new(&self.peers, tree, &starved, false))
+    }
+
+    /// Whether a settled leader has proposed a batch of its own that it has not sent. A new one has a backlog.
+    fn owes_own_batch(&self, leader: ValidatorId) -> bool {
+        let tree = &self.epoch.tree;
+        let unready = tree.gathering().filter(|node| node.proposal.round == tree.anchor.round);
+        let mut batches = unready.flat_map(|node| &node.proposal.batches);
+        batches.any(|batch| batch.source == leader && self.pool.get(batch.id).is_none())
+    }
+
     fn watch_leader(&mut self) {
         let loaded = self.is_loaded(&self.starved(self.batch_patience()));
         if loaded {
@@ -192,7 +222,8 @@ impl Core {
         }
         let now = self.now;
         let calm = !loaded && self.peers.voters(now) >= self.epochs.current().quorum();
-        let misplaced = self.watchdog.remote.runs_out(now, calm && self.peers.is_remote(leader));
+        let is_remote = self.peers.is_remote(leader) && !self.watchdog.is_betrayed(now);
+        let misplaced = self.watchdog.remote.runs_out(now, calm && is_remote);
         let can_tell = calm && !self.is_behind() && !self.peers.is_congested();
         let late = can_tell && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
         let dawdling = self.watchdog.dawdling.runs_out(now, late);
@@ -201,16 +232,20 @@ impl Core {
             Deadlines::new(&self.peers, &self.epoch.tree, &starved, loaded)
         };
         let neglectful = !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, deadlines);
-        if neglectful {
+        let stalling = calm && self.is_stalling(leader);
+        if neglectful || stalling {
             self.peers.distrust(now, leader);
         }
         let absent = self.is_absent(leader);
         let convicted = self.peers.is_convicted(now, leader);
+        if stalling || convicted {
+            self.watchdog.note_betrayal(now);
+        }
         let idling = calm
             && self.awaits_empty_block()
             && self.watchdog.is_idling(now, self.last_commit, &self.deadlines());
-        if absent || convicted || neglectful || dawdling || misplaced || idling {
-            tracing::debug!(%leader, absent, convicted, neglectful, dawdling, misplaced, idling, "suspecting the leader");
+        if absent || convicted || neglectful || stalling || dawdling || misplaced || idling {
+            tracing::debug!(%leader, absent, convicted, neglectful, stalling, dawdling, misplaced, idling, "suspecting the leader");
             self.epoch.events.push_back(Event::Suspect(leader));
         }
     }

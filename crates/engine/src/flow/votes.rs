@@ -65,6 +65,11 @@ impl Core {
             Counted::Nothing => {}
             Counted::Quorum(quorum) if slot.kind == SEAL => self.on_certificate(quorum),
             Counted::Quorum(quorum) => self.epoch.events.push_back(Event::Quorum(quorum)),
+            Counted::Split if slot.kind == SEAL => {}
+            Counted::Split => {
+                self.watchdog.note_betrayal(self.now);
+                self.epoch.events.push_back(Event::Split(slot.round));
+            }
             Counted::Forged(forgers) => {
                 forgers
                     .into_iter()

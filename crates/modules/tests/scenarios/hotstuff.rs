@@ -124,6 +124,26 @@ fn a_row_of_leaders_that_do_all_but_propose_is_broken_by_a_substitute() {
 }
 
 #[test]
+fn leaders_that_do_all_but_propose_cost_a_short_round_each_after_the_first() {
+    let mut network = Network::new(PROTOCOL, 13);
+    network.submit(4);
+    network.lose(|packet| [3, 7, 12, 11].contains(&packet.from) && packet.is_proposal());
+    network.submit(1);
+    network.run(500);
+    assert_eq!(rounds(&network), [1, 2, 3, 4, 8]);
+}
+
+#[test]
+fn after_a_failed_round_a_late_leader_gets_its_whole_time_if_every_vote_is_needed() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.lose(|packet| packet.from == 0 || packet.is_proposal());
+    network.submit(1);
+    network.suspect(0, 1..4);
+    network.run(200);
+    assert_eq!(network.status(1).round, Round(2));
+}
+
+#[test]
 fn an_idle_network_passes_over_one_suspect_and_then_rests_until_there_is_work() {
     let mut network = Network::new(PROTOCOL, 4);
     network.suspect(0, 0..4);

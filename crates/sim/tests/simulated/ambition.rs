@@ -14,9 +14,19 @@ fn evenly_spaced(validators: usize, scenario: impl FnOnce(&mut Cluster)) {
 }
 
 fn evenly_spaced_under(protocol: &'static str, validators: usize, scenario: impl FnOnce(&mut Cluster)) {
+    evenly_spaced_but(protocol, validators, |_| {}, scenario);
+}
+
+fn evenly_spaced_but(
+    protocol: &'static str,
+    validators: usize,
+    from_the_start: impl FnOnce(&mut Cluster),
+    scenario: impl FnOnce(&mut Cluster),
+) {
     let mut cluster =
         Cluster::start(Setup { delay_max: millis(1), ..Setup::new(protocol, validators) }, None);
     let everyone = cluster.everyone();
+    from_the_start(&mut cluster);
     cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(millis(30))));
     cluster.expect_voting(&everyone, SOON);
     cluster.settle(1, &everyone, SOON);
@@ -26,7 +36,11 @@ fn evenly_spaced_under(protocol: &'static str, validators: usize, scenario: impl
 
 /// Has every validator pay every 50 ms.
 fn keep_paying(cluster: &mut Cluster, span_seconds: u64) {
-    for _ in 0..span_seconds * 20 {
+    keep_paying_for(cluster, seconds(span_seconds));
+}
+
+fn keep_paying_for(cluster: &mut Cluster, span: Duration) {
+    for _ in 0..span.as_millis() / 50 {
         cluster.everyone().into_iter().for_each(|machine| drop(cluster.pay(machine)));
         cluster.run_for(millis(50));
     }
@@ -65,8 +79,12 @@ fn claims_to_be_next_to_everybody_depose_no_honest_leader() {
 #[test]
 fn a_leader_that_is_late_with_everything_but_never_times_out_is_replaced() {
     evenly_spaced(4, |cluster| {
-        cluster.impose(Rule::one_way(&[0], &[1, 2, 3], Effect::Delay(millis(300))).only(&[Topic::Proposal]));
-        keep_paying(cluster, 1);
+        // It slows down by steps, since one long gap between its proposals would be a stall.
+        for _ in 0..5 {
+            cluster
+                .impose(Rule::one_way(&[0], &[1, 2, 3], Effect::Delay(millis(60))).only(&[Topic::Proposal]));
+            keep_paying_for(cluster, millis(200));
+        }
         assert_eq!(cluster.leader(), Some(0));
         keep_paying(cluster, 1);
         assert_ne!(cluster.leader(), Some(0));
@@ -152,6 +170,64 @@ fn a_leader_whose_proposals_cannot_be_completed_goes_as_soon_as_one_that_propose
         let term = remaining_term(cluster);
         assert!(term <= idle_term, "{term:?} against {idle_term:?}");
     });
+}
+
+#[test]
+fn a_leader_that_is_in_touch_and_proposes_nothing_goes_as_soon_as_a_frozen_one() {
+    let mut frozen_term = Duration::ZERO;
+    evenly_spaced(7, |cluster| {
+        cluster.impose(Rule::one_way(&[0], &cluster.everyone(), Effect::Lose));
+        frozen_term = remaining_term(cluster);
+    });
+    evenly_spaced(7, |cluster| {
+        lose_proposals(cluster, 0);
+        let term = remaining_term(cluster);
+        assert!(term <= frozen_term, "{term:?} against {frozen_term:?}");
+    });
+}
+
+#[test]
+fn once_a_leader_has_stalled_claims_to_be_central_neither_win_the_lead_nor_cost_it() {
+    let move_heir_away = |cluster: &mut Cluster| {
+        let heir = cluster.epoch().succession()[1].index();
+        cluster.impose(Rule::one_way(&[heir], &cluster.everyone(), Effect::Delay(millis(20))));
+    };
+    evenly_spaced_but("pbft", 7, move_heir_away, |cluster| {
+        keep_paying(cluster, 1);
+        lose_proposals(cluster, 0);
+        keep_paying(cluster, 6);
+        assert_eq!(view(cluster, 1), Round(1));
+    });
+}
+
+#[test]
+fn a_validator_that_has_never_echoed_a_heartbeat_is_not_chosen_to_lead() {
+    let deafen_heir = |cluster: &mut Cluster| {
+        lie_with(cluster, cluster.epoch().succession()[1].index(), |_, message| {
+            let Message::Heartbeat(mut heartbeat) = message else { return None };
+            heartbeat.echo = None;
+            Some(vec![Message::Heartbeat(heartbeat)])
+        });
+    };
+    evenly_spaced_but("pbft", 7, deafen_heir, |cluster| {
+        cluster.kill(0);
+        cluster.run_for(seconds(2));
+        assert_eq!(cluster.leader(), Some(cluster.epoch().succession()[2].index()));
+    });
+}
+
+#[test]
+fn a_leader_that_splits_the_votes_goes_without_a_timeout() {
+    for protocol in ["pbft", "hotstuff"] {
+        evenly_spaced_under(protocol, 7, |cluster| {
+            cluster.run_for(seconds(1));
+            let leader = cluster.leader().unwrap();
+            let deceived = cluster.others(&[leader]).into_iter().take(3).map(id).collect();
+            cluster.corrupt(leader, liars::equivocator(deceived, |rival| rival.batches.clear()));
+            let term = remaining_term(cluster);
+            assert!(term < millis(200), "{protocol}: {term:?}");
+        });
+    }
 }
 
 #[test]
