@@ -7,6 +7,7 @@ mod attendance;
 pub mod budget;
 mod catch_up;
 mod checker;
+mod collectors;
 mod engine;
 mod fetcher;
 mod flow;

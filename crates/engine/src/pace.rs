@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
+use crate::peers::HEARTBEAT_INTERVAL;
+
 const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(280);
 /// Queueing up to this much is noise.
 const QUEUEING_IGNORED: Duration = crate::ms(3);
@@ -38,6 +40,16 @@ impl Pace {
     /// distances say little about whose votes a quorum will need.
     pub fn leeway_max(&self) -> Duration {
         self.quickest * 5 / 4
+    }
+
+    /// The longest that a vote waits if its receiver has a collector.
+    pub fn collected(&self) -> Duration {
+        (self.quickest * 4).min(HEARTBEAT_INTERVAL)
+    }
+
+    /// The round trip to the furthest validator that may collect for this one.
+    pub fn detour_max(&self) -> Duration {
+        self.quickest / knob("SY_DETOUR", 8)
     }
 
     /// How long a small batch may wait for a vote's packet, however soon the peer needs it.

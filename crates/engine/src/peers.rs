@@ -62,6 +62,11 @@ impl Peer {
         !["", "0.1.0"].contains(&self.version.as_str())
     }
 
+    /// The same for what came after 0.2.0.
+    pub fn reads_collectors(&self) -> bool {
+        self.reads_additions() && self.version != "0.2.0"
+    }
+
     /// A delay only ever makes a clock look slow, so a slower sample must wait for the last to grow old.
     fn take_clock(&mut self, now: Time, offset_us: i64) {
         let is_slower =
@@ -248,6 +253,10 @@ impl Peers {
 
     pub fn distance(&self, validator: ValidatorId) -> Duration {
         self[validator].distance.unwrap_or_default()
+    }
+
+    pub fn is_within(&self, validator: ValidatorId, distance_max: Duration) -> bool {
+        self[validator].distance.is_some_and(|distance| distance <= distance_max)
     }
 
     pub fn round_trip(&self) -> Duration {

@@ -59,6 +59,11 @@ impl Timetables {
         &self.leeways
     }
 
+    /// Lets all votes for `peer` wait this long, until the next refresh.
+    pub fn defer_votes(&mut self, peer: ValidatorId, wait: Duration) {
+        self.leeways[peer.index()].votes = [wait; 2];
+    }
+
     /// How long a busy leader leaves `source`'s batches before it proposes them. Senders near the leader can
     /// spare the time, and followers then have their batches checked when the proposal comes.
     pub fn ripening(&self, source: ValidatorId) -> Duration {

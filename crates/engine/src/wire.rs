@@ -87,6 +87,13 @@ pub enum Message {
     Evidence(Box<Equivocation>),
     /// Not sent to release 0.1.0.
     Timetable(Timetable),
+    /// Who passes quorums on to the sender, or the sender itself. Not sent to releases before 0.3.0.
+    Collector(ValidatorId),
+    /// From the receiver's collector.
+    Collected {
+        epoch: EpochNumber,
+        quorum: Quorum,
+    },
 }
 
 /// The two rounds of voting that follow a proposal.

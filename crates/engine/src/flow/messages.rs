@@ -37,7 +37,7 @@ impl Core {
 
     fn on_message(&mut self, from: ValidatorId, message: Message) {
         match message {
-            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Proposals { epoch, .. }
+            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Proposals { epoch, .. } | Message::Collected { epoch, .. }
                 if epoch != self.epoch_number() =>
             {
                 self.counters.frames_dropped += u64::from(epoch > self.epoch_number());
@@ -54,6 +54,8 @@ impl Core {
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Timetable(table) => self.timetables.take(from, table),
+            Message::Collector(collector) => self.collectors.take(from, collector),
+            Message::Collected { quorum, .. } => self.on_collected(from, quorum),
             Message::Request(request) => self.on_ask(from, Ask::Request(request)),
             Message::FetchProposal { proposal, after } => {
                 self.on_ask(from, Ask::Proposal { proposal, after })

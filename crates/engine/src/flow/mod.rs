@@ -18,6 +18,7 @@ use switchyard_types::*;
 use crate::attendance::Attendance;
 use crate::catch_up::CatchUp;
 use crate::checker::Checker;
+use crate::collectors::Collectors;
 use crate::fetcher::Fetcher;
 use crate::guard::Guard;
 use crate::outbox::Outbox;
@@ -108,6 +109,7 @@ pub struct Core {
     recovery: Recovery,
     watchdog: Watchdog,
     pub timetables: Timetables,
+    collectors: Collectors,
     own_batches: batches::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,

@@ -65,6 +65,7 @@ impl Core {
             recovery: Recovery::new(now, committee, mark, config.vouched),
             watchdog: Watchdog::new(me, committee),
             timetables: Timetables::new(me, committee),
+            collectors: Collectors::new(me, committee),
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
             evidence,

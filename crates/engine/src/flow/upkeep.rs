@@ -29,6 +29,7 @@ impl Core {
         if now >= self.schedule.heartbeat {
             self.schedule.heartbeat = now + HEARTBEAT_INTERVAL;
             self.send_heartbeats();
+            self.send_collector();
             self.send_timetable();
         }
         if now >= self.schedule.tick {
@@ -141,6 +142,13 @@ impl Core {
         }
     }
 
+    fn send_collector(&mut self) {
+        self.collectors.refresh(self.now, self.timetables.own().is_some(), &self.peers, self.pace);
+        for peer in self.peers.others().filter(|&peer| self.peers[peer].reads_collectors()) {
+            self.outbox.send_to(peer, &Message::Collector(self.collectors.own()));
+        }
+    }
+
     fn send_timetable(&mut self) {
         self.timetables.refresh(
             self.now,
@@ -149,6 +157,9 @@ impl Core {
             &self.peers,
             self.pace,
         );
+        for peer in self.peers.others().filter(|&peer| self.collectors.has_collector(peer)) {
+            self.timetables.defer_votes(peer, self.pace.collected());
+        }
         let Some(table) = self.timetables.own() else { return };
         for peer in self.peers.others().filter(|&peer| self.peers[peer].reads_additions()) {
             self.outbox.send_to(peer, &Message::Timetable(table));

@@ -40,11 +40,8 @@ impl Core {
     pub(super) fn on_vote(&mut self, vote: Vote) {
         let Vote { signer, statement: Statement { slot, .. }, .. } = vote;
         self.epoch.attendance.record(signer, slot.sequence);
-        let tree = &self.epoch.tree;
-        if slot.kind >= KINDS_MAX
-            || !(slot.sequence == tree.anchor.sequence || tree.is_ahead_in_window(slot.sequence))
-        {
-            self.counters.frames_dropped += u64::from(slot.sequence > tree.anchor.sequence);
+        if !self.is_open(slot) {
+            self.counters.frames_dropped += u64::from(slot.sequence > self.epoch.tree.anchor.sequence);
             return;
         }
         let earlier = self.epoch.tally.vote_of(signer, slot);
@@ -63,8 +60,7 @@ impl Core {
         }
         match self.epoch.tally.count(self.epochs.current(), vote) {
             Counted::Nothing => {}
-            Counted::Quorum(quorum) if slot.kind == SEAL => self.on_certificate(quorum),
-            Counted::Quorum(quorum) => self.epoch.events.push_back(Event::Quorum(quorum)),
+            Counted::Quorum(quorum) => self.on_quorum(quorum, false),
             Counted::Split if slot.kind == SEAL => {}
             Counted::Split => {
                 self.watchdog.note_betrayal(self.now);
@@ -75,6 +71,41 @@ impl Core {
                     .into_iter()
                     .for_each(|forger| self.peers.convict(self.now, forger, &ProofError::BadSignature));
             }
+        }
+    }
+
+    fn is_open(&self, slot: Slot) -> bool {
+        let tree = &self.epoch.tree;
+        slot.kind < KINDS_MAX
+            && (slot.sequence == tree.anchor.sequence || tree.is_ahead_in_window(slot.sequence))
+    }
+
+    /// It needs no allowance: each slot is checked once, and a false quorum ends its sender's turn as collector.
+    pub(super) fn on_collected(&mut self, from: ValidatorId, quorum: Quorum) {
+        let slot = quorum.statement.slot;
+        let is_welcome = from == self.collectors.own() && !self.peers.is_convicted(self.now, from);
+        if !is_welcome || !self.is_open(slot) || self.epoch.tally.is_decided(slot) {
+            return;
+        }
+        match check_quorum(self.epochs.current(), &mut self.epoch.tally, quorum) {
+            Ok(quorum) => {
+                self.epoch.tally.decide(&quorum);
+                self.cross_check(&quorum);
+                self.on_quorum(quorum, true);
+            }
+            Err(error) => self.peers.convict(self.now, from, &error),
+        }
+    }
+
+    fn on_quorum(&mut self, quorum: Verified<Quorum>, collected: bool) {
+        self.collectors.count_quorum(collected);
+        let epoch = self.epoch_number();
+        for peer in self.collectors.served() {
+            self.outbox.send_to(peer, &Message::Collected { epoch, quorum: (*quorum).clone() });
+        }
+        match quorum.statement.slot.kind {
+            SEAL => self.on_certificate(quorum),
+            _ => self.epoch.events.push_back(Event::Quorum(quorum)),
         }
     }
 
