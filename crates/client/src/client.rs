@@ -46,6 +46,8 @@ pub(crate) struct Shared {
     id: NetworkId,
     pub chain: Arc<Chain>,
     pub links: Vec<Arc<Link>>,
+    /// Second streams on the same connections, so that single transfers do not queue behind a file.
+    series_links: Vec<Arc<Link>>,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
     pub in_flight: Semaphore,
@@ -56,7 +58,7 @@ pub(crate) struct Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         let closed = Setback::unreachable("the client has closed");
-        self.links.iter().for_each(|link| link.end(&closed));
+        self.links.iter().chain(&self.series_links).for_each(|link| link.end(&closed));
     }
 }
 
@@ -71,9 +73,11 @@ impl Client {
         let committee = network.committee();
         let chain = Arc::new(Chain::new(&network.genesis));
         let link = |(validator, api)| Arc::new(Link::new(validator, api, chain.clone()));
+        let apis: Vec<_> = committee.validators().zip(channel::open_all(&network)?).collect();
         let shared = Shared {
             id: network.genesis.id(),
-            links: committee.validators().zip(channel::open_all(&network)?).map(link).collect(),
+            links: apis.iter().cloned().map(link).collect(),
+            series_links: apis.into_iter().map(link).collect(),
             chain,
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
@@ -147,6 +151,10 @@ impl Client {
 
     pub(crate) fn link(&self, validator: ValidatorId) -> &Arc<Link> {
         &self.shared.links[validator.index()]
+    }
+
+    pub(crate) fn series_link(&self, validator: ValidatorId) -> &Arc<Link> {
+        &self.shared.series_links[validator.index()]
     }
 
     pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {

@@ -82,7 +82,7 @@ impl Client {
                 }
                 // Parts that went ahead of a failed one are refused as out of order.
                 pipeline = Pipeline::default();
-                self.link(validator).send(part.bytes.clone())
+                self.series_link(validator).send(part.bytes.clone())
             };
             let confirmation = self.confirm(part, prefer, send).await.map_err(|error| match error {
                 // A copy may have gone ahead.
@@ -156,7 +156,7 @@ impl Pipeline {
             bytes <= SERIES_BYTES_AHEAD
         });
         let unsent = window.skip(self.tickets.len());
-        self.tickets.extend(unsent.map(|part| client.link(validator).send(part.bytes.clone())));
+        self.tickets.extend(unsent.map(|part| client.series_link(validator).send(part.bytes.clone())));
         self.tickets.pop_front().expect("the window holds the largest submission")
     }
 }

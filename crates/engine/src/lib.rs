@@ -10,6 +10,8 @@ mod checker;
 mod collectors;
 mod engine;
 mod fetcher;
+#[cfg(test)]
+mod fixture;
 mod flow;
 mod guard;
 mod io;

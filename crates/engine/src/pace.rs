@@ -49,7 +49,7 @@ impl Pace {
 
     /// The round trip to the furthest validator that may collect for this one.
     pub fn detour_max(&self) -> Duration {
-        self.quickest / knob("SY_DETOUR", 8)
+        self.quickest / 8
     }
 
     /// How long a small batch may wait for a vote's packet, however soon the peer needs it.

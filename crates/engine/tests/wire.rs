@@ -37,7 +37,7 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::Batches { epoch, sequence, batches: vec![batch.id()] }),
         Message::Request(Request::Snapshot(vec![15])),
         Message::FetchProposal { proposal: subject, after: sequence },
-        Message::Proposals { epoch, proposals, certificate: Some(quorum) },
+        Message::Proposals { epoch, proposals, certificate: Some(quorum.clone()) },
         Message::Pruned,
         Message::Hello { nonce },
         Message::Report(Box::new(report)),
@@ -55,6 +55,8 @@ fn samples() -> Vec<Message> {
             Duration::from_micros(22),
             [Some(Duration::from_micros(23)), None],
         )),
+        Message::Collector(signer),
+        Message::Collected { epoch, quorum },
     ]
 }
 

@@ -37,6 +37,9 @@ pub const REFUSAL_BYTES: usize = 256;
 pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
 /// How long a submission waits for room in the engine before it is answered `busy`.
 pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(250);
+/// Submissions of this size are spaced out, and may wait this long for their turn.
+pub const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
+pub const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
 pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Streams with a larger backlog leave this much of the engine's room to the others.
 pub const ROOM_RESERVED_BYTES: usize = 32 << 10;

@@ -1,38 +1,10 @@
 use super::*;
-use crate::wire::Heartbeat;
+use crate::fixture::{peers_of, round_trip};
 
 const NEW_YORK: ValidatorId = ValidatorId(0);
 const LONDON: ValidatorId = ValidatorId(1);
 const CHICAGO: ValidatorId = ValidatorId(2);
 const FRANKFURT: ValidatorId = ValidatorId(3);
-const ROUND_TRIP_MS: [[u64; 5]; 5] = [
-    [2, 76, 20, 90, 65],
-    [76, 2, 90, 20, 135],
-    [20, 90, 2, 102, 50],
-    [90, 20, 102, 2, 150],
-    [65, 135, 50, 150, 2],
-];
-
-fn round_trip(one: ValidatorId, other: ValidatorId) -> Duration {
-    if one == other { Duration::ZERO } else { ms(ROUND_TRIP_MS[one.index() % 5][other.index() % 5]) }
-}
-
-/// What `me` knows of its peers once each has echoed a heartbeat.
-fn peers_of(me: ValidatorId, committee: Committee, now: Time) -> Peers {
-    let mut peers = Peers::new(Time(0), me, committee, Timestamp(0));
-    for peer in peers.others() {
-        let echo = Some(Time(now.0 - round_trip(me, peer).as_micros() as u64));
-        peers.set_link(Time(0), peer, true);
-        peers.hear(now, peer);
-        peers.take_heartbeat(
-            now,
-            peer,
-            &Heartbeat { voting: true, echo, ..Heartbeat::default() },
-            Default::default(),
-        );
-    }
-    peers
-}
 
 /// 49 validators after a second of heartbeats, each of which names `leader(beat)`.
 fn settled(leader: impl Fn(u16) -> ValidatorId) -> Vec<Timetables> {

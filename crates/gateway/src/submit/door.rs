@@ -3,19 +3,20 @@
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
+use switchyard_types::Committee;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
 use super::ticket::Ticket;
+use super::uplink::{Uplink, is_large};
 use crate::limits::*;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(u64);
 
-#[derive(Default)]
 pub struct Door {
     queues: Mutex<Queues>,
     changed: Condvar,
@@ -24,10 +25,10 @@ pub struct Door {
     streams: AtomicU64,
 }
 
-#[derive(Default)]
 struct Queues {
     backlogs: HashMap<StreamId, Backlog>,
     bytes: usize,
+    uplink: Uplink,
     closed: bool,
 }
 
@@ -48,6 +49,12 @@ pub struct Cut {
 }
 
 impl Door {
+    pub fn new(committee: Committee) -> Self {
+        let queues =
+            Queues { backlogs: HashMap::default(), bytes: 0, uplink: Uplink::new(committee), closed: false };
+        Self { queues: queues.into(), changed: Condvar::new(), room: Mutex::default(), streams: 0.into() }
+    }
+
     pub fn new_stream(&self) -> StreamId {
         StreamId(self.streams.fetch_add(1, Relaxed))
     }
@@ -66,6 +73,11 @@ impl Door {
         if let Some(room) = &mut *self.room.lock() {
             *room = room.saturating_sub(bytes);
         }
+    }
+
+    /// A batch of this validator's has been committed.
+    pub fn commit(&self, now: Instant, bytes: usize, took: Duration) {
+        self.queues.lock().uplink.commit(now, bytes, took);
     }
 
     pub fn close(&self) {
@@ -99,7 +111,7 @@ impl Door {
         let mut queues = self.queues.lock();
         self.changed.wait_while(&mut queues, |queues| !queues.closed && queues.backlogs.is_empty());
         if Instant::now() < due {
-            let has_space = |queues: &mut Queues| !queues.closed && queues.bytes < BATCH_BYTES_MAX;
+            let has_space = |queues: &mut Queues| !queues.closed && queues.ready_bytes() < BATCH_BYTES_MAX;
             self.changed.wait_while_until(&mut queues, has_space, due);
         }
         (!queues.closed).then(|| queues.cut(self.room().unwrap_or(0), Instant::now()))
@@ -107,6 +119,12 @@ impl Door {
 }
 
 impl Queues {
+    fn ready_bytes(&self) -> usize {
+        let is_free = self.uplink.is_free(Instant::now());
+        let held_back = self.backlogs.values().filter(|backlog| !is_free && backlog.starts_large());
+        self.bytes - held_back.map(|backlog| backlog.bytes).sum::<usize>()
+    }
+
     /// The smallest backlogs go first, so that a large file does not delay single transfers.
     fn cut(&mut self, room: usize, now: Instant) -> Cut {
         let mut backlogs: Vec<_> = self.backlogs.iter_mut().collect();
@@ -116,13 +134,16 @@ impl Queues {
             let reserved = if backlog.bytes > ROOM_RESERVED_BYTES { ROOM_RESERVED_BYTES } else { 0 };
             let bytes_max = room.saturating_sub(reserved).min(BATCH_BYTES_MAX);
             let mut run = Vec::new();
-            while let Some((arrival, ticket)) = backlog.pop_if(|_, bytes| taken + bytes <= bytes_max) {
+            while let Some((arrival, ticket)) =
+                backlog.pop_if(|_, bytes| taken + bytes <= bytes_max && self.uplink.admit(now, bytes))
+            {
                 taken += ticket.submission.len();
                 cut.first_arrival = Some(cut.first_arrival.map_or(arrival, |first| first.min(arrival)));
                 run.push(ticket);
             }
             cut.runs.extend(Some(run).filter(|run| !run.is_empty()));
-            while let Some((_, ticket)) = backlog.pop_if(|arrival, _| now > arrival + ROOM_WAIT_MAX) {
+            let wait_max = if backlog.starts_large() { TURN_WAIT_MAX } else { ROOM_WAIT_MAX };
+            while let Some((_, ticket)) = backlog.pop_if(|arrival, _| now > arrival + wait_max) {
                 cut.overdue.push(ticket);
             }
         }
@@ -133,6 +154,10 @@ impl Queues {
 }
 
 impl Backlog {
+    fn starts_large(&self) -> bool {
+        self.waiting.front().is_some_and(|(_, ticket)| is_large(ticket.submission.len()))
+    }
+
     fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<(Instant, Ticket)> {
         let first =
             self.waiting.pop_front_if(|(arrival, ticket)| wanted(*arrival, ticket.submission.len()))?;
@@ -164,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_single_transfer_passes_a_large_file_and_has_room_kept_for_it() {
-        let (door, start) = (Door::default(), Instant::now());
+        let (door, start) = (Door::new(Committee::new(1)), Instant::now());
         door.push(door.new_stream(), tickets(0..10, 50_000));
         door.push(door.new_stream(), tickets(10..11, 150));
         let runs = |room| {
@@ -177,10 +202,24 @@ mod tests {
 
     #[test]
     fn waiting_is_bounded_in_bytes_and_in_time() {
-        let door = Door::default();
+        let door = Door::new(Committee::new(1));
         let stream = door.new_stream();
         assert!(door.push(stream, tickets(0..2, BACKLOG_BYTES_MAX / 2)).is_empty());
         assert_eq!(numbers(&door.push(stream, tickets(2..3, 1))), [2]);
-        assert_eq!(numbers(&door.queues.lock().cut(0, Instant::now() + 2 * ROOM_WAIT_MAX).overdue), [0, 1]);
+        door.push(door.new_stream(), tickets(3..4, 150));
+        let overdue = |waited| numbers(&door.queues.lock().cut(0, Instant::now() + waited).overdue);
+        assert_eq!(overdue(2 * ROOM_WAIT_MAX), [3]);
+        assert_eq!(overdue(TURN_WAIT_MAX + ROOM_WAIT_MAX), [0, 1]);
+    }
+
+    #[test]
+    fn among_many_validators_a_file_leaves_part_by_part_while_single_transfers_pass() {
+        let (door, start) = (Door::new(Committee::new(49)), Instant::now());
+        door.push(door.new_stream(), tickets(0..10, 50_000));
+        let cut = |ms| door.queues.lock().cut(usize::MAX, start + Duration::from_millis(ms)).runs;
+        assert_eq!(numbers(&cut(0).remove(0)), [0]);
+        door.push(door.new_stream(), tickets(10..11, 150));
+        assert_eq!(cut(1).iter().map(|run| numbers(run)).collect::<Vec<_>>(), [[10]]);
+        assert_eq!(numbers(&cut(40).remove(0)), [1]);
     }
 }

@@ -4,6 +4,7 @@
 mod ambition;
 mod catch_up;
 mod clocks;
+mod collectors;
 mod disks;
 mod fixture;
 mod floods;
