@@ -5,9 +5,10 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::ms;
+use crate::peers::heartbeat_interval;
 
-/// How long after a commit a peer's vote may still come, beside a round trip.
-const SLACK: Duration = ms(150);
+/// How long after a commit a peer's vote may still come, beside a round trip and the wait for a heartbeat.
+const SLACK: Duration = ms(50);
 
 #[derive(Clone, Default)]
 struct Voter {
@@ -20,11 +21,16 @@ struct Voter {
 pub struct Attendance {
     voters: Vec<Voter>,
     truants: ValidatorSet,
+    slack: Duration,
 }
 
 impl Attendance {
     pub fn new(committee: Committee) -> Self {
-        Self { voters: vec![Voter::default(); committee.size()], truants: ValidatorSet::default() }
+        Self {
+            voters: vec![Voter::default(); committee.size()],
+            truants: ValidatorSet::default(),
+            slack: SLACK + heartbeat_interval(committee),
+        }
     }
 
     /// The vote need not be checked, since a forgery costs its sender more than an absence.
@@ -42,7 +48,7 @@ impl Attendance {
         let owed = Sequence(certified.0.saturating_sub(1));
         self.truants = ValidatorSet::default();
         for (index, voter) in self.voters.iter_mut().enumerate().filter(|(_, voter)| voter.newest < owed) {
-            if now - voter.owes.get_or_insert((owed, now)).1 > SLACK + round_trip {
+            if now - voter.owes.get_or_insert((owed, now)).1 > self.slack + round_trip {
                 self.truants.insert(ValidatorId(index as u16));
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
-use crate::peers::HEARTBEAT_INTERVAL;
+use crate::peers::heartbeat_interval;
 
 const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(280);
 /// Queueing up to this much is noise.
@@ -25,6 +25,8 @@ pub struct Pace {
     pub follower_check: Duration,
     /// Between probes for reads of the latest state.
     pub probe: Duration,
+    /// The longest that a vote waits if its receiver has a collector.
+    pub collected: Duration,
 }
 
 impl Pace {
@@ -33,18 +35,20 @@ impl Pace {
         let quickest = PROPOSAL_PER_VALIDATOR * committee.size() as u32;
         let proposal = (quickest + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
             .min(quickest * SLOWDOWN_MAX);
-        Self { quickest, proposal, leader_check: proposal / 8, follower_check: proposal, probe: quickest * 4 }
+        Self {
+            quickest,
+            proposal,
+            leader_check: proposal / 8,
+            follower_check: proposal,
+            probe: quickest * 4,
+            collected: heartbeat_interval(committee).min(quickest * 6),
+        }
     }
 
     /// The longest that a message waits to share a packet. It does not grow with queueing, under which
     /// distances say little about whose votes a quorum will need.
     pub fn leeway_max(&self) -> Duration {
         self.quickest * 5 / 4
-    }
-
-    /// The longest that a vote waits if its receiver has a collector.
-    pub fn collected(&self) -> Duration {
-        (self.quickest * 4).min(HEARTBEAT_INTERVAL)
     }
 
     /// The round trip to the furthest validator that may collect for this one.

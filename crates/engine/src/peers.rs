@@ -8,9 +8,13 @@ use switchyard_types::*;
 use crate::wire::{Heartbeat, Position, SignedMark};
 use crate::{PeerStatus, ms};
 
-pub const HEARTBEAT_INTERVAL: Duration = ms(100);
+/// Releases before 0.3.0 expect heartbeats this often in a network of any size.
+const HEARTBEAT_STEP: Duration = ms(100);
+const HEARTBEATS_PER_STEP_MAX: usize = 64;
 /// With a round trip on top, this outlasts the repair of one lost packet.
-const SILENCE: Duration = ms(250);
+const REPAIR: Duration = ms(150);
+/// The most that a distant peer's round trip adds to the wait for it.
+const DISTANCE_ALLOWED: Duration = ms(250);
 const DISTRUST: Duration = ms(60_000);
 /// How long a peer that left a request unanswered is asked only as a last resort.
 const SHUN: Duration = ms(10_000);
@@ -92,6 +96,11 @@ pub struct Peers {
     next_to_ask: usize,
     /// Near peers have turns of their own, or the rest would never get theirs.
     next_near: usize,
+}
+
+/// It grows with the network, or heartbeats would be most of a large one's packets.
+pub fn heartbeat_interval(committee: Committee) -> Duration {
+    HEARTBEAT_STEP * committee.size().div_ceil(HEARTBEATS_PER_STEP_MAX) as u32
 }
 
 fn offset_us(wall_clock: Timestamp, now: Time) -> i64 {
@@ -199,6 +208,12 @@ impl Peers {
         }
     }
 
+    pub fn next_heartbeat(&self, now: Time) -> Time {
+        let is_patient =
+            |peer: ValidatorId| self[peer].linked_since.is_none() || self[peer].reads_collectors();
+        now + if self.others().all(is_patient) { heartbeat_interval(self.committee) } else { HEARTBEAT_STEP }
+    }
+
     pub fn echo_for(&self, now: Time, peer: ValidatorId) -> Option<Time> {
         self[peer].echo.map(|(sent, arrived)| sent + (now - arrived))
     }
@@ -282,7 +297,8 @@ impl Peers {
 
     pub fn is_live(&self, now: Time, validator: ValidatorId) -> bool {
         let peer = &self[validator];
-        let patience = SILENCE + self.round_trip.max(peer.distance.unwrap_or_default().min(SILENCE));
+        let round_trip = self.round_trip.max(peer.distance.unwrap_or_default().min(DISTANCE_ALLOWED));
+        let patience = heartbeat_interval(self.committee) + REPAIR + round_trip;
         validator == self.me
             || (peer.linked_since.is_some() && peer.heard.is_some_and(|at| now - at < patience))
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::patience::Patience;
-use crate::peers::{HEARTBEAT_INTERVAL, Peers};
+use crate::peers::{Peers, heartbeat_interval};
 use crate::pool::{Held, Pool};
 use crate::tree::Tree;
 use crate::{Map, Set, ms};
@@ -96,7 +96,10 @@ impl Deadlines {
         let proposed =
             tree.under_way(starved).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
         let factor = if loaded { LOADED_FACTOR } else { 1 };
-        Self { round_trip: peers.round_trip().max(ROUND_TRIP_MIN), factor, proposed }
+        // A large network's rounds are slow, like its heartbeats.
+        let round_trip =
+            peers.round_trip().max(ROUND_TRIP_MIN).max(heartbeat_interval(peers.committee()) / 2);
+        Self { round_trip, factor, proposed }
     }
 
     /// In a network that is not saturated.
@@ -340,7 +343,7 @@ impl Watchdog {
             pool.queue(*source).next().is_some_and(is_unclaimed)
         }));
         for source in named {
-            self.wary_until = now + HEARTBEAT_INTERVAL * 2;
+            self.wary_until = now + heartbeat_interval(self.committee) * 2;
             self.senders[source.index()].quarantined_until = self.wary_until;
         }
         let counts = &mut self.stray_counts;

@@ -8,7 +8,6 @@ use super::*;
 use crate::Set;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::fetcher::{Fetching, take_request};
-use crate::peers::HEARTBEAT_INTERVAL;
 use crate::watchdog::Deadlines;
 use crate::wire::{Heartbeat, Request};
 
@@ -27,7 +26,7 @@ impl Core {
         let now = self.now;
         self.finish_recovery();
         if now >= self.schedule.heartbeat {
-            self.schedule.heartbeat = now + HEARTBEAT_INTERVAL;
+            self.schedule.heartbeat = self.peers.next_heartbeat(now);
             self.send_heartbeats();
             self.send_collector();
             self.send_timetable();
@@ -158,7 +157,7 @@ impl Core {
             self.pace,
         );
         for peer in self.peers.others().filter(|&peer| self.collectors.has_collector(peer)) {
-            self.timetables.defer_votes(peer, self.pace.collected());
+            self.timetables.defer_votes(peer, self.pace.collected);
         }
         let Some(table) = self.timetables.own() else { return };
         for peer in self.peers.others().filter(|&peer| self.peers[peer].reads_additions()) {
