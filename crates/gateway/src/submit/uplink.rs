@@ -10,10 +10,9 @@ use switchyard_types::Committee;
 
 use crate::limits::LARGE_SUBMISSION_BYTES;
 
-/// Bytes a second, over all peers.
-const RATE_FIRST: f64 = 64e6;
-const RATE_MIN: f64 = RATE_FIRST / 2.0;
-const RATE_MAX: f64 = RATE_FIRST * 64.0;
+/// Bytes a second, over all peers. Batches are late for other reasons too, so half a gigabit is always allowed.
+const RATE_MIN: f64 = 64e6;
+const RATE_MAX: f64 = RATE_MIN * 64.0;
 /// With no queue, the rate doubles in this many times the quickest commit, which is how long a change takes to show.
 const DOUBLING_COMMITS: f64 = 4.0;
 /// What a late batch leaves of the rate.
@@ -42,7 +41,7 @@ pub struct Uplink {
 impl Uplink {
     pub fn new(committee: Committee) -> Self {
         let peers = committee.size() - 1;
-        Self { peers, rate: RATE_FIRST, free: None, quickest: None, last_commit: None }
+        Self { peers, rate: RATE_MIN, free: None, quickest: None, last_commit: None }
     }
 
     /// Whether a large submission may leave.
@@ -57,7 +56,7 @@ impl Uplink {
         }
         let idle = self.free.map(|free| now - free).filter(|&idle| idle < REST);
         if idle.is_none() {
-            self.rate = RATE_FIRST;
+            self.rate = RATE_MIN;
         }
         self.free = Some(now - idle.unwrap_or_default().min(CREDIT) + self.time_to_send(bytes));
         true
@@ -114,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_file_fills_most_of_a_slow_or_a_quick_link_and_queues_little_on_it() {
-        for capacity in [50e6, 125e6, 250e6] {
+        for capacity in [80e6, 125e6, 250e6] {
             let (used, longest) = send_over(capacity);
             assert!(
                 used > 0.5 && longest < COMMIT * 5 / 4,
