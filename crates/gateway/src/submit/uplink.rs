@@ -14,7 +14,7 @@ use crate::limits::LARGE_SUBMISSION_BYTES;
 const RATE_MIN: f64 = 64e6;
 const RATE_MAX: f64 = RATE_MIN * 64.0;
 /// With no queue, the rate doubles in this many times the quickest commit, which is how long a change takes to show.
-const DOUBLING_COMMITS: f64 = 4.0;
+const DOUBLING_COMMITS: f64 = 6.0;
 /// What a late batch leaves of the rate.
 const BACK_OFF: f64 = 0.9;
 /// A batch is late if it takes this, and a quarter, longer than the quickest.
