@@ -58,7 +58,7 @@ impl Uplink {
         if idle.is_none() {
             self.rate = RATE_MIN;
         }
-        self.free = Some(now - idle.unwrap_or_default().min(CREDIT) + self.time_to_send(bytes));
+        self.free = Some(now - idle.unwrap_or(CREDIT).min(CREDIT) + self.time_to_send(bytes));
         true
     }
 
