@@ -50,7 +50,7 @@ new leader's complaint and the two mendings above, which also came after HotStuf
 
 ## On real processes
 
-The options of the `long/` drills with debug logs, on one 32-core machine. Every run is listed, and every one kept every
+The options of the `long/` drills with debug logs, on one 32-core machine. Every run is here, and those in the table kept every
 promise. "Before" is the last run in [the second check](the-second-check.md). Times are in ms.
 
 | Liars | p99 before | p99 | Steady p99 | Gap | Changes | Note |
@@ -66,6 +66,12 @@ promise. "Before" is the last run in [the second check](the-second-check.md). Ti
 | `pbft`, `withhold-from-followers` | 1,227 | **1,358** | 388 | 947 | 2 | The slowest took 3,120 |
 | `hotstuff`, `shy` | | 756 | 702 | 534 | 13 | |
 | `full/hotstuff-silence` | | 1,883 | **631** | 881 | 3 | Its steady p99 was 745 and 967 |
+
+One run of `full/switches` had a gap of 327 ms and no suspicion of a stall. It broke `progress`, because it was given by mistake a
+limit on the steady p99, and has no steady stretch.
+
+A client that looks every 150 ms whether its validator has become a suspect was tried on the same seeds, and dropped. `silent` gave a
+p99 of 1,141 and a slowest transfer of 1,743. `withhold-from-followers` gave 801 and 1,899, but met one lying leader, not two.
 
 Ten validators, four of release 0.2.0, four new and two liars, kept every promise under switches, a kill and a freeze, with a gap of 444 ms.
 
