@@ -67,7 +67,7 @@ promise. "Before" is the last run in [the second check](the-second-check.md). Ti
 | `hotstuff`, `shy` | | 756 | 702 | 534 | 13 | |
 | `full/hotstuff-silence` | | 1,883 | **631** | 881 | 3 | Its steady p99 was 745 and 967 |
 
-One run of `full/switches` had a gap of 327 ms and no suspicion of a stall. It broke `progress`, because it was given by mistake a
+`full/pbft-leader` kept every promise, with a gap of 388 ms. One run of `full/switches` had a gap of 327 ms and no suspicion of a stall. It broke `progress`, because it was given by mistake a
 limit on the steady p99, and has no steady stretch.
 
 A client that looks every 150 ms whether its validator has become a suspect was tried on the same seeds, and dropped. `silent` gave a
