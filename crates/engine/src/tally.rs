@@ -14,6 +14,7 @@ const VOTES_PER_SIGNER_MAX: usize = 256;
 /// A vote that is alone in its slot, with the slot.
 const VOTE_BYTES_MAX: usize = 512;
 const KNOWN_QUORUMS_MAX: usize = 128;
+const KNOWN_VOTES_PER_SIGNER_MAX: usize = 4;
 
 struct Candidate {
     statement: Statement,
@@ -77,12 +78,20 @@ pub struct Tally {
     /// Lately checked quorums. Another for the same statement is replaced by the one here, unread.
     known: Map<Statement, Verified<Quorum>>,
     known_order: VecDeque<Statement>,
+    /// By signer, the last votes checked in notes. During a change of leader everybody repeats the same few.
+    known_votes: Vec<VecDeque<Verified<Vote>>>,
 }
 
 impl Tally {
     pub fn new(committee: Committee) -> Self {
         let by_signer = vec![VecDeque::new(); committee.size()];
-        Self { slots: BTreeMap::new(), by_signer, known: Map::default(), known_order: VecDeque::new() }
+        Self {
+            slots: BTreeMap::new(),
+            by_signer,
+            known: Map::default(),
+            known_order: VecDeque::new(),
+            known_votes: vec![VecDeque::new(); committee.size()],
+        }
     }
 
     /// The unchecked vote that `signer` has in `slot`.
@@ -155,6 +164,30 @@ impl Tally {
         }
     }
 
+    /// The same signer, statement and signature.
+    fn known_vote(&self, vote: &Vote) -> Option<&Verified<Vote>> {
+        self.known_votes.get(vote.signer.index())?.iter().find(|known| ***known == *vote)
+    }
+
+    /// Checks those that are not known.
+    pub fn check_votes(
+        &mut self,
+        epoch: &Epoch,
+        votes: Vec<Vote>,
+    ) -> Result<Vec<Verified<Vote>>, ProofError> {
+        let known: Vec<_> = votes.iter().map(|vote| self.known_vote(vote).cloned()).collect();
+        let unknown =
+            votes.into_iter().zip(&known).filter_map(|(vote, known)| known.is_none().then_some(vote));
+        let fresh = epoch.check_votes(unknown.collect())?;
+        for vote in &fresh {
+            let newest = &mut self.known_votes[vote.signer.index()];
+            newest.truncate(KNOWN_VOTES_PER_SIGNER_MAX - 1);
+            newest.push_front(vote.clone());
+        }
+        let mut fresh = fresh.into_iter();
+        Ok(known.into_iter().filter_map(|known| known.or_else(|| fresh.next())).collect())
+    }
+
     pub fn forget_before(&mut self, sequence: Sequence) {
         while let Some(oldest) = self.slots.first_entry().filter(|oldest| oldest.key().0 < sequence) {
             oldest.remove();
@@ -164,5 +197,34 @@ impl Tally {
     pub fn bytes(&self) -> usize {
         let bytes = |votes: &Votes| votes.candidates.len() * VOTE_BYTES_MAX + votes.voters.len() * 66;
         self.slots.values().map(bytes).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_known_vote_vouches_for_no_other_signer_statement_or_signature() {
+        let test = TestNetwork { seed: 1, accounts: 4, opening_balance: 1 };
+        let epochs = EpochChain::new(&test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine));
+        let (epoch, mut tally) = (epochs.current(), Tally::new(Committee::new(4)));
+        let slot = Slot { kind: 1, round: Round(1), sequence: Sequence(1) };
+        let statement = Statement { slot, subject: Digest::ZERO, claim: Claim::None };
+        let [first, known, last] = [0, 1, 2]
+            .map(ValidatorId)
+            .map(|signer| epoch.sign(signer, &test.key(TestKey::Validator(signer)), statement));
+        tally.check_votes(epoch, vec![*known]).unwrap();
+        assert!(tally.known_vote(&known).is_some());
+        for forged in [
+            Vote { signer: ValidatorId(2), ..*known },
+            Vote { signer: ValidatorId(4), ..*known },
+            Vote { statement: Statement { subject: Digest([1; 32]), ..statement }, ..*known },
+            Vote { signature: first.signature, ..*known },
+        ] {
+            assert!(tally.check_votes(epoch, vec![*known, forged]).is_err());
+            assert!(tally.known_vote(&forged).is_none());
+        }
+        assert_eq!(tally.check_votes(epoch, vec![*first, *known, *last]).unwrap(), [first, known, last]);
     }
 }

@@ -33,7 +33,12 @@ pub fn check_quorum(
 pub fn check_note(epoch: &Epoch, tally: &mut Tally, note: WireNote) -> Result<Note, ProofError> {
     let quorums = note.quorums.into_iter().map(|quorum| check_quorum(epoch, tally, quorum));
     let quorums = quorums.collect::<Result<_, _>>()?;
-    Ok(Note { body: note.body, votes: epoch.check_votes(note.votes)?, quorums, proposals: note.proposals })
+    Ok(Note {
+        body: note.body,
+        votes: tally.check_votes(epoch, note.votes)?,
+        quorums,
+        proposals: note.proposals,
+    })
 }
 
 impl Core {
