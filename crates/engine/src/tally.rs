@@ -207,7 +207,8 @@ mod tests {
     #[test]
     fn a_known_vote_vouches_for_no_other_signer_statement_or_signature() {
         let test = TestNetwork { seed: 1, accounts: 4, opening_balance: 1 };
-        let epochs = EpochChain::new(&test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine));
+        let epochs =
+            EpochChain::new(&test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0)));
         let (epoch, mut tally) = (epochs.current(), Tally::new(Committee::new(4)));
         let slot = Slot { kind: 1, round: Round(1), sequence: Sequence(1) };
         let statement = Statement { slot, subject: Digest::ZERO, claim: Claim::None };
