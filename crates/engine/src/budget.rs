@@ -10,11 +10,12 @@ pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
 /// The batches that a leader keeps in uncertified proposals.
 pub const PIPELINE_BYTES_MAX: usize = 10 << 20;
-/// The batches that a validator pins for proposals on their proposer's word. It has as much again for those
-/// that a quorum backs, and again for those that it is catching up on.
+/// The batches that a validator pins for proposals on their proposer's word.
 /// The same on every validator, so that each can take any run of proposals that another has certified.
 pub const PINNED_BYTES_MAX: usize = 16 << 20;
-/// All three. Records that wait for the disk hold the same batches, perhaps for longer, and so share this room.
+/// Those, and all that quorums can back beyond one anchor. More than half of the honest validators took each such
+/// proposal on its proposer's word, so together they come to less than twice the room for that.
+/// Records that wait for the disk hold the same batches, perhaps for longer, and so share this room.
 pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 3 * PINNED_BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;

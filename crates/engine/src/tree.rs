@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::budget::{PINNED_BYTES_MAX, PROPOSALS_BYTES_MAX};
+use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
 use crate::pool::Pool;
 use crate::wire::proposal_bytes;
 use crate::{Map, Set, ms};
@@ -35,12 +35,11 @@ pub enum Backing {
 }
 
 impl Backing {
-    /// Each level has room beyond the one before, so a liar's fork cannot keep out what a quorum has chosen.
+    /// No liar's fork can keep out what a quorum has chosen. A final proposal can take its rivals' room too.
     fn pinned_bytes_max(self) -> usize {
         match self {
             Self::Proposer => PINNED_BYTES_MAX,
-            Self::Quorum => 2 * PINNED_BYTES_MAX,
-            Self::Certificate => 3 * PINNED_BYTES_MAX,
+            Self::Quorum | Self::Certificate => PINNED_OR_UNWRITTEN_BYTES_MAX,
         }
     }
 }
@@ -86,6 +85,8 @@ pub struct Tree {
     proposal_bytes: usize,
     /// The highest final proposal that is linked to the anchor.
     final_reach: Sequence,
+    /// Up to here only final proposals get room, so that an evicted rival is never executed again.
+    evicted_through: Sequence,
 }
 
 /// The room that a proposal takes. An empty one always fits, so that a filler can end any jam; the others
@@ -103,6 +104,7 @@ impl Tree {
         let (nodes, unready, wants) = Default::default();
         Self {
             final_reach: anchor.sequence,
+            evicted_through: anchor.sequence,
             anchor,
             nodes,
             unready,
@@ -255,7 +257,7 @@ impl Tree {
     /// Moves proposals on as far as their parents, the room and their batches allow. Returns those that
     /// became ready, parents first, and whether any waits for a signature check.
     pub fn advance(&mut self, now: Time, pool: &mut Pool, room_unlimited: bool) -> (Vec<Proposal>, bool) {
-        let (mut ready, mut awaits_check) = (Vec::new(), false);
+        let (mut ready, mut awaits_check, mut crowded_out) = (Vec::new(), false, None);
         for &(sequence, id) in &self.unready {
             let parent = self.place(self.nodes[&id].proposal.parent);
             let Some((parent_stage, _)) = parent.filter(|(_, its)| its.next() == sequence) else { continue };
@@ -263,7 +265,12 @@ impl Tree {
             let room = room_bytes(&node.proposal);
             let limit = node.backing.pinned_bytes_max();
             let fits = room == 0 || room_unlimited || self.pinned_bytes + room <= limit;
-            if node.stage == Stage::Waiting && parent_stage >= Stage::Pinned && fits {
+            let may_win = node.is_final() || sequence > self.evicted_through;
+            let is_next = node.stage == Stage::Waiting && parent_stage >= Stage::Pinned && may_win;
+            if is_next && !fits && node.is_final() {
+                crowded_out = Some(id);
+            }
+            if is_next && fits {
                 (node.stage, node.since) = (Stage::Pinned, now);
                 self.pinned_bytes += room;
                 node.proposal.batches.iter().for_each(|batch| pool.pin(batch.id));
@@ -288,7 +295,33 @@ impl Tree {
         for proposal in &ready {
             self.unready.remove(&(proposal.sequence, proposal.id()));
         }
+        if crowded_out.is_some_and(|id| self.evict_rivals(id, pool)) {
+            ready.retain(|proposal| self.nodes.contains_key(&proposal.id()));
+            let (more, awaits_check) = self.advance(now, pool, room_unlimited);
+            ready.extend(more);
+            return (ready, awaits_check);
+        }
         (ready, awaits_check)
+    }
+
+    /// Discards the rivals of a final proposal that waits for room, since they can never be certified. Those
+    /// of a mere quorum must stay: they may yet win, and then their voters must serve them. True if any went.
+    fn evict_rivals(&mut self, id: ProposalId, pool: &mut Pool) -> bool {
+        // Beyond a gap in its ancestry, an ancestor cannot be told from a rival.
+        if self.ancestry(id).last().is_none_or(|oldest| oldest.proposal.parent != self.anchor.id) {
+            return false;
+        }
+        let chain: Set<_> = self.ancestry(id).map(|node| node.proposal.id()).collect();
+        let is_rival =
+            |id, node: &Node| node.stage >= Stage::Pinned && !node.is_final() && !chain.contains(id);
+        let mut rivals: Vec<_> =
+            self.nodes.iter().filter(|(id, node)| is_rival(*id, node)).map(|(id, _)| *id).collect();
+        rivals.sort_unstable();
+        rivals.iter().for_each(|&rival| self.discard(rival, pool));
+        if !rivals.is_empty() {
+            self.evicted_through = self.evicted_through.max(self.nodes[&id].proposal.sequence);
+        }
+        !rivals.is_empty()
     }
 
     /// Takes a proposal out. Its batches stay pinned if it had them pinned.

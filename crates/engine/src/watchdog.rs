@@ -262,6 +262,11 @@ impl Watchdog {
         self.takeovers = self.takeovers.min(1);
     }
 
+    /// How many leaders in a row, before this one, have committed nothing more.
+    pub fn failed_leaders(&self) -> u32 {
+        self.takeovers.saturating_sub(1)
+    }
+
     /// Whether this leader has had ample time for a block that no batch calls for.
     pub fn is_idling(&self, now: Time, last_commit: Time, deadlines: &Deadlines) -> bool {
         let patience = IDLING_SLACK + deadlines.round_trip * IDLING_ROUND_TRIPS;

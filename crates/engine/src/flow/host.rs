@@ -14,6 +14,8 @@ const EMPTY_BLOCK_INTERVAL: Duration = ms(20);
 const TIME_AHEAD_MAX: Duration = ms(1000);
 /// Less than an id may be early by, so that a slow clock cannot keep fresh submissions out.
 const TIME_BEHIND_MAX: Duration = ms(4000);
+/// After so many leaders in a row have failed, the next opens with an empty proposal.
+const JAM_LEADERS: u32 = 4;
 
 impl Core {
     pub(super) fn ends_epoch(&self, header: &Header) -> bool {
@@ -37,6 +39,15 @@ impl Core {
         self.pool.select(taken, room_bytes, |source, held| {
             self.now - held.arrived >= age_min(source) && self.watchdog.may_propose(source, held)
         })
+    }
+
+    /// Whether followers may have no room for a child of `parent`. An empty one needs none, and its certificate
+    /// clears their forks away. Rounds alone may have been skipped, and leaders alone may just be ahead of the seals.
+    fn may_be_jammed(&self, parent: ProposalId, round: Round) -> bool {
+        let tree = &self.epoch.tree;
+        let parent_round = tree.get(parent).map_or(tree.anchor.round, |node| node.proposal.round);
+        self.watchdog.failed_leaders() >= JAM_LEADERS
+            && round.0.saturating_sub(parent_round.0) >= u64::from(JAM_LEADERS)
     }
 
     fn wants_empty_block(&self, parent: ProposalId) -> bool {
@@ -99,7 +110,7 @@ impl Host for Core {
             proposer: self.me(),
             time: self.peers.network_time(self.now),
             memo,
-            batches: self.select_batches(parent),
+            batches: if self.may_be_jammed(parent, round) { Vec::new() } else { self.select_batches(parent) },
         });
         // The second term keeps a long round trip from filling the pipeline's depth.
         self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 16);

@@ -1,4 +1,4 @@
-//! A PBFT leader that fills its followers' room with forks, and then falls silent.
+//! Leaders that fill their followers' room with forks, and then fall silent.
 
 use switchyard_engine::budget::{PINNED_BYTES_MAX, PROPOSALS_BYTES_MAX};
 use switchyard_engine::wire::{Message, WireNote};
@@ -7,17 +7,28 @@ use switchyard_types::limits::{MEMO_BYTES_MAX, PROPOSAL_BYTES_MAX};
 use crate::fixture::*;
 
 const PRE_PREPARE: u8 = 0;
+const NUDGE: u8 = 1;
+/// PBFT's prepare and HotStuff's vote.
+const VOTE: u8 = 1;
 /// How far beyond its tip a follower takes offers.
 const WINDOW: usize = 128;
 
-/// A chain on the newest certified proposal, with one proposal for each memo and list of batches.
-fn fork(cluster: &Cluster, parts: impl Iterator<Item = (Vec<u8>, Vec<BatchRef>)>) -> Vec<Proposal> {
-    let Some(Message::Vote { statement, .. }) = cluster.overheard.about(Topic::Seal).next_back() else {
-        panic!("a payment has settled")
-    };
-    let (mut parent, Slot { round, mut sequence, .. }) = (statement.subject, statement.slot);
+fn newest_seal(cluster: &Cluster) -> Statement {
+    match cluster.overheard.about(Topic::Seal).next_back() {
+        Some(&Message::Vote { statement, .. }) => statement,
+        _ => panic!("a payment has settled"),
+    }
+}
+
+/// A chain on the subject of `base` and in its round, with one proposal for each memo and list of batches.
+fn fork(
+    base: Statement,
+    liar: MachineId,
+    parts: impl Iterator<Item = (Vec<u8>, Vec<BatchRef>)>,
+) -> Vec<Proposal> {
+    let (mut parent, Slot { round, mut sequence, .. }) = (base.subject, base.slot);
     // Too old to get a vote, so that no certificate clears it away.
-    let (proposer, time) = (id(cluster.leader().unwrap()), Timestamp(0));
+    let (proposer, time) = (id(liar), Timestamp(0));
     let link = |(memo, batches)| {
         sequence = sequence.next();
         let content = ProposalContent { parent, sequence, round, proposer, time, memo, batches };
@@ -34,6 +45,55 @@ fn offer(cluster: &mut Cluster, to: MachineId, proposal: &Proposal) {
     cluster.inject(proposal.proposer.index(), id(to), &message);
 }
 
+/// Takes up all the room that `victim` has for a PBFT leader's word.
+fn fill_with_offers(cluster: &mut Cluster, liar: MachineId, victim: MachineId) {
+    let ballast = batch_of(&cluster.largest_payment());
+    let named = BatchRef { id: ballast.id(), source: id(liar) };
+    let most = PROPOSAL_BYTES_MAX / ballast.bytes().len();
+    let counts = std::iter::repeat_n(most, PINNED_BYTES_MAX / PROPOSAL_BYTES_MAX - 1).chain([1; 64]);
+    for proposal in fork(newest_seal(cluster), liar, counts.map(|count| (Vec::new(), vec![named; count]))) {
+        offer(cluster, victim, &proposal);
+    }
+    cluster.run_for(millis(20));
+    cluster.inject(liar, id(victim), &Message::Fetched(ballast));
+    cluster.run_for(millis(20));
+}
+
+/// Shows rival forks of so many full proposals, each with a quorum in a later round than the one before. Only
+/// `victim` sees any but the last. The votes are signed here, in place of the rounds that would gather them.
+fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: MachineId, lengths: &[usize]) {
+    let (mut base, epoch) = (newest_seal(cluster), EpochNumber(1));
+    let ballast = batch_of(&cluster.largest_payment());
+    let named = BatchRef { id: ballast.id(), source: id(liar) };
+    let part = (Vec::new(), vec![named; PROPOSAL_BYTES_MAX / ballast.bytes().len()]);
+    let signers = cluster.others(&[victim]);
+    // They pass on votes that their disks know nothing of.
+    signers.iter().for_each(|&signer| cluster.corrupt(signer, liars::truthful()));
+    for (index, &length) in lengths.iter().enumerate() {
+        // The liar's next turn, among four.
+        base.slot.round.0 += 4;
+        let proposals = fork(base, liar, std::iter::repeat_n(part.clone(), length));
+        let last = proposals.last().unwrap();
+        let slot = Slot { kind: VOTE, round: last.round, sequence: last.sequence };
+        let statement = Statement { slot, subject: last.id(), claim: Claim::None };
+        let shown = if index + 1 < lengths.len() { vec![victim] } else { cluster.everyone() };
+        let sign = |signer| (id(signer), cluster.pen(signer).sign(epoch, statement).signature);
+        let signatures = signers.iter().copied().map(sign).collect();
+        let body = match cluster.epoch().config.protocol.as_str() {
+            "pbft" => vec![PRE_PREPARE],
+            _ => encode(&(NUDGE, slot.round)),
+        };
+        let quorums = vec![Quorum { statement, signatures }];
+        let note = WireNote { body, quorums, proposals: vec![last.clone()], ..WireNote::default() };
+        let note = Message::Note { epoch, note, mark: None };
+        let proposals = Message::Proposals { epoch, proposals, certificate: None };
+        for message in [note, proposals, Message::Fetched(ballast.clone())] {
+            shown.iter().filter(|&&to| to != liar).for_each(|&to| cluster.inject(liar, id(to), &message));
+            cluster.run_for(millis(10));
+        }
+    }
+}
+
 #[test]
 fn a_leader_cannot_fill_the_tree_with_the_ancestors_of_its_offers() {
     run(Setup::new("pbft", 4), |cluster| {
@@ -43,7 +103,8 @@ fn a_leader_cannot_fill_the_tree_with_the_ancestors_of_its_offers() {
         // The short memos come last, to take up the last few bytes.
         let memo = |length| vec![length as u8; if length > 24 { MEMO_BYTES_MAX } else { 0 }];
         let parts = |length| std::iter::repeat_n((memo(length), Vec::new()), length);
-        let forks: Vec<_> = (2..=WINDOW).rev().map(|length| fork(cluster, parts(length))).collect();
+        let base = newest_seal(cluster);
+        let forks: Vec<_> = (2..=WINDOW).rev().map(|length| fork(base, liar, parts(length))).collect();
         assert!(
             forks.iter().flatten().map(|proposal| encode(proposal).len()).sum::<usize>()
                 > PROPOSALS_BYTES_MAX
@@ -72,17 +133,7 @@ fn a_follower_whose_room_is_full_of_one_fork_takes_the_one_that_a_quorum_prepare
         cluster.run_for(seconds(1));
         let liar = cluster.leader().unwrap();
         let honest = cluster.others(&[liar]);
-        let (victim, ballast) = (honest[0], batch_of(&cluster.largest_payment()));
-        let named = BatchRef { id: ballast.id(), source: id(liar) };
-        let most = PROPOSAL_BYTES_MAX / ballast.bytes().len();
-        let counts = std::iter::repeat_n(most, PINNED_BYTES_MAX / PROPOSAL_BYTES_MAX - 1).chain([1; 64]);
-        for proposal in fork(cluster, counts.map(|count| (Vec::new(), vec![named; count]))) {
-            offer(cluster, victim, &proposal);
-        }
-        cluster.run_for(millis(20));
-        cluster.inject(liar, id(victim), &Message::Fetched(ballast));
-        cluster.run_for(millis(20));
-
+        fill_with_offers(cluster, liar, honest[0]);
         cluster.impose(Rule::one_way(&[liar], &cluster.everyone(), Effect::Lose).only(&[Topic::Seal]));
         cluster.impose(Rule::one_way(&honest, &[liar], Effect::Lose).only(&[Topic::Seal]));
         let payment = cluster.largest_payment();
@@ -91,5 +142,49 @@ fn a_follower_whose_room_is_full_of_one_fork_takes_the_one_that_a_quorum_prepare
         cluster.kill(liar);
         all_settle(cluster, &honest);
         assert!(cluster.is_final(&payment));
+    });
+}
+
+#[test]
+fn a_follower_takes_the_last_of_three_forks_that_quorums_have_backed() {
+    on_byzantine_protocols(4, |cluster| {
+        cluster.run_for(seconds(1));
+        let liar = cluster.leader().unwrap();
+        let honest = cluster.others(&[liar]);
+        cluster.impose(Rule::between(&[liar], &honest, Effect::Lose).only(&[Topic::Seal]));
+        show_backed_forks(cluster, liar, honest[0], &[7, 7, 7]);
+        cluster.kill(liar);
+        all_settle(cluster, &honest);
+    });
+}
+
+#[test]
+fn a_follower_whose_room_is_full_of_lost_forks_takes_the_certified_one() {
+    on_byzantine_protocols(4, |cluster| {
+        cluster.run_for(seconds(1));
+        let (liar, height) = (cluster.leader().unwrap(), cluster.newest().height);
+        let honest = cluster.others(&[liar]);
+        show_backed_forks(cluster, liar, honest[0], &[7, 7, 7, 12]);
+        cluster.expect("the others commit", SOON, |cluster| cluster.newest().height > height);
+        cluster.kill(liar);
+        all_settle(cluster, &honest);
+    });
+}
+
+#[test]
+fn a_full_follower_need_not_wait_for_its_own_turn_to_lead() {
+    run(Setup::new("pbft", 19), |cluster| {
+        cluster.run_for(seconds(1));
+        let liar = cluster.leader().unwrap();
+        let mut turns: Vec<_> = cluster.epoch().succession().iter().map(|leader| leader.index()).collect();
+        let first = turns.iter().position(|&leader| leader == liar).unwrap();
+        turns.rotate_left(first);
+        let (silent, honest) = turns.split_at(6);
+        let victim = *honest.last().unwrap();
+        fill_with_offers(cluster, liar, victim);
+        silent.iter().for_each(|&machine| cluster.kill(machine));
+        let payment = cluster.largest_payment();
+        cluster.submit(honest[0], &payment);
+        cluster.expect("it settles", seconds(10), |cluster| cluster.is_final(&payment));
     });
 }
