@@ -4,7 +4,7 @@
 //! has so claimed counts against the leader: at least f + 1 honest validators then hold it and have told the
 //! leader, which fetches it if need be. So one liar's batches cannot depose an honest leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use switchyard_types::*;
@@ -49,7 +49,7 @@ const LONG_LEAD: Duration = ms(60_000);
 struct Stray {
     claimers: ValidatorSet,
     /// Whose allowance it uses.
-    first: ValidatorId,
+    payer: ValidatorId,
     since: Time,
     asked: bool,
 }
@@ -66,7 +66,8 @@ pub struct Watchdog {
     me: ValidatorId,
     committee: Committee,
     strays: Map<BatchId, Stray>,
-    stray_counts: Vec<usize>,
+    /// Those that use each validator's allowance, oldest first.
+    charged_strays: Vec<VecDeque<BatchId>>,
     senders: Vec<Sender>,
     /// While anybody is in quarantine, so are everybody's large batches: it may have accomplices, and a
     /// proposal full of batches that only its leader holds takes seconds to fetch.
@@ -119,7 +120,7 @@ impl Watchdog {
             me,
             committee,
             strays: Map::default(),
-            stray_counts: vec![0; committee.size()],
+            charged_strays: vec![VecDeque::new(); committee.size()],
             senders: vec![Sender::default(); committee.size()],
             wary_until: Time(0),
             lately_quarantined: Vec::new(),
@@ -166,16 +167,30 @@ impl Watchdog {
         }
         if let Some(stray) = self.strays.get_mut(&id) {
             stray.claimers.insert(from);
-        } else if self.stray_counts[from.index()] < STRAYS_PER_PEER_MAX
-            && id.bytes as usize <= limits::BATCH_BYTES_MAX
-        {
-            self.stray_counts[from.index()] += 1;
-            self.strays.insert(
-                id,
-                Stray { claimers: [from].into_iter().collect(), first: from, since: now, asked: false },
-            );
+        } else if id.bytes as usize <= limits::BATCH_BYTES_MAX {
+            let claimers = [from].into_iter().collect();
+            self.strays.insert(id, Stray { claimers, payer: from, since: now, asked: false });
+            self.charge_stray(from, id);
         }
         false
+    }
+
+    /// A full allowance gives up its oldest claim, since an honest validator claims whatever a liar gives it.
+    /// That stray passes to another of its claimers, so nobody can erase any claim but its own.
+    fn charge_stray(&mut self, mut payer: ValidatorId, mut id: BatchId) {
+        loop {
+            let charged = &mut self.charged_strays[payer.index()];
+            let oldest = if charged.len() == STRAYS_PER_PEER_MAX { charged.pop_front() } else { None };
+            charged.push_back(id);
+            let Some(oldest) = oldest else { return };
+            let stray = self.strays.get_mut(&oldest).expect("only strays are charged");
+            stray.claimers.remove(payer);
+            let Some(heir) = stray.claimers.iter().next() else {
+                self.strays.remove(&oldest);
+                return;
+            };
+            (stray.payer, payer, id) = (heir, heir, oldest);
+        }
     }
 
     pub fn is_stray(&self, id: BatchId) -> bool {
@@ -184,8 +199,9 @@ impl Watchdog {
 
     /// Those who claimed a batch before it arrived.
     pub fn take_stray(&mut self, id: BatchId) -> ValidatorSet {
-        let stray = self.strays.remove(&id).inspect(|stray| self.stray_counts[stray.first.index()] -= 1);
-        stray.map(|stray| stray.claimers).unwrap_or_default()
+        let Some(stray) = self.strays.remove(&id) else { return ValidatorSet::default() };
+        self.charged_strays[stray.payer.index()].retain(|charged| *charged != id);
+        stray.claimers
     }
 
     /// What a leader should ask of each validator. It asks more claimers than can lie. Short of a quorum,
@@ -351,11 +367,9 @@ impl Watchdog {
             self.wary_until = now + heartbeat_interval(self.committee) * 2;
             self.senders[source.index()].quarantined_until = self.wary_until;
         }
-        let counts = &mut self.stray_counts;
-        self.strays.retain(|_, stray| {
-            let fresh = now - stray.since < STRAY_LIFETIME;
-            counts[stray.first.index()] -= usize::from(!fresh);
-            fresh
-        });
+        self.strays.retain(|_, stray| now - stray.since < STRAY_LIFETIME);
+        for charged in &mut self.charged_strays {
+            charged.retain(|id| self.strays.contains_key(id));
+        }
     }
 }

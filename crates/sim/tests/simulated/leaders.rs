@@ -156,3 +156,27 @@ fn a_committed_batch_shown_to_all_but_the_leader_does_not_depose_it() {
         assert_eq!(cluster.status(1).unwrap().round, round);
     });
 }
+
+#[test]
+fn a_flood_of_private_batches_does_not_hide_from_the_leader_one_that_a_quorum_holds() {
+    for holders_of_each in [1, 2] {
+        run(Setup::new("pbft", 7), |cluster| {
+            cluster.run_for(seconds(1));
+            let leader = cluster.leader().unwrap();
+            let liar = cluster.others(&[leader])[0];
+            let followers = cluster.others(&[leader, liar]);
+            for holders in followers.chunks(holders_of_each) {
+                for _ in 0..300 * holders.len() {
+                    let private = Message::Batch(batch_of(&cluster.payment(1)));
+                    holders.iter().for_each(|&holder| cluster.inject(liar, id(holder), &private));
+                }
+            }
+            cluster.run_for(millis(300));
+            let payment = cluster.payment(1);
+            let hidden = Message::Batch(batch_of(&payment));
+            followers.iter().for_each(|&follower| cluster.inject(liar, id(follower), &hidden));
+            cluster.expect("it settles", SOON, |cluster| cluster.is_final(&payment));
+            assert_eq!(cluster.leader(), Some(leader));
+        });
+    }
+}
