@@ -121,8 +121,11 @@ pub enum DropReason {
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Halt {
-    #[error("this validator computed {computed} for block {height}, but the network certified {certified}")]
-    Diverged { height: Height, computed: Digest, certified: Digest },
+    #[error(
+        "this validator computed {computed} for block {height}, but the network certified {certified}; \
+         they may differ from block {first} on"
+    )]
+    Diverged { first: Height, height: Height, computed: Digest, certified: Digest },
     #[error("epoch {epoch} has two conflicting certificates: more validators are faulty than it tolerates")]
     Fork { epoch: EpochNumber, certificates: Box<[Certificate; 2]> },
     #[error("epoch {epoch} runs the protocol {protocol:?}, which this version lacks: upgrade it")]

@@ -38,6 +38,8 @@ const LARGE_BATCH_BYTES: u32 = 64 << 10;
 const TAKEOVER_ROUND_TRIPS_MAX: u32 = 8;
 /// How long after the last commit a leader with nothing under way may take to propose, beside its round trips.
 const STALL_SLACK: Duration = ms(60);
+/// How much later than late its batches must be, unless the leader before it has just failed.
+const HICCUP: Duration = ms(160);
 /// How long claims to be central count for nothing, once a leader has shown that liars are about.
 const BETRAYAL_MEMORY: Duration = ms(60_000);
 const REMOTE_PATIENCE_FIRST: Duration = ms(3000);
@@ -253,6 +255,12 @@ impl Watchdog {
         let since = last_commit.max(leading_since).max(self.excused);
         let allowance = STALL_SLACK + round_trip.max(ROUND_TRIP_MIN) * self.takeovers;
         now - since > allowance && heard - since > allowance / 2
+    }
+
+    /// The time at which to judge whether a leader with nothing under way is late.
+    pub fn before_hiccup(&self, now: Time) -> Time {
+        let hiccup = if self.failed_leaders() == 0 { HICCUP } else { Duration::ZERO };
+        Time(now.0.saturating_sub(hiccup.as_micros() as u64))
     }
 
     /// For a leader that was in touch, and lied or would not lead.

@@ -211,7 +211,8 @@ impl Core {
         };
         if statement.claim != self.epochs.current().claim_of(&newest) {
             let certified = if let Claim::Block { hash, .. } = statement.claim { hash } else { Digest::ZERO };
-            self.halt(Halt::Diverged { height: newest.height, computed: newest.hash(), certified });
+            let first = self.tip.height.next().min(newest.height);
+            self.halt(Halt::Diverged { first, height: newest.height, computed: newest.hash(), certified });
             return false;
         }
         let (_, certificate) = self.epoch.certificates.pop_first().expect("it was just found");

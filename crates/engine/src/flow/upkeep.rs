@@ -205,12 +205,16 @@ impl Core {
         if !self.watchdog.is_proposal_due(now, idle_since, heard, round_trip) || self.is_behind() {
             return false;
         }
-        let factor = if self.owes_own_batch(leader) { 1 } else { STARVED_FACTOR };
+        let (factor, judged) = if self.owes_own_batch(leader) {
+            (1, now)
+        } else {
+            (STARVED_FACTOR, self.watchdog.before_hiccup(now))
+        };
         let starved = self.starved(self.batch_patience() * factor);
         tree.under_way(&starved).all(|node| node.proposal.proposer != leader)
             && self
                 .watchdog
-                .is_dawdling(now, &self.pool, || Deadlines::new(&self.peers, tree, &starved, false))
+                .is_dawdling(judged, &self.pool, || Deadlines::new(&self.peers, tree, &starved, false))
     }
 
     /// Whether a settled leader has proposed a batch of its own that it has not sent. A new one has a backlog.

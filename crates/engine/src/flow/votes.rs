@@ -104,6 +104,7 @@ impl Core {
 
     fn on_quorum(&mut self, quorum: Verified<Quorum>, collected: bool) {
         self.collectors.count_quorum(collected);
+        self.counters.quorums_collected += u64::from(collected);
         let epoch = self.epoch_number();
         for peer in self.collectors.served() {
             self.outbox.send_to(peer, &Message::Collected { epoch, quorum: (*quorum).clone() });
