@@ -25,6 +25,8 @@ const RELAPSE_MEMORY: Duration = Duration::from_secs(60);
 const HEDGES: Allowance = Allowance { burst: 500.0, per_second: 200.0, per_answer: 0.05 };
 /// Requests sent again after a `busy`, or to a suspect for want of anyone else.
 const RETRIES: Allowance = Allowance { burst: 5000.0, per_second: 1000.0, per_answer: 1.0 };
+/// A request this old may borrow a second's allowance, and none may borrow more.
+const SENIORITY_MAX: Duration = Duration::from_secs(16);
 
 pub(crate) struct Health {
     committee: Committee,
@@ -169,15 +171,16 @@ impl Bucket {
         Self { allowance, tokens: allowance.burst, filled_at: Instant::now(), answers: 0 }
     }
 
-    /// A request may borrow what the bucket earns in its age. Young ones, which ask far more often, then
-    /// find it empty, and the oldest go first.
+    /// A request may borrow by its age. Young ones, which ask far more often, then find the bucket empty, and
+    /// the oldest go first. The debt outlasts the borrower, so it must be soon repaid.
     fn take(&mut self, now: Instant, began: Instant, answers: u64) -> bool {
         let Allowance { burst, per_second, per_answer } = self.allowance;
         let earned = (now - self.filled_at).as_secs_f64() * per_second
             + answers.saturating_sub(self.answers) as f64 * per_answer;
         (self.filled_at, self.answers) = (now.max(self.filled_at), answers.max(self.answers));
         self.tokens = burst.min(self.tokens + earned);
-        let granted = self.tokens + (now - began).as_secs_f64() * per_second >= 1.0;
+        let seniority = (now - began).div_duration_f64(SENIORITY_MAX).min(1.0);
+        let granted = self.tokens + seniority * per_second >= 1.0;
         self.tokens -= f64::from(granted);
         granted
     }
@@ -193,8 +196,16 @@ mod tests {
         let now = began + Duration::from_secs(2);
         let granted = |began| (0..100_000).filter(|_| health.take_retry(now, began)).count() as f64;
         assert_eq!(granted(now), RETRIES.burst);
-        assert_eq!(granted(began), 2.0 * RETRIES.per_second);
+        assert_eq!(granted(began), RETRIES.per_second / 8.0);
         assert_eq!(granted(began + Duration::from_secs(1)), 0.0);
+    }
+
+    #[test]
+    fn old_requests_that_have_given_up_hold_back_the_rest_for_a_second_at_most() {
+        let (health, began) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let now = began + Duration::from_secs(30);
+        while health.take_retry(now, began) {}
+        assert!(health.take_retry(now + Duration::from_secs(1), now));
     }
 
     #[test]
