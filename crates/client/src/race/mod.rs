@@ -3,7 +3,7 @@
 //! 1. The first attempt goes to the preferred validator, unless that is a suspect.
 //! 2. A validator that is down, behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
-//!    oldest requests get those first.
+//!    oldest requests get those first, and while they queue for them a new submission does not start.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
@@ -68,6 +68,7 @@ impl Client {
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
         let mut race = Race::new(self, plan.kind, ask);
+        race.let_backlog_pass().await;
         race.start(&plan);
         let deadline = race.began + self.timeout;
         loop {
@@ -147,13 +148,25 @@ where
         }
     }
 
+    /// Rule 3. It keeps half of its time for its own attempts.
+    async fn let_backlog_pass(&mut self) {
+        let (latest, mut now) = (self.began + self.client.timeout / 2, self.began);
+        while let Some(until) =
+            self.health.backlog_until(now).filter(|_| self.kind == Kind::Submit && now < latest)
+        {
+            sleep_until(until.min(latest)).await;
+            now = Instant::now();
+        }
+    }
+
     /// Rules 1 and 6.
     fn start(&mut self, plan: &Plan) {
         let preferred = self.client.only.or(plan.prefer).unwrap_or(self.client.shared.home);
         let first = if self.health.is_suspected(preferred) { self.pick() } else { None }.unwrap_or(preferred);
-        self.launch(first, self.began);
-        if first != preferred && self.health.take_probe(preferred, self.began) {
-            let probe = Attempt { validator: preferred, started: self.began, at_suspect: true };
+        let now = Instant::now();
+        self.launch(first, now);
+        if first != preferred && self.health.take_probe(preferred, now) {
+            let probe = Attempt { validator: preferred, started: now, at_suspect: true };
             probe.run_unwatched((self.ask)(preferred), self.health.clone());
             self.tally.sent = true;
         }

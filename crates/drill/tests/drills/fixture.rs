@@ -3,10 +3,12 @@ use std::process::{Command, Output};
 
 use switchyard_drill::check::{Limits, Report, check};
 use switchyard_drill::record::Record;
+use switchyard_harness::ports::Host;
 
 pub const DRILL: &str = env!("CARGO_BIN_EXE_switchyard-drill");
 /// Light enough for two networks on two cores.
 pub const LOAD: [&str; 4] = ["--rate", "200", "--seed", "1"];
+const VALIDATORS_MAX: usize = 16;
 
 pub fn switchyard() -> PathBuf {
     let path = Path::new(DRILL).with_file_name("switchyard");
@@ -26,6 +28,9 @@ pub fn drill(options: &str) -> Record {
     let mut parent = tempfile::tempdir().unwrap();
     let (folder, mut command) = (parent.path().join("drill"), Command::new(DRILL));
     command.arg("run").args(LOAD).args(options.split(' ')).arg("--switchyard").arg(switchyard());
+    // Drills are processes of their own, and could otherwise choose the same free ports.
+    let port = Host::free_on_loopback(VALIDATORS_MAX).unwrap()[0].port;
+    command.args(["--base-port", &port.to_string()]);
     let output = command.arg("--dir").arg(&folder).output().unwrap();
     parent.disable_cleanup(!output.status.success());
     assert_kept(&output);
