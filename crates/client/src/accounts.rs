@@ -131,7 +131,7 @@ impl Client {
         let first = question.request.accounts.first();
         let prefer = first.and_then(|account| self.validator_for(Scope::Account(AccountId(*account))));
         let ask = |validator| question.clone().ask(self.link(validator).clone());
-        self.race(Plan { kind: Kind::Read, prefer, width }, ask, judge).await
+        self.race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge).await
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use switchyard_types::*;
 use tokio::sync::Semaphore;
 
+use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::health::Health;
 use crate::link::Link;
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
     pub in_flight: Semaphore,
+    pub backlog: Backlog,
     reads: Arc<Health>,
     submissions: Arc<Health>,
 }
@@ -81,6 +83,7 @@ impl Client {
             chain,
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
+            backlog: Backlog::new(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions: Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED)),
             network,
@@ -182,7 +185,7 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let plan = Plan { kind: Kind::Read, prefer, width: 1 };
+        let plan = Plan { kind: Kind::Read, prefer, width: 1, queues: false };
         self.race(plan, |validator| ask(self.link(validator).clone()), Verdict::Done).await
     }
 }

@@ -27,9 +27,6 @@ const HEDGES: Allowance = Allowance { burst: 500.0, per_second: 200.0, per_answe
 const RETRIES: Allowance = Allowance { burst: 5000.0, per_second: 1000.0, per_answer: 2.0 };
 /// A request this old may borrow a second's allowance, and none may borrow more.
 const SENIORITY_MAX: Duration = Duration::from_secs(16);
-/// Once a request this old is refused a retry, new ones wait for a while.
-const BACKLOG_AGE: Duration = Duration::from_secs(2);
-const BACKLOG_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Health {
     committee: Committee,
@@ -39,8 +36,6 @@ pub(crate) struct Health {
     normal_wait_ns: AtomicU64,
     hedges: Mutex<Bucket>,
     retries: Mutex<Bucket>,
-    /// By [`Health::clock_ns`].
-    backlog_until_ns: AtomicU64,
 }
 
 #[derive(Default)]
@@ -69,7 +64,6 @@ impl Health {
             normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
             hedges: Mutex::new(Bucket::new(HEDGES)),
             retries: Mutex::new(Bucket::new(RETRIES)),
-            backlog_until_ns: AtomicU64::new(0),
         }
     }
 
@@ -151,19 +145,14 @@ impl Health {
         self.hedges.lock().take(now, now, self.answers.load(Relaxed))
     }
 
-    /// For a request that `began` then.
-    pub fn take_retry(&self, now: Instant, began: Instant) -> bool {
-        let granted = self.retries.lock().take(now, began, self.answers.load(Relaxed));
-        if !granted && now - began >= BACKLOG_AGE {
-            self.backlog_until_ns.fetch_max(self.clock_ns(now + BACKLOG_WAIT), Relaxed);
-        }
-        granted
+    /// For an attempt that a new submission has left to the older ones.
+    pub fn give_retry(&self) {
+        self.retries.lock().tokens += 1.0;
     }
 
-    /// While old requests wait for a retry, when a new one should look again.
-    pub fn backlog_until(&self, now: Instant) -> Option<Instant> {
-        let left_ns = self.backlog_until_ns.load(Relaxed).saturating_sub(self.clock_ns(now));
-        (left_ns > 0).then(|| now + Duration::from_nanos(left_ns))
+    /// For a request that `began` then.
+    pub fn take_retry(&self, now: Instant, began: Instant) -> bool {
+        self.retries.lock().take(now, began, self.answers.load(Relaxed))
     }
 }
 
@@ -222,17 +211,6 @@ mod tests {
         let now = began + Duration::from_secs(30);
         while health.take_retry(now, began) {}
         assert!(health.take_retry(now + Duration::from_secs(1), now));
-    }
-
-    #[test]
-    fn new_requests_wait_only_while_old_ones_are_refused_retries() {
-        let (health, began) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
-        let now = began + BACKLOG_AGE;
-        while health.take_retry(now, now) {}
-        assert_eq!(health.backlog_until(now), None);
-        while health.take_retry(now, began) {}
-        assert_eq!(health.backlog_until(now), Some(now + BACKLOG_WAIT));
-        assert_eq!(health.backlog_until(now + BACKLOG_WAIT), None);
     }
 
     #[test]

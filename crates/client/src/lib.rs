@@ -2,6 +2,7 @@
 //! with a proof, or when more validators give it than can lie.
 
 mod accounts;
+mod backlog;
 mod chain;
 mod channel;
 mod client;

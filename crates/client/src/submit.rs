@@ -58,7 +58,8 @@ impl Client {
         let _place = self.admit().await?;
         let outgoing = Outgoing::new(submission)?;
         let prefer = self.first_choice(&outgoing.content, prefer)?;
-        self.confirm(&outgoing, prefer, |validator| self.link(validator).send(outgoing.bytes.clone())).await
+        let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
+        self.confirm(&outgoing, plan, |validator| self.link(validator).send(outgoing.bytes.clone())).await
     }
 
     /// Submits consecutive parts of one name, many at a time, and passes on their receipts in order.
@@ -84,7 +85,9 @@ impl Client {
                 pipeline = Pipeline::default();
                 self.series_link(validator).send(part.bytes.clone())
             };
-            let confirmation = self.confirm(part, prefer, send).await.map_err(|error| match error {
+            // A series would queue anew for each part, even one that has gone ahead.
+            let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
+            let confirmation = self.confirm(part, plan, send).await.map_err(|error| match error {
                 // A copy may have gone ahead.
                 Error::Unavailable { detail } if place > 0 => Error::Unknown { last: None, detail },
                 error => error,
@@ -123,7 +126,7 @@ impl Client {
     async fn confirm(
         &self,
         outgoing: &Outgoing,
-        prefer: Option<ValidatorId>,
+        plan: Plan,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
         let ask = |validator| {
@@ -133,7 +136,7 @@ impl Client {
                 confirmation.ok_or_else(|| Setback::lie("the receipt is that of another submission"))
             }
         };
-        self.race(Plan { kind: Kind::Submit, prefer, width: 1 }, ask, Verdict::Done).await
+        self.race(plan, ask, Verdict::Done).await
     }
 }
 

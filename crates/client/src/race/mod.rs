@@ -3,13 +3,15 @@
 //! 1. The first attempt goes to the preferred validator, unless that is a suspect.
 //! 2. A validator that is down, behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
-//!    oldest requests get those first, and while they queue for them a new submission does not start.
+//!    oldest requests get those first.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
 //!    that wait on it do not wait out their patience.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
 //! 7. A refusal stands only when more validators give it than can lie.
+//! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
+//!    While none is free, new submissions queue for one too.
 
 mod attempt;
 mod tally;
@@ -19,10 +21,11 @@ use std::time::Duration;
 
 use switchyard_api::Cause;
 use switchyard_types::{ValidatorId, ValidatorSet};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::attempt::{Attempt, Attempts};
 use self::tally::Tally;
+use crate::backlog::Place;
 use crate::health::Health;
 use crate::setback::Setback;
 use crate::{Client, Error};
@@ -48,6 +51,8 @@ pub(crate) struct Plan {
     pub prefer: Option<ValidatorId>,
     /// How many validators to ask from the start.
     pub width: usize,
+    /// Whether rule 8 applies.
+    pub queues: bool,
 }
 
 pub(crate) enum Verdict<T> {
@@ -67,11 +72,25 @@ impl Client {
     where
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
-        let mut race = Race::new(self, plan.kind, ask);
-        race.let_backlog_pass().await;
-        race.start(&plan);
+        let mut race = Race::new(self, &plan, ask);
         let deadline = race.began + self.timeout;
+        if race.queues && self.shared.backlog.is_full() {
+            race.health.give_retry();
+            timeout_at(deadline, race.take_place()).await.map_err(|_| Error::Unavailable {
+                detail: "busy: this client's older submissions still wait for the network".into(),
+            })?;
+        }
+        race.start(&plan);
         loop {
+            if race.queues && race.running.is_empty() {
+                let must_wait = self.shared.backlog.is_full();
+                if timeout_at(deadline, race.take_place()).await.is_err() {
+                    break;
+                }
+                if must_wait {
+                    race.start_again(&plan);
+                }
+            }
             let wake_at = race.wake_at(deadline);
             tokio::select! {
                 biased;
@@ -121,6 +140,9 @@ struct Race<'a, T, A> {
     /// When to see whether the newest validator has become a suspect since it was asked.
     look_at: Option<Instant>,
     tally: Tally,
+    /// It has yet to take a place, should it be turned away.
+    queues: bool,
+    place: Option<Place<'a>>,
 }
 
 impl<'a, T: Send + 'static, A, F> Race<'a, T, A>
@@ -128,8 +150,8 @@ where
     A: FnMut(ValidatorId) -> F,
     F: Future<Output = Result<T, Setback>> + Send + 'static,
 {
-    fn new(client: &'a Client, kind: Kind, ask: A) -> Self {
-        let began = Instant::now();
+    fn new(client: &'a Client, plan: &Plan, ask: A) -> Self {
+        let (kind, began) = (plan.kind, Instant::now());
         Self {
             client,
             kind,
@@ -145,18 +167,22 @@ where
             hedge_at: began,
             look_at: None,
             tally: Tally::new(client.network().committee(), client.only.is_some()),
+            // One validator's outage must not hold up what can go to others.
+            queues: plan.queues && client.only.is_none(),
+            place: None,
         }
     }
 
-    /// Rule 3. It keeps half of its time for its own attempts.
-    async fn let_backlog_pass(&mut self) {
-        let (latest, mut now) = (self.began + self.client.timeout / 2, self.began);
-        while let Some(until) =
-            self.health.backlog_until(now).filter(|_| self.kind == Kind::Submit && now < latest)
-        {
-            sleep_until(until.min(latest)).await;
-            now = Instant::now();
-        }
+    /// Rule 8.
+    async fn take_place(&mut self) {
+        self.place = Some(self.client.shared.backlog.place().await);
+        self.queues = false;
+    }
+
+    /// After a wait for a place, which has paced it as a pause and a token would.
+    fn start_again(&mut self, plan: &Plan) {
+        (self.asked, self.owed, self.pauses, self.retry_at) = Default::default();
+        self.start(plan);
     }
 
     /// Rules 1 and 6.
@@ -231,6 +257,10 @@ where
             (Some(Cause::Busy | Cause::Full | Cause::Early | Cause::OutOfOrder), kind) => {
                 if kind == Kind::Read {
                     self.asked.remove(validator);
+                }
+                // The others are this submission's own trouble, for which nothing else should wait.
+                if cause != Some(Cause::Busy) {
+                    (self.queues, self.place) = (false, None);
                 }
                 self.pause();
             }

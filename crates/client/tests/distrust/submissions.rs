@@ -4,7 +4,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use switchyard_client::{Cause, Error, IN_FLIGHT_MAX};
 use switchyard_types::*;
-use tokio::task::unconstrained;
+use tokio::task::{JoinSet, unconstrained};
 
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
@@ -106,6 +106,30 @@ async fn a_network_that_is_stalled_or_busy_everywhere_gets_few_copies() {
         let results = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))).await;
         assert!(results.iter().all(|result| matches!(result, Err(Error::Unknown { .. }))));
         assert!(net.received().iter().sum::<usize>() < 2 * SUBMISSIONS, "{conduct:?}: {:?}", net.received());
+    }
+}
+
+#[tokio::test]
+async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_behind_stuck_ones() {
+    const OLD: usize = 26_000;
+    for (cause, holds_back) in [(Cause::Busy, true), (Cause::Full, false), (Cause::Early, false)] {
+        let net = Fakes::start(&[Refuses(cause); VALIDATORS]);
+        let (patient, payment) = (net.client.with_timeout(Duration::from_secs(600)), net.payment(1, None));
+        let mut old = JoinSet::new();
+        for (client, payment) in std::iter::repeat_n((patient, payment.clone()), OLD) {
+            old.spawn(async move { client.submit(&payment, None).await });
+        }
+        while net.received()[0] < OLD {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        // Its refusal follows theirs on the same stream.
+        let alone = net.hasty().only(ValidatorId(0));
+        while !matches!(alone.submit(&payment, None).await, Err(Error::Unknown { last: Some(_), .. })) {}
+        let error = net.hasty().submit(&payment, None).await.unwrap_err();
+        assert_eq!(matches!(error, Error::Unavailable { .. }), holds_back, "{cause:?}: {error}");
+        old.shutdown().await;
+        net.set(0, Honest);
+        net.client.submit(&payment, None).await.unwrap();
     }
 }
 
