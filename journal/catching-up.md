@@ -35,3 +35,37 @@ under a minute old. On four validators with a minute of history at 20,000 transf
 **Starved of the processor**, beside runs of 49 validators with a higher priority, the same drills fail on time.
 `small/pruning` broke `progress` twice in that way and passed with the machine to itself. In `small/history` a snapshot
 download failed six times in a row, and the validator took 88 s to vote.
+
+## A replay that starved its own download
+
+**Problem.** `small/history` (seed 62061240, ea00012, everything on one machine of four cores) broke `recovery`: a wiped validator
+voted after 60.6 s. Two downloads from honest peers failed and a third took 15 s. The snapshot was then 30 s older, and catching
+up from it took another 30 s, during which the validator also mended 3,900 old blocks.
+
+**Cause.** The validator went on replaying from the genesis while it downloaded. A peer serves one request of each asker at a time,
+in order. On busy processors the replay's requests for batches time out and are repeated, until that queue is full. In a trace,
+257 pieces came in the first 0.6 s, at a median of 17 ms. Then pieces took 300 to 700 ms, 11 to 31 came a second, and the peers
+dropped up to 1,169 requests a second. A transfer fails below 12 pieces a second.
+
+**Wrong guesses.** The peers' rate limit (48 MiB/s for each of four) was never near, and their disks took about 0.1 ms a request.
+The failed run's logs show no peer mending at the time. The first download took the newest offer.
+
+| Option | Why not, or what it costs |
+|---|---|
+| A queue of its own for pieces | Needs upgraded peers, and the useless replay still takes the processor. |
+| No replay while a snapshot is wanted | A quiet network may have no snapshot that is ahead. |
+| **No replay while true pieces come, for 30 s at most** | Liars can delay a replay by those 30 s, once each time that the validator falls behind. |
+| **No mending while behind** | A validator that never catches up never mends. |
+
+Both runs below are one `wipe` after 45 s at 20,000 transfers/s, with four cores cut to two at 40 s. The first had tracing compiled in,
+and the second's snapshot happened to be fresher, so the downloads compare better than the totals.
+
+| Build | Download | Back to voting |
+|---|---|---|
+| ea00012 | 4.1 s | 18.7 s |
+| With both choices | 0.36 s | 5.8 s |
+
+A run on two cores throughout made too few blocks to want a snapshot. `small/history` with the failed seed then passed, in one run on
+four cores of a larger machine: the wiped validator voted within 8.1 s, and the slowest return, after a flipped bit, took 10.1 s.
+
+**Left.** A replay by itself can still overfill a slow peer's queue with repeats. A download that takes over 30 s meets the replay again.

@@ -19,6 +19,10 @@ const AHEAD_SEQUENCES_MAX: u64 = 2048;
 /// Further behind than this, a snapshot is quicker than a replay.
 const REPLAY_BLOCKS_MAX: u64 = 10_000;
 const SNAPSHOT_REMINDER: Duration = ms(2000);
+/// A replay's requests would crowd out a download's in the peers' queues, so it waits this long after each piece.
+const YIELD: Duration = ms(1000);
+/// Liars can send true pieces for ever and never the last, so a replay waits no longer than this in all.
+const YIELDING_MAX: Duration = ms(30_000);
 
 struct Asked {
     peer: ValidatorId,
@@ -36,6 +40,8 @@ pub struct CatchUp {
     /// Those that lack what follows this validator's position.
     pruned: ValidatorSet,
     next_snapshot_reminder: Time,
+    /// When downloads gained their first piece and their latest, since this validator fell behind.
+    pieces: Option<(Time, Time)>,
 }
 
 impl CatchUp {
@@ -51,6 +57,16 @@ impl CatchUp {
         if self.asked.take_if(|asked| asked.peer == from).is_some() {
             self.pruned.insert(from);
         }
+    }
+
+    pub fn note_piece(&mut self, now: Time) {
+        self.pieces.get_or_insert((now, now)).1 = now;
+    }
+
+    /// Whether to ask the peers for nothing now. A validator that is not behind never waits.
+    pub fn yields_to_download(&mut self, now: Time, is_behind: bool) -> bool {
+        self.pieces = self.pieces.filter(|_| is_behind);
+        self.pieces.is_some_and(|(first, latest)| now - latest < YIELD && now - first < YIELDING_MAX)
     }
 
     /// A validator that `has_just_started` is sure to have missed what its peers hold beyond it.

@@ -38,6 +38,7 @@ impl Engine {
             Input::Executed(execution) => core.on_executed(execution),
             Input::Durable { ticket } => core.on_durable(ticket),
             Input::Served { peer, frames } => core.on_served(peer, frames),
+            Input::Downloading => core.on_downloading(),
         }
         self.deliver_events();
     }

@@ -45,6 +45,8 @@ pub enum Input {
     Durable { ticket: u64 },
     /// Answers [`Output::Serve`] with encoded messages for the peer, perhaps none.
     Served { peer: ValidatorId, frames: Vec<Bytes> },
+    /// The download that [`Output::WantSnapshot`] began has gained a true piece.
+    Downloading,
 }
 
 #[derive(Debug)]
@@ -77,6 +79,8 @@ pub enum Output {
     WantSnapshot {
         peers: Vec<ValidatorId>,
     },
+    /// This validator is catching up, and work that can wait should. Repeated several times a second.
+    Behind,
     /// A peer's `Message::Snapshot`, asked for or not.
     Snapshot {
         peer: ValidatorId,

@@ -108,6 +108,10 @@ impl Workers {
         self.chores.send(DownloadInput::Wanted { peers }).ok();
     }
 
+    pub fn note_behind(&self) {
+        self.chores.send(DownloadInput::Behind).ok();
+    }
+
     pub fn take_snapshot_reply(&self, peer: ValidatorId, bytes: Vec<u8>) {
         if self.replies.lock().enter(peer, bytes.len()) {
             self.chores.send(DownloadInput::Reply { peer, bytes }).ok();
@@ -252,6 +256,9 @@ impl Worker {
             }
             room.lock().download_bytes = chores.buffered_bytes();
             room.lock().awaited = chores.awaited();
+            if chores.take_progress() {
+                self.mailbox.post(Letter::Input(Input::Downloading));
+            }
             for (peer, frame) in chores.take_frames() {
                 self.mailbox.post(Letter::Send(peer, frame));
             }

@@ -49,6 +49,9 @@ impl Chores {
 
     /// Inputs may be dropped when too many wait.
     pub fn download(&mut self, now: Time, input: DownloadInput) -> Result<(), StoreError> {
+        if let DownloadInput::Behind = input {
+            self.mender.rest(now);
+        }
         if let DownloadInput::Reply { peer, bytes } = &input
             && self.awaited() == Some(*peer)
             && let Ok(Reply::History(page)) = borsh::from_slice(bytes)
@@ -67,6 +70,11 @@ impl Chores {
     /// What to send after [`Self::run`] or [`Self::download`].
     pub fn take_frames(&mut self) -> Outbox {
         std::mem::take(&mut self.download.outbox)
+    }
+
+    /// Whether a download has gained a piece since the last call. If so, give the engine `Input::Downloading`.
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.download.has_gained)
     }
 
     /// A peer's snapshot is on disk. The driver must stop the engine and every part of this replica, open a

@@ -52,6 +52,9 @@ impl Core {
             self.pool.expire(now);
             self.greet();
             self.ask_to_rejoin();
+            if self.is_behind() {
+                self.outbox.push(Output::Behind);
+            }
         }
     }
 
@@ -72,12 +75,21 @@ impl Core {
         self.settle_reads();
         if self.fetcher.due.is_some_and(|due| due <= self.now) {
             let (now, epoch, position) = (self.now, self.epoch_number(), self.position());
+            let yields = self.catch_up.yields_to_download(now, self.is_behind());
             let Self { pool, peers, outbox, .. } = self;
             let mut context = Fetching { now, epoch, tree: &self.epoch.tree, pool, peers, outbox };
-            self.fetcher.run(&mut context);
-            self.catch_up.run(&mut context, position, self.recovery.is_asking());
+            if yields {
+                self.fetcher.due = None;
+            } else {
+                self.fetcher.run(&mut context);
+                self.catch_up.run(&mut context, position, self.recovery.is_asking());
+            }
             self.catch_up.consider_snapshot(&mut context, position);
         }
+    }
+
+    pub fn on_downloading(&mut self) {
+        self.catch_up.note_piece(self.now);
     }
 
     pub fn deadline(&self) -> Time {

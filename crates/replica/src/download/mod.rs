@@ -34,13 +34,15 @@ const PATIENCE_DOUBLINGS_MAX: u32 = 4;
 /// Frames for the votes lane, each with its recipient.
 pub type Outbox = Vec<(ValidatorId, Bytes)>;
 
-/// What the engine outputs for a download.
+/// What the engine outputs for a download, or for mending.
 #[derive(Debug)]
 pub enum DownloadInput {
     /// From `Output::WantSnapshot`.
     Wanted { peers: Vec<ValidatorId> },
     /// From `Output::Snapshot`.
     Reply { peer: ValidatorId, bytes: Vec<u8> },
+    /// From `Output::Behind`.
+    Behind,
 }
 
 enum Phase {
@@ -62,6 +64,8 @@ pub(crate) struct Download {
     failed: ValidatorSet,
     phase: Phase,
     pub outbox: Outbox,
+    /// Set by each piece that passes its check.
+    pub has_gained: bool,
 }
 
 impl Download {
@@ -77,6 +81,7 @@ impl Download {
             failed: ValidatorSet::default(),
             phase: Phase::Idle,
             outbox: Vec::new(),
+            has_gained: false,
         }
     }
 
@@ -102,7 +107,9 @@ impl Download {
             }
             (DownloadInput::Reply { peer, bytes }, Phase::Transfer(transfer)) => {
                 let Ok(reply) = borsh::from_slice(&bytes) else { return Ok(()) };
+                let before = transfer.pieces_checked();
                 transfer.take(now, peer, reply)?;
+                self.has_gained |= transfer.pieces_checked() > before;
             }
             _ => return Ok(()),
         }

@@ -72,6 +72,10 @@ impl Transfer {
         self.checker.is_complete()
     }
 
+    pub fn pieces_checked(&self) -> u32 {
+        self.checker.next_piece()
+    }
+
     pub fn has_failed(&self, now: Time) -> bool {
         self.sources.is_empty() || now >= self.goal.1
     }

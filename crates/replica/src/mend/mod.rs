@@ -21,7 +21,7 @@ use crate::Settings;
 use crate::chores::STEP_INTERVAL;
 use crate::download::{Ask, Outbox};
 
-/// A validator that has just started has catching up to do first.
+/// A validator that has just started, or has just been behind, has catching up to do first.
 const QUIET_START: Duration = Duration::from_secs(3);
 const BYTES_PER_SECOND: u64 = 8 << 20;
 /// A peer has this long to prove a commit, and more for each byte that it sends.
@@ -44,6 +44,8 @@ pub(crate) struct Mender {
     patches_begun: usize,
     /// When the pages so far are paid for. It may ask for one step's worth ahead.
     paid_until: Time,
+    /// Until then it asks for no further commit.
+    rests_until: Time,
     job: Option<Job>,
 }
 
@@ -86,7 +88,21 @@ impl Mender {
     pub fn new(history: History, epochs: EpochChain, settings: &Settings) -> Self {
         let sources = Sources::new(settings.me, epochs.current().committee());
         let (fills_gaps, paid_until) = (settings.retain.is_none(), Time(0) + QUIET_START);
-        Self { history, epochs, fills_gaps, sources, patches_begun: 0, paid_until, job: None }
+        Self {
+            history,
+            epochs,
+            fills_gaps,
+            sources,
+            patches_begun: 0,
+            paid_until,
+            rests_until: Time(0),
+            job: None,
+        }
+    }
+
+    /// Leaves the processor and the peers' turns to catching up.
+    pub fn rest(&mut self, now: Time) {
+        self.rests_until = now + QUIET_START;
     }
 
     pub fn awaited(&self) -> Option<ValidatorId> {
@@ -101,7 +117,9 @@ impl Mender {
         if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now)) {
             self.fail(now, job)?;
         }
-        if now + STEP_INTERVAL < self.paid_until {
+        // Within a commit the peer's time is running, so a rest there would count against it.
+        let rests = now < self.rests_until && self.job.as_ref().is_none_or(|job| job.turn.bytes == 0);
+        if rests || now + STEP_INTERVAL < self.paid_until {
             return Ok(());
         }
         if self.job.is_none() {

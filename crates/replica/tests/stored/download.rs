@@ -184,6 +184,17 @@ fn liars_alone_install_nothing() {
 }
 
 #[test]
+fn only_true_pieces_count_as_progress() {
+    use Manner::*;
+    for (manner, counts) in [(Honest, true), (Withholding, false), (Forging, false)] {
+        let (_machine, mut process) = laggard();
+        Peers::new(&[manner], &[]).serve(&mut process, 1).unwrap();
+        assert_eq!(process.replica.chores.take_progress(), counts, "{manner:?}");
+        assert!(!process.replica.chores.take_progress());
+    }
+}
+
+#[test]
 fn a_snapshot_that_is_not_ahead_is_left_alone() {
     let (_machine, mut process) = Machine::at_tip(&CHAIN, NO_SNAPSHOTS);
     assert!(!Peers::new(&[Manner::Honest], &[]).serve(&mut process, 10).unwrap());

@@ -99,6 +99,19 @@ fn is_readable(process: &Process) -> bool {
 }
 
 #[test]
+fn a_validator_that_is_behind_mends_nothing_until_it_has_caught_up() {
+    let machine = jumper(0, SETTINGS);
+    let mut process = machine.start().unwrap();
+    for _ in 0..200 {
+        process.replica.chores.download(process.now, DownloadInput::Behind).unwrap();
+        process.do_chores().unwrap();
+        assert!(process.replica.chores.take_frames().is_empty());
+    }
+    run(&mut process, honest(), 10).unwrap();
+    assert_whole(&process);
+}
+
+#[test]
 fn blocks_skipped_by_a_snapshot_are_fetched_and_outlast_a_crash() {
     for turns in [0, 60] {
         let machine = jumper(turns, SETTINGS);

@@ -113,6 +113,7 @@ impl Cluster {
             Output::WantSnapshot { peers } => {
                 self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
             }
+            Output::Behind => self.start_job(machine, Job::Download(DownloadInput::Behind)),
             Output::Snapshot { peer, bytes } => {
                 self.start_job(machine, Job::Download(DownloadInput::Reply { peer, bytes }))
             }
@@ -206,6 +207,9 @@ impl Cluster {
     fn follow_up_download(&mut self, machine: MachineId) {
         for (peer, frame) in self.process(machine).chores.take_frames() {
             self.send(machine, Recipient::One(peer), Lane::Votes, frame);
+        }
+        if self.process(machine).chores.take_progress() {
+            self.give(machine, Input::Downloading);
         }
         if self.process(machine).chores.must_reopen() {
             self.log(Detail::Events, format_args!("{machine} has downloaded a snapshot"));

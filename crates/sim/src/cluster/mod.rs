@@ -241,7 +241,7 @@ impl Cluster {
     }
 
     /// Queues an input for the machine's engine, if it is running.
-    fn give(&mut self, machine: MachineId, input: Input) {
+    pub fn give(&mut self, machine: MachineId, input: Input) {
         if let Some(process) = &mut self.machines[machine].process {
             process.inbox.push(input);
             let soon = self.now() + self.dice.tail(self.setup.job_max / 4);

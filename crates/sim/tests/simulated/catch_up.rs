@@ -1,5 +1,6 @@
 //! Validators that are behind.
 
+use switchyard_engine::Input;
 use switchyard_engine::wire::{Message, Position};
 
 use crate::fixture::*;
@@ -62,6 +63,30 @@ fn a_laggard_catches_up_from_its_near_peer() {
         cluster.restart(6);
         cluster.expect_voting(&[6], seconds(2));
     });
+}
+
+#[test]
+fn a_replay_waits_while_a_download_gains_pieces_but_not_for_ever() {
+    for (download_seconds, wait_seconds) in [(3, 3), (40, 29)] {
+        run(Setup::new("pbft", 4), |cluster| {
+            cluster.kill(3);
+            cluster.set_load(Some(millis(10)));
+            cluster.expect("it is far behind", seconds(120), |cluster| cluster.newest().height > Height(600));
+            cluster.set_load(None);
+            let cut = cluster.impose(Rule::one_way(&[0, 1, 2], &[3], Effect::Lose).only(&[Topic::Batch]));
+            cluster.restart(3);
+            cluster.run_for(millis(500));
+            cluster.give(3, Input::Downloading);
+            cluster.run_for(millis(100));
+            cluster.lift(cut);
+            for tenth in 0..download_seconds * 10 {
+                cluster.give(3, Input::Downloading);
+                cluster.run_for(millis(100));
+                assert!(tenth >= wait_seconds * 10 || cluster.height(3) < Some(Height(400)));
+            }
+            cluster.expect_voting(&[3], if download_seconds > 30 { millis(1) } else { SOON });
+        });
+    }
 }
 
 #[test]
