@@ -9,6 +9,8 @@ use switchyard_types::{Committee, Time};
 use crate::peers::heartbeat_interval;
 
 const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(280);
+/// Beyond this size the interval grows with the square, since each peer's packets cost more among many.
+const SIZE_LINEAR_MAX: u32 = 72;
 /// Queueing up to this much is noise.
 const QUEUEING_IGNORED: Duration = crate::ms(3);
 const QUEUEING_WEIGHT: u32 = 8;
@@ -32,8 +34,10 @@ pub struct Pace {
 impl Pace {
     /// `queueing` is how much longer a typical round trip takes than its distance explains.
     pub fn new(committee: Committee, queueing: Duration) -> Self {
-        let quickest = PROPOSAL_PER_VALIDATOR * committee.size() as u32;
-        let proposal = (quickest + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
+        let size = committee.size() as u32;
+        let quickest = PROPOSAL_PER_VALIDATOR * size;
+        let unhindered = quickest * size.max(SIZE_LINEAR_MAX) / SIZE_LINEAR_MAX;
+        let proposal = (unhindered + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
             .min(quickest * SLOWDOWN_MAX);
         Self {
             quickest,

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-const RIDER_BYTES_MAX: usize = 4 << 10;
+const RIDER_BYTES_MAX: usize = 16 << 10;
 /// After a larger frame, small ones stay on the bulk lane for this long, so as not to overtake it.
 const BAN: Duration = Duration::from_secs(1);
 
