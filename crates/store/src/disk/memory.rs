@@ -43,12 +43,15 @@ struct Contents {
     durable: Vec<u8>,
     /// The two are equal before this offset.
     synced: usize,
+    /// Each open file has a clone, and keeps the contents readable after their name has gone.
+    handle: Arc<()>,
 }
 
 struct MemoryFile {
     disk: MemoryDisk,
     name: String,
     inode: Inode,
+    _handle: Arc<()>,
 }
 
 fn failed(action: &'static str, name: &str, kind: ErrorKind) -> StoreError {
@@ -64,7 +67,7 @@ impl MemoryDisk {
     pub fn backup(&self) -> Self {
         let mut copy = Folder { capacity: None, changes_left: None, ..self.0.lock().clone() };
         copy.files.values_mut().for_each(Contents::sync);
-        copy.sync();
+        copy.remount();
         Self(Arc::new(Mutex::new(copy)))
     }
 
@@ -78,7 +81,7 @@ impl MemoryDisk {
                 change.apply(&mut folder.names);
             }
         }
-        folder.sync();
+        folder.remount();
         for contents in folder.files.values_mut() {
             if let Some(random) = &mut random {
                 contents.tear(random);
@@ -91,7 +94,7 @@ impl MemoryDisk {
     pub fn wipe(&self) {
         let mut folder = self.0.lock();
         folder.names.clear();
-        folder.sync();
+        folder.remount();
     }
 
     /// Inverts one stored byte: the one that `position` names when all files lie end to end in a ring.
@@ -123,8 +126,9 @@ impl MemoryDisk {
         self.0.lock().changes_left = changes;
     }
 
-    fn file(&self, name: &str, inode: Inode) -> Box<dyn File> {
-        Box::new(MemoryFile { disk: self.clone(), name: name.into(), inode })
+    fn file(&self, folder: &Folder, name: &str, inode: Inode) -> Box<dyn File> {
+        let _handle = folder.files[&inode].handle.clone();
+        Box::new(MemoryFile { disk: self.clone(), name: name.into(), inode, _handle })
     }
 }
 
@@ -145,10 +149,18 @@ impl Folder {
         self.unsynced.push(change);
     }
 
-    fn sync(&mut self) {
+    fn sync_names(&mut self) {
         self.durable_names = self.names.clone();
         self.unsynced.clear();
-        self.files.retain(|inode, _| self.names.values().any(|named| named == inode));
+        self.files.retain(|inode, contents| {
+            Arc::strong_count(&contents.handle) > 1 || self.names.values().any(|named| named == inode)
+        });
+    }
+
+    /// As a disk is found by a new process, for which no file is open.
+    fn remount(&mut self) {
+        self.files.values_mut().for_each(|contents| contents.handle = Arc::default());
+        self.sync_names();
     }
 }
 
@@ -190,7 +202,8 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, name: &str) -> Result<Option<Box<dyn File>>, StoreError> {
-        Ok(self.0.lock().names.get(name).map(|inode| self.file(name, *inode)))
+        let folder = self.0.lock();
+        Ok(folder.names.get(name).map(|inode| self.file(&folder, name, *inode)))
     }
 
     fn create(&self, name: &str) -> Result<Box<dyn File>, StoreError> {
@@ -203,7 +216,7 @@ impl Disk for MemoryDisk {
         folder.next_inode += 1;
         folder.files.insert(inode, Contents::default());
         folder.change(NameChange { remove: None, add: Some((name.into(), inode)) });
-        Ok(self.file(name, inode))
+        Ok(self.file(&folder, name, inode))
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<(), StoreError> {
@@ -224,7 +237,7 @@ impl Disk for MemoryDisk {
     fn sync(&self) -> Result<(), StoreError> {
         let mut folder = self.0.lock();
         folder.admit("sync", ".")?;
-        folder.sync();
+        folder.sync_names();
         Ok(())
     }
 }
@@ -280,5 +293,22 @@ impl File for MemoryFile {
 
     fn sync(&self) -> Result<(), StoreError> {
         self.change("sync", Contents::sync)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removed_file_stays_readable_while_it_is_open_and_the_power_is_on() {
+        let disk = MemoryDisk::new();
+        let file = disk.create("segment").unwrap();
+        file.write(0, b"block").unwrap();
+        disk.remove("segment").unwrap();
+        disk.sync().unwrap();
+        assert_eq!((file.read(0, 5).unwrap(), disk.used()), (b"block".to_vec(), 0));
+        disk.crash(None);
+        assert!(file.read(0, 5).is_err());
     }
 }
