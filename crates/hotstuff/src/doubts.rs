@@ -44,12 +44,9 @@ impl Replica {
             Some(peers.collect::<ValidatorSet>()).filter(|unfit| unfit.len() <= rota::seats(self.committee))
         };
         let is_unfit = |peer| host.standing(peer) == Standing::Unfit;
-        let Some(known) = those(&is_unfit) else { return ValidatorSet::default() };
-        // Every other vote is then needed, so one validator's haste would sink the round of a leader that is merely late.
-        if known.len() >= self.committee.liars_max() {
-            return known;
-        }
-        those(&|peer| is_unfit(peer) || self.doubts.late.contains(peer)).unwrap_or(known)
+        those(&|peer| is_unfit(peer) || self.doubts.late.contains(peer))
+            .or_else(|| those(&is_unfit))
+            .unwrap_or_default()
     }
 
     pub fn may_hurry(&self) -> bool {
