@@ -6,6 +6,7 @@ use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::Set;
+use crate::budget::PIPELINE_BYTES_MAX;
 use crate::pool::Arrival;
 
 const RESEND_FIRST: Duration = ms(1000);
@@ -13,6 +14,10 @@ const RESEND_MAX: Duration = ms(4000);
 /// With a batch of its own waiting this long, a validator takes no more than a trickle.
 const BUSY_AGE: Duration = ms(1000);
 const TRICKLE_BYTES: usize = 64 << 10;
+/// A crowded network still takes a whole batch from each validator, beside single transfers.
+const WINDOW_BYTES_MIN: usize = limits::BATCH_BYTES_MAX + TRICKLE_BYTES;
+/// How long a validator's commits widen its window.
+const WINDOW_MEMORY: Duration = ms(500);
 /// Further behind its peers than this, a validator sends its clients elsewhere.
 const BEHIND_BLOCKS: u64 = 200;
 /// A link that is newer than this may have missed a batch through nobody's fault.
@@ -33,6 +38,8 @@ pub struct OwnBatches {
     numbers: Map<BatchId, u64>,
     last_number: u64,
     bytes: usize,
+    /// The bytes that had lately been committed, at that time. They fade.
+    committed: (Time, f64),
 }
 
 impl OwnBatches {
@@ -51,6 +58,23 @@ impl OwnBatches {
         }
     }
 
+    fn commit(&mut self, now: Time, id: BatchId) {
+        if self.numbers.contains_key(&id) {
+            self.committed = (now, self.lately_committed(now) + f64::from(id.bytes));
+            self.remove(id);
+        }
+    }
+
+    fn lately_committed(&self, now: Time) -> f64 {
+        let (then, bytes) = self.committed;
+        bytes * (-(now - then).div_duration_f64(WINDOW_MEMORY)).exp2()
+    }
+
+    /// What more may be under way in a crowded network: it follows what gets through.
+    fn window_room(&self, now: Time) -> usize {
+        (WINDOW_BYTES_MIN + self.lately_committed(now) as usize).saturating_sub(self.bytes)
+    }
+
     pub fn oldest(&self) -> Option<Time> {
         self.by_age.values().next().map(|own| own.submitted)
     }
@@ -66,7 +90,9 @@ impl Core {
             return Err(DropReason::Behind);
         }
         let slow = self.own_batches.oldest().is_some_and(|oldest| self.now - oldest > BUSY_AGE);
-        match self.pool.own_room_bytes() {
+        let is_crowded = self.pool.loose_bytes() + self.epoch.tree.pinned_bytes() > PIPELINE_BYTES_MAX / 2;
+        let window_room = if is_crowded { self.own_batches.window_room(self.now) } else { usize::MAX };
+        match self.pool.own_room_bytes().min(window_room) {
             room if room > 0 && !(slow && self.own_batches.bytes > TRICKLE_BYTES) => Ok(room),
             _ => Err(DropReason::Busy),
         }
@@ -161,7 +187,7 @@ impl Core {
     }
 
     pub(super) fn commit_batch(&mut self, batch: &BatchRef) {
-        self.own_batches.remove(batch.id);
+        self.own_batches.commit(self.now, batch.id);
         if self.pool.commit(batch.id, self.tip.height) {
             self.name_withholder(batch.source);
         }
