@@ -70,9 +70,10 @@ impl OwnBatches {
         bytes * (-(now - then).div_duration_f64(WINDOW_MEMORY)).exp2()
     }
 
-    /// What more may be under way in a crowded network: it follows what gets through.
-    fn window_room(&self, now: Time) -> usize {
-        (WINDOW_BYTES_MIN + self.lately_committed(now) as usize).saturating_sub(self.bytes)
+    /// What more may be under way in a crowded network: it follows what gets through. An outage is no overload,
+    /// so it fades only up to the `last_commit` of any batch.
+    fn window_room(&self, last_commit: Time) -> usize {
+        (WINDOW_BYTES_MIN + self.lately_committed(last_commit) as usize).saturating_sub(self.bytes)
     }
 
     pub fn oldest(&self) -> Option<Time> {
@@ -90,8 +91,9 @@ impl Core {
             return Err(DropReason::Behind);
         }
         let slow = self.own_batches.oldest().is_some_and(|oldest| self.now - oldest > BUSY_AGE);
-        let is_crowded = self.pool.loose_bytes() + self.epoch.tree.pinned_bytes() > PIPELINE_BYTES_MAX / 2;
-        let window_room = if is_crowded { self.own_batches.window_room(self.now) } else { usize::MAX };
+        let is_crowded = self.pool.loose_bytes() + self.epoch.tree.pinned_bytes() > PIPELINE_BYTES_MAX;
+        let window_room =
+            if is_crowded { self.own_batches.window_room(self.last_commit) } else { usize::MAX };
         match self.pool.own_room_bytes().min(window_room) {
             room if room > 0 && !(slow && self.own_batches.bytes > TRICKLE_BYTES) => Ok(room),
             _ => Err(DropReason::Busy),

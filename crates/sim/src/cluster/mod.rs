@@ -191,7 +191,7 @@ impl Cluster {
         self.status(machine).is_some_and(|status| status.phase == Phase::Voting)
     }
 
-    fn takes_submissions(&self, machine: MachineId) -> bool {
+    pub fn takes_submissions(&self, machine: MachineId) -> bool {
         self.machines[machine].process.as_ref().is_some_and(|process| process.engine.intake().is_ok())
     }
 

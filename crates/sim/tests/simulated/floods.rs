@@ -1,6 +1,6 @@
-//! Liars that try to fill an honest validator's memory.
+//! Liars and clients that try to fill an honest validator's memory.
 
-use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT, PEER_STATE_BYTES_MAX};
+use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT, PEER_STATE_BYTES_MAX, PIPELINE_BYTES_MAX};
 use switchyard_engine::wire::{Message, Request, WireNote};
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 
@@ -73,5 +73,26 @@ fn a_flood_of_large_batches_and_requests_neither_breaks_the_cap_nor_starves_a_la
         }
         cluster.expect_voting(&[2], SOON);
         all_settle(cluster, &[0, 1, 2]);
+    });
+}
+
+#[test]
+fn validators_that_are_flooded_together_take_little_more_than_the_pipeline_holds() {
+    on_every_protocol(4, |cluster| {
+        let everyone = cluster.everyone();
+        let hold = cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Lose).only(&[Topic::Seal]));
+        for _ in 0..40 {
+            for &machine in &everyone {
+                if cluster.takes_submissions(machine) {
+                    let payment = cluster.largest_payment();
+                    cluster.submit(machine, &payment);
+                }
+            }
+            cluster.run_for(millis(5));
+        }
+        assert!(everyone.iter().all(|&machine| !cluster.takes_submissions(machine)));
+        assert!((PIPELINE_BYTES_MAX..PIPELINE_BYTES_MAX * 3 / 2).contains(&buffered_bytes(cluster, 0)));
+        cluster.lift(hold);
+        all_settle(cluster, &everyone);
     });
 }
