@@ -45,3 +45,10 @@ network of 49 as it was.
 
 **Cost.** A leader's silence takes 300 ms longer to notice at 199. A collector can delay its neighbours by less than their own votes
 would take, and keep its place.
+
+## 199 validators on separate machines
+
+On 49 machines of four cores at 20,000 transfers/s, ea00012 gave a p99 of 1,352 ms, no better than before. The machines had 2.85 to 3.25
+cores busy, lost more to their hosts, and each sent 58,000 segments a second. So beyond 72 validators the pace now slows with the square of the
+size (6d335cd). Three runs of 10 s then gave 705, 1,042 and 739 ms, with medians of 517, 553 and 530. In the second, one or two machines in
+San Francisco were saturated.

@@ -129,3 +129,18 @@ validator now starts only one change of leader while it has nothing to order.
   and can be benched. That has not been measured.
 - Ten validators, five of each release, kept every promise under freezes, kills, switches and three mute liars. The
   longest gap was 1,713 ms.
+
+## Sixteen frozen, and pauses among the rest
+
+**Problem.** With the first 16 frozen, HotStuff's p99 on separate machines was 473, 629 and 934 ms, against a target of 600. Those
+machines lost up to 0.8 of their 4 cores to their hosts.
+
+| Guess | Test | Result |
+|---|---|---|
+| A frozen validator leaves the bench every 256 proposals, and costs a round | 60 s of virtual time | p99 415 ms, longest wait 450. Not the cause |
+| Something that only real processes do | 49 on a quiet machine, 4,000 transfers/s, three runs of 40 s | 458, 481, 479 ms. Not the cause |
+| Every one of the 33 is needed, so each one's pause is the network's | The same, while one of six validators was paused for 20 to 160 ms, about five times a second | 815, 647, 662, 711 ms. That is the miss |
+| A pause also makes an honest leader look late, and one validator's haste then sinks its round | c4ad898 doubts no late leader while 16 are unfit. Runs alternated with those above | Quiet: 476, 481, 465 ms. With pauses: 641, 635, 653, 690 |
+
+The change won all four pairs with pauses, but by less than the runs differ, and it gives liars a reason to get honest validators
+distrusted. It was removed. What remains is arithmetic: a transfer needs three or four waves in a row, and each waits for the slowest of 33.

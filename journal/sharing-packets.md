@@ -48,3 +48,12 @@ TCP's window counts packets, however small. A busy link here has 30 or 40 in fli
 regrows the window slowly, and meanwhile the link spends it in a burst and waits a round trip. So small writes are now spaced
 by the round trip over the window, which the kernel reports. The same seed and placement then gave Frankfurt 222 ms over 12 s.
 That is one run, and the loss may not have recurred in it: the cause is inferred, not shown.
+
+## The busiest member's packets
+
+On 49 separate machines, ea00012 gave 240, 226 and 222 ms, so one run missed the target of 230. The busiest member's validator sent
+58,000 to 66,000 segments a second, against a median of 20,000. Its batches often passed 4 KiB, and one such batch ended all sharing
+on that link for a second.
+
+With the limit at 16 KiB (6d335cd) it sent 43,000 to 47,000, and the next three runs gave 229, 221 and 219 ms. The count of segments is
+clear. The p99s overlap, so the gain in time is not shown.
