@@ -40,3 +40,36 @@ their load and demand a ratio of 2, where they demanded none.
 
 **Cost.** Refusing takes the validators' cores, so the harder flood halves what they commit on one machine. It is still 15
 times the 79,000. Signing and encoding take about 25 s of the ids' 60; the drill gives up at 52.
+
+## Taking in less
+
+**Problem.** Under a flood of 1,190,758/s, the [third check](the-third-check.md) saw only 4,956/s commit. Each validator took in up to
+1 MB before it said `busy`, so 49 of them held some 350,000 transfers, which all must check: many seconds of work on one machine.
+
+| Option | Verdict |
+|---|---|
+| Refuse while this validator's signature checks lag | Not built. Sixteen flooding liars could make them lag, and so shut honest clients out |
+| The same, but only when over 16 senders lag | Not built. When the door opens again, each takes its whole megabyte at once |
+| A fixed, smaller share | Not built. The busiest member needs most of its megabyte in a burst |
+| **A window that follows the validator's own commits, while the network is crowded** (476779b) | Liars can make it crowded, but an honest validator then still gets what it has been using, and more |
+
+49 validators on a 32-core machine without AVX-512 IFMA, which commits about 23,000/s. They carried 3,000/s, and 300,000/s more
+for 4 s. The builds alternated.
+
+| | Committed a second during the flood | The longest wait of the other load, s |
+|---|---|---|
+| Before | 13,183; 18,145; 18,682 | 17.9; 15.1; 15.1 |
+| With the window | 20,505; 19,945; 22,767 | 6.5; 7.7; 6.7 |
+
+Those runs called 5 MiB crowded. It is now 10 (a0cbb16), so that honest load can still fill a leader's pipeline, as the simulator's glut
+should. High rates did not suffer. The table has p99s in ms, from alternating runs of 8 s on that machine with `wan5.toml`.
+
+| | Before | After |
+|---|---|---|
+| 7 validators, 1,400,000/s, 100 to a signature | 200, 182, 182 | 182, 185, 182 |
+| 16 validators, 1,000,000/s, the same | 1,139, 410, 545 | 478, 831, 266 |
+| 7 validators, 80,000/s signed one by one | 349, 248, 307 | 267, 335, 243 |
+| 7 validators, a file; bursts | 186, 180, 183; 195, 204, 201 | 180, 180, 180; 186, 187, 183 |
+
+**Left.** The other load still waits for seconds during a flood, since the door serves a flood's stream as readily as any other that is
+as far behind. The window has not run on separate machines.
