@@ -52,3 +52,6 @@ On 49 machines of four cores at 20,000 transfers/s, ea00012 gave a p99 of 1,352 
 cores busy, lost more to their hosts, and each sent 58,000 segments a second. So beyond 72 validators the pace now slows with the square of the
 size (6d335cd). Three runs of 10 s then gave 705, 1,042 and 739 ms, with medians of 517, 553 and 530. In the second, one or two machines in
 San Francisco were saturated.
+
+On one machine, e4927eb under PBFT again gave no receipt in a run that began as soon as the network was ready. In a second trial, links were
+still timing out and being made again 12 s later. Its first run had a p99 of 9.2 s, and the next 676 ms. So the cache did not end that collapse for good.

@@ -141,6 +141,10 @@ machines lost up to 0.8 of their 4 cores to their hosts.
 | Something that only real processes do | 49 on a quiet machine, 4,000 transfers/s, three runs of 40 s | 458, 481, 479 ms. Not the cause |
 | Every one of the 33 is needed, so each one's pause is the network's | The same, while one of six validators was paused for 20 to 160 ms, about five times a second | 815, 647, 662, 711 ms. That is the miss |
 | A pause also makes an honest leader look late, and one validator's haste then sinks its round | c4ad898 doubts no late leader while 16 are unfit. Runs alternated with those above | Quiet: 476, 481, 465 ms. With pauses: 641, 635, 653, 690 |
+| Doubts left by an earlier freeze sink rounds in the next | The drill's two freezes, twice over. Steady p99 without c4ad898, and with it | 851, 945, 1,085 ms; 1,257, 1,044, 1,275. Not the cause |
 
-The change won all four pairs with pauses, but by less than the runs differ, and it gives liars a reason to get honest validators
-distrusted. It was removed. What remains is arithmetic: a transfer needs three or four waves in a row, and each waits for the slowest of 33.
+The drill's steady p99 is so high because it counts transfers that are due just before the next freeze or thaw, and are caught by it. In between,
+the slowest transfer of a second mostly took 460 to 700 ms.
+
+The change won all four pairs with pauses, by less than the runs differ, and lost all three of the last row. It was removed.
+What remains is arithmetic: a transfer needs three or four waves in a row, and each waits for the slowest of 33.

@@ -3,7 +3,7 @@
 ## The drill on 49 machines
 
 `kill -9` loses no unsynced write, and one machine has one clock. So the drill recorded 20,000 transfers/s on 49 machines of four
-cores while they failed. The build was ea00012 with the change of 6d335cd. An author ran it, once.
+cores while they failed. The build was ea00012, with or without the change of 6d335cd. An author ran it, once.
 
 The faults were a power cut on all machines at once, two partitions, 2% packet loss, clocks 90 s off, and a machine replaced by an empty one.
 

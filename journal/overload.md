@@ -71,5 +71,8 @@ should. High rates did not suffer. The table has p99s in ms, from alternating ru
 | 7 validators, 80,000/s signed one by one | 349, 248, 307 | 267, 335, 243 |
 | 7 validators, a file; bursts | 186, 180, 183; 195, 204, 201 | 180, 180, 180; 186, 187, 183 |
 
+On the machine with IFMA, the [fourth check](the-fourth-check.md) then saw 19,606/s commit under 1,176,423/s. Two runs without the window had
+given 4,956 and 35,851, so no gain is shown there. The flood's sender and the refusals share the validators' cores, and were not profiled.
+
 **Left.** The other load still waits for seconds during a flood, since the door serves a flood's stream as readily as any other that is
 as far behind. The window has not run on separate machines.

@@ -1,6 +1,6 @@
 # The check of the promises on version 0.2
 
-Made by someone who wrote none of the code. No run showed two blocks at a height, a wrong outcome, a stale read or a
+Made by a model that wrote none of the code. No run showed two blocks at a height, a wrong outcome, a stale read or a
 lost transfer. One drill at 49 validators and one small one failed on time, and the system was changed for each.
 
 The drills are those of `scripts/drills.sh`: 49 release-built validators on one 32-core machine, `wan5.toml`, 20,000

@@ -251,3 +251,22 @@ impl Core {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_window_widens_with_own_commits_and_narrows_as_others_commit() {
+        let (mut own, start) = (OwnBatches::default(), Time(0));
+        let [first, second, foreign] = [1, 2, 3].map(|byte| Batch::new(vec![byte; 100_000].into()).unwrap());
+        own.add(start, first.clone());
+        own.add(start, second.clone());
+        assert_eq!(own.window_room(start), 0);
+        for batch in [first, second, foreign] {
+            own.commit(start, batch.id());
+        }
+        assert_eq!(own.window_room(start), WINDOW_BYTES_MIN + 200_000);
+        assert_eq!(own.window_room(start + WINDOW_MEMORY), WINDOW_BYTES_MIN + 100_000);
+    }
+}
