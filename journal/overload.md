@@ -35,8 +35,20 @@ offers less than ten times what is committed is incomplete.
 | `full/overload`, 1,200,000 asked | 1,196,215; 35,851 | 4,403,898; 0 | Kept |
 | `small/pbft-overload`, 400,000 asked, beside other work | 251,586; 44,078 | 1,292,829; 0 | **Incomplete** |
 
-Four validators on one core take in no more than that, and flow control holds back the rest. So the small drills keep
-their load and demand a ratio of 2, where they demanded none.
+Four validators on one core take in no more than that, and flow control holds back the rest. Those drills keep
+their load and demand a ratio of 2, where 0.2.0 demanded none. They are now named `small/*-busy`.
+
+That alone was a limit lowered after a failure. So `small/*-overload` demands 10 again, of ten validators on the one core. A model that did
+not write the change ran each once on e4927eb, and all were kept.
+
+| | Seed | Offered; committed, a second | Longest wait; longest gap, ms |
+|---|---|---|---|
+| `pbft` | 2666769635 | 233,578; 7,841 | 7,808; 3,660 |
+| `hotstuff` | 3453553778 | 321,818; 9,224 | 2,670; 2,380 |
+| `raft` | 1955505313 | 261,507; 13,282 | 2,350; 516 |
+
+It found the limits the same, the ratio easier to reach because less commits, and the limits on time harder. The core is nearly full without the
+flood, so PBFT may fail on a busy machine, and a slower recovery could hide. It asked for the drills of four to stay.
 
 **Cost.** Refusing takes the validators' cores, so the harder flood halves what they commit on one machine. It is still 15
 times the 79,000. Signing and encoding take about 25 s of the ids' 60; the drill gives up at 52.
@@ -62,7 +74,10 @@ for 4 s. The builds alternated.
 | With the window | 20,505; 19,945; 22,767 | 6.5; 7.7; 6.7 |
 
 Those runs called 5 MiB crowded. It is now 10 (a0cbb16), so that honest load can still fill a leader's pipeline, as the simulator's glut
-should. High rates did not suffer. The table has p99s in ms, from alternating runs of 8 s on that machine with `wan5.toml`.
+should. With 10, three more pairs gave longest waits of 20.0, 15.8 and 15.1 s before, and 7.2, 6.9 and 7.1 after. They committed 3,127, 19,223 and
+18,618 a second before, and 20,501, 22,778 and 21,992 after.
+
+High rates did not suffer. The table has p99s in ms, from alternating runs of 8 s on that machine with `wan5.toml`.
 
 | | Before | After |
 |---|---|---|

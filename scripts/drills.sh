@@ -26,7 +26,8 @@ list() {
         echo "small/$protocol-disks $small --faults wipe,restore,restore-with-mark,flip,full-disk,kill-all-and-wipe"
         echo "small/$protocol-silence --protocol $protocol --validators 10 --faults silent-every-third,silent-in-a-row"
         echo "small/$protocol-mix $small --faults mix --mix-seconds 40"
-        echo "small/$protocol-overload --protocol $protocol --cpus 0 --faults overload --overload-ratio-min 2"
+        echo "small/$protocol-overload --protocol $protocol --validators 10 --cpus 0 --faults overload"
+        echo "small/$protocol-busy --protocol $protocol --cpus 0 --faults overload --overload-ratio-min 2"
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
     echo "small/pruning --rate 20000 --prune-after-seconds 5 --faults mix,wipe --mix-seconds 130 --compare-last 200"
