@@ -139,7 +139,7 @@ machines lost up to 0.8 of their 4 cores to their hosts.
 |---|---|---|
 | A frozen validator leaves the bench every 256 proposals, and costs a round | 60 s of virtual time | p99 415 ms, longest wait 450. Not the cause |
 | Something that only real processes do | 49 on a quiet machine, 4,000 transfers/s, three runs of 40 s | 458, 481, 479 ms. Not the cause |
-| Every one of the 33 is needed, so each one's pause is the network's | The same, while one of six validators was paused for 20 to 160 ms, about five times a second | 815, 647, 662, 711 ms. That is the miss |
+| Every one of the 33 is needed, so each one's pause is the network's | The same, while one of six validators was paused for 20 to 160 ms, about five times a second | 815, 647, 662, 711 ms. It looks like the miss, but the pauses on those machines were not recorded |
 | A pause also makes an honest leader look late, and one validator's haste then sinks its round | c4ad898 doubts no late leader while 16 are unfit. Runs alternated with those above | Quiet: 476, 481, 465 ms. With pauses: 641, 635, 653, 690 |
 | Doubts left by an earlier freeze sink rounds in the next | The drill's two freezes, twice over. Steady p99 without c4ad898, and with it | 851, 945, 1,085 ms; 1,257, 1,044, 1,275. Not the cause |
 
