@@ -3,8 +3,7 @@
 
 use switchyard_types::Committee;
 use switchyard_types::limits::BATCH_BYTES_MAX;
-
-use crate::wire::Lane;
+use switchyard_types::link::{HANDSHAKE_BYTES_MAX, Lane};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
@@ -21,8 +20,6 @@ pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 3 * PINNED_BYTES_MAX;
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
-/// Connections that are not yet authenticated.
-pub const HANDSHAKE_BYTES_MAX: usize = 2 << 20;
 /// Clients' submissions, with room for their answers.
 pub const CLIENT_BYTES_MAX: usize = 24 << 20;
 /// Clients' connections have this, and one part in so many of what the cap has beyond the least that will do.

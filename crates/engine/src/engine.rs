@@ -4,7 +4,7 @@ use switchyard_protocol::{Event, Module};
 use switchyard_types::*;
 
 use crate::flow::Core;
-use crate::{Config, DropReason, EngineStatus, Input, Leeway, Output};
+use crate::{Config, DropReason, EngineStatus, Input, Output};
 
 /// One validator. Give it each waiting input with [`Self::handle`], then call [`Self::flush`], and call that
 /// again by [`Self::deadline`]. What is signed between two flushes shares one write.
@@ -93,11 +93,6 @@ impl Engine {
     pub fn batch_interval(&self) -> std::time::Duration {
         let to_leader = self.core.leader.map(|leader| self.core.peers.distance(leader));
         self.core.pace.batch(to_leader.unwrap_or_default(), &self.core.cadence)
-    }
-
-    /// For each validator, how long broadcasts to it may wait to share a packet.
-    pub fn leeways(&self) -> &[Leeway] {
-        self.core.timetables.leeways()
     }
 
     fn timer(&self) -> Option<Time> {

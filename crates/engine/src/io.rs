@@ -19,6 +19,8 @@ pub struct Config {
     pub verifiers: usize,
     /// Unpredictable, and new at each start.
     pub nonce: u128,
+    /// Unpredictable too, and never shown to a peer.
+    pub secret: u128,
     /// The operator's word that this disk is current, in place of the last peer's answer in a crash epoch.
     pub vouched: bool,
     /// This machine's clock at the start.

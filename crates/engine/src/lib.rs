@@ -3,31 +3,18 @@
 //! [`Engine`] pairs the epoch's module with the parts below, each of which owns its state and its term of
 //! the buffer cap. The files under `flow/` connect them.
 
-mod attendance;
 pub mod budget;
-mod catch_up;
-mod checker;
-mod collectors;
+mod chain;
 mod engine;
-mod fetcher;
-#[cfg(test)]
-mod fixture;
 mod flow;
-mod guard;
 mod io;
-mod outbox;
+mod mempool;
 mod pace;
-mod patience;
 mod peers;
-mod pool;
-mod reads;
-mod recovery;
-mod server;
 mod status;
-mod tally;
-mod timetable;
-mod tree;
-mod watchdog;
+mod sync;
+mod tuning;
+mod voting;
 pub mod wire;
 
 pub use engine::Engine;
@@ -35,7 +22,6 @@ pub use flow::high_water_of;
 pub use io::*;
 pub use status::*;
 pub use switchyard_protocol::Recipient;
-pub use timetable::Leeway;
 
 /// Has a fixed seed, so that a simulated run repeats. Every one is bounded in size.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
-use crate::peers::heartbeat_interval;
-
 const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(280);
 /// Beyond this size the interval grows with the square, since each peer's packets cost more among many.
 const SIZE_LINEAR_MAX: u32 = 72;
@@ -27,8 +25,6 @@ pub struct Pace {
     pub follower_check: Duration,
     /// Between probes for reads of the latest state.
     pub probe: Duration,
-    /// The longest that a vote waits if its receiver has a collector.
-    pub collected: Duration,
 }
 
 impl Pace {
@@ -39,25 +35,7 @@ impl Pace {
         let unhindered = quickest * size.max(SIZE_LINEAR_MAX) / SIZE_LINEAR_MAX;
         let proposal = (unhindered + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
             .min(quickest * SLOWDOWN_MAX);
-        Self {
-            quickest,
-            proposal,
-            leader_check: proposal / 8,
-            follower_check: proposal,
-            probe: quickest * 4,
-            collected: heartbeat_interval(committee).min(quickest * 6),
-        }
-    }
-
-    /// The longest that a message waits to share a packet. It does not grow with queueing, under which
-    /// distances say little about whose votes a quorum will need.
-    pub fn leeway_max(&self) -> Duration {
-        self.quickest * 5 / 4
-    }
-
-    /// The round trip to the furthest validator that may collect for this one.
-    pub fn detour_max(&self) -> Duration {
-        self.quickest / 8
+        Self { quickest, proposal, leader_check: proposal / 8, follower_check: proposal, probe: quickest * 4 }
     }
 
     /// How long a small batch may wait for a vote's packet, however soon the peer needs it.

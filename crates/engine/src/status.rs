@@ -40,8 +40,8 @@ pub struct Counters {
     pub proposals_made: u64,
     pub leader_changes: u64,
     pub batches_fetched: u64,
-    #[serde(default)]
-    pub quorums_collected: u64,
+    /// Quorums that a relay brought before the votes did.
+    pub quorums_relayed: u64,
     /// Frames dropped for want of room in their sender's share, or for being too far ahead.
     pub frames_dropped: u64,
 }

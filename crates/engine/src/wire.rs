@@ -1,14 +1,10 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use switchyard_types::limits::BATCH_BYTES_MAX;
+pub use switchyard_types::link::{Lane, WIRE_VERSION};
 use switchyard_types::*;
-
-/// Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 1;
 
 /// The most bytes of batches that one request asks for.
 pub const FETCH_BYTES_MAX: usize = BATCH_BYTES_MAX;
@@ -16,22 +12,6 @@ pub const FETCH_BYTES_MAX: usize = BATCH_BYTES_MAX;
 pub const STRETCH_BATCH_BYTES: usize = 4 << 20;
 /// or past this many bytes of proposals.
 pub const STRETCH_PROPOSAL_BYTES: usize = 64 << 10;
-
-/// Each lane has its own connection and queues, so that votes never wait behind bodies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
-    Votes,
-    Bulk,
-}
-
-impl Lane {
-    pub const fn frame_bytes_max(self) -> usize {
-        match self {
-            Self::Votes => 96 << 10,
-            Self::Bulk => BATCH_BYTES_MAX + (16 << 10),
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -85,61 +65,10 @@ pub enum Message {
     Fetched(Batch),
     /// The sender has caught a validator signing twice, which may have fooled too few to replace it.
     Evidence(Box<Equivocation>),
-    /// Not sent to release 0.1.0.
-    Timetable(Timetable),
-    /// Who passes quorums on to the sender, or the sender itself. Not sent to releases before 0.3.0.
-    Collector(ValidatorId),
-    /// From the receiver's collector.
-    Collected {
-        epoch: EpochNumber,
-        quorum: Quorum,
+    /// Answers a heartbeat's [`Ping`] at once.
+    Pong {
+        nonce: u64,
     },
-}
-
-/// The two rounds of voting that follow a proposal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wave {
-    Votes,
-    Seals,
-}
-
-impl Wave {
-    /// Reads no more of the frame than it takes to tell. None if it is not a [`Message::Vote`].
-    pub fn of(frame: &[u8]) -> Option<Self> {
-        let (variant, _, slot) = <(u8, EpochNumber, Slot)>::deserialize(&mut &*frame).ok()?;
-        (variant == 0).then_some(if slot.kind == SEAL { Self::Seals } else { Self::Votes })
-    }
-}
-
-/// When things reach the sender after `leader` proposes, going by distances alone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Timetable {
-    pub leader: ValidatorId,
-    proposal_us: u32,
-    /// By [`Wave`]. None until enough peers have sent their own.
-    quorum_us: [Option<u32>; 2],
-}
-
-impl Timetable {
-    pub fn new(leader: ValidatorId, proposal: Duration, quorums: [Option<Duration>; 2]) -> Self {
-        let us = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
-        Self { leader, proposal_us: us(proposal), quorum_us: quorums.map(|quorum| quorum.map(us)) }
-    }
-
-    pub fn hears(&self) -> Duration {
-        Duration::from_micros(self.proposal_us.into())
-    }
-
-    pub fn completes(&self, wave: Wave) -> Option<Duration> {
-        self.quorum_us[wave as usize].map(|us| Duration::from_micros(us.into()))
-    }
-
-    pub fn casts(&self, wave: Wave) -> Option<Duration> {
-        match wave {
-            Wave::Votes => Some(self.hears()),
-            Wave::Seals => self.completes(Wave::Votes),
-        }
-    }
 }
 
 /// A request that may need the disk.
@@ -187,12 +116,20 @@ pub struct Heartbeat {
     pub sent: Time,
     /// The receiver's last `sent`, plus how long the sender has held it: the rest is the round trip.
     pub echo: Option<Time>,
+    pub ping: Option<Ping>,
     /// The round trip within which the sender reaches nearly all its peers, in microseconds.
     pub reach_us: u32,
     /// Batches that the sender holds and has not seen proposed in good time.
     pub overdue: Vec<BatchId>,
     /// Validators whose batches the sender lately had to fetch.
     pub withholders: ValidatorSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ping {
+    pub nonce: u64,
+    /// The round trip that the sender has measured to each validator, in tenths of a millisecond.
+    pub distances: Vec<Option<u16>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,12 +1,10 @@
 //! One frame of each kind: pinned byte for byte, and then damaged in every place.
 
-use std::time::Duration;
-
 use switchyard_engine::wire::*;
 use switchyard_types::*;
 
-/// A change to a line is a new [`WIRE_VERSION`]. A new line is a message that older releases must not be sent.
-const VERSION_1: &str = include_str!("wire-1.hex");
+/// A change to a line is a new [`WIRE_VERSION`].
+const VERSION_2: &str = include_str!("wire-2.hex");
 
 fn samples() -> Vec<Message> {
     let (epoch, sequence, round, height, nonce) = (EpochNumber(1), Sequence(2), Round(3), Height(4), 5);
@@ -50,13 +48,7 @@ fn samples() -> Vec<Message> {
             first: vote,
             second: Vote { statement: sealed, ..vote },
         })),
-        Message::Timetable(Timetable::new(
-            signer,
-            Duration::from_micros(22),
-            [Some(Duration::from_micros(23)), None],
-        )),
-        Message::Collector(signer),
-        Message::Collected { epoch, quorum },
+        Message::Pong { nonce: 22 },
     ]
 }
 
@@ -68,6 +60,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         wall_clock: Timestamp(17),
         sent: Time(18),
         echo: Some(Time(19)),
+        ping: Some(Ping { nonce: 22, distances: vec![Some(23), None] }),
         reach_us: 20,
         overdue: vec![overdue],
         withholders: [ValidatorId(21)].into_iter().collect(),
@@ -75,19 +68,9 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 }
 
 #[test]
-fn version_1_keeps_its_layout() {
+fn version_2_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
-    assert!((WIRE_VERSION, &frames[..]) == (1, VERSION_1), "the frames are now:\n{frames}");
-}
-
-#[test]
-fn only_a_vote_belongs_to_a_wave() {
-    let Message::Vote { epoch, mut statement, signature, mark } = samples().remove(0) else { unreachable!() };
-    for (kind, wave) in [(SEAL + 1, Wave::Votes), (SEAL, Wave::Seals)] {
-        statement.slot.kind = kind;
-        assert_eq!(Wave::of(&Message::Vote { epoch, statement, signature, mark }.encode()), Some(wave));
-    }
-    assert!(samples()[1..].iter().all(|other| Wave::of(&other.encode()).is_none()));
+    assert!((WIRE_VERSION, &frames[..]) == (2, VERSION_2), "the frames are now:\n{frames}");
 }
 
 #[test]

@@ -51,5 +51,8 @@ use switchyard_protocol::{FaultModel, Protocol};
 pub const PROTOCOL: Protocol = Protocol {
     name: "hotstuff",
     model: FaultModel::Byzantine,
+    votes: &[notes::VOTE],
+    panel_votes: &[],
+    steady_leader: false,
     start: |start| Box::new(replica::Replica::new(start)),
 };

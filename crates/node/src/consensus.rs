@@ -131,7 +131,6 @@ impl<R: Relay> Consensus<'_, R> {
         let now = Instant::now();
         if now >= self.recorder.deadline() {
             let status = self.engine.status(self.clock.now());
-            self.transport.set_leeways(self.engine.leeways());
             self.recorder.publish(now, status, &self.transport, self.workers, self.gateway.buffered_bytes());
         }
         self.recorder.turned(now - self.transport.woke());

@@ -163,7 +163,7 @@ impl Validator {
     fn start_transport(&self, listener: TcpListener, epochs: EpochChain) -> Result<Transport, NodeError> {
         let (me, peers) = (self.config.validator, self.config.peers.clone());
         let options = switchyard_transport::Options { me, key_seed: self.key_seed, epochs, listener, peers };
-        Ok(Transport::start(options, self.budget, self.wan.clone())?)
+        Ok(Transport::start(options, self.budget.outbound_bytes_per_peer, self.wan.clone())?)
     }
 
     fn start_gateway(
@@ -198,6 +198,7 @@ impl Validator {
             budget: self.budget,
             verifiers: self.config.verifiers.get(),
             nonce: rand::random(),
+            secret: rand::random(),
             vouched,
             wall_clock: wall_clock(),
         }

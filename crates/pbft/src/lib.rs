@@ -49,5 +49,8 @@ use switchyard_protocol::{FaultModel, Protocol};
 pub const PROTOCOL: Protocol = Protocol {
     name: "pbft",
     model: FaultModel::Byzantine,
+    votes: &[notes::PREPARE],
+    panel_votes: &[],
+    steady_leader: true,
     start: |start| Box::new(replica::Replica::new(start)),
 };

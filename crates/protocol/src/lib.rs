@@ -13,6 +13,7 @@ mod toolkit;
 
 use std::time::Duration;
 
+pub use switchyard_types::link::Recipient;
 pub use switchyard_types::{
     Anchor, Claim, Committee, Digest, FaultModel, KINDS_MAX, Proposal, ProposalId, Quorum, Round, Sequence,
     Slot, Statement, Time, ValidatorId, ValidatorSet, Verified, Vote, encode,
@@ -30,6 +31,12 @@ pub const NOTE_PROPOSALS_MAX: usize = 1;
 pub struct Protocol {
     pub name: &'static str,
     pub model: FaultModel,
+    /// The kinds of statement that it casts with [`Host::vote`]. The core tallies no others.
+    pub votes: &'static [u8],
+    /// Those of them that may name a panel, with [`Claim::Panel`].
+    pub panel_votes: &'static [u8],
+    /// Whether one leader makes proposal after proposal, so that small batches need go only to it.
+    pub steady_leader: bool,
     pub start: fn(Start) -> Box<dyn Module>,
 }
 
@@ -107,12 +114,6 @@ pub struct Note {
     pub proposals: Vec<Proposal>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Recipient {
-    One(ValidatorId),
-    Others,
-}
-
 /// Whether a note depends on what this validator has asked to remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
@@ -181,6 +182,10 @@ pub trait Host {
     /// Whether `validator` was lately quarantined for withholding batches. A lying leader can bring that on an
     /// honest validator, so it may only break ties. It is never true of more validators than can lie.
     fn has_withheld(&self, validator: ValidatorId) -> bool;
+
+    /// The round trip between two validators without queueing: the longer of what its two ends say that they have
+    /// measured. A liar can lengthen its own, and shorten only those to other liars. It outlasts a validator's death.
+    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration>;
 
     /// The measured round trip within which a quorum answers this validator, queueing included.
     fn round_trip(&self) -> Duration;

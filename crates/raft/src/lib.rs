@@ -39,5 +39,11 @@ mod server;
 
 use switchyard_protocol::{FaultModel, Protocol};
 
-pub const PROTOCOL: Protocol =
-    Protocol { name: "raft", model: FaultModel::Crash, start: |start| Box::new(server::Server::new(start)) };
+pub const PROTOCOL: Protocol = Protocol {
+    name: "raft",
+    model: FaultModel::Crash,
+    votes: &[notes::ACKNOWLEDGE],
+    panel_votes: &[],
+    steady_leader: true,
+    start: |start| Box::new(server::Server::new(start)),
+};

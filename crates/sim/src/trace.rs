@@ -51,6 +51,7 @@ impl Display for Brief<'_, Statement> {
         }
         write!(f, " r{round} s{sequence} {}", Brief(subject))?;
         match claim {
+            Claim::Panel(panel) => write!(f, " by a panel of {}", panel.len()),
             Claim::None => Ok(()),
             Claim::Lock { round, sequence } => write!(f, " lock r{round} s{sequence}"),
             Claim::Block { height, hash, .. } => write!(f, " block {height} {}", Brief(hash)),

@@ -11,10 +11,9 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use switchyard_engine::Recipient;
-use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
-use switchyard_engine::wire::Lane;
 use switchyard_transport::{Event, Options, Transport, Wan};
+use switchyard_types::link::Lane;
+use switchyard_types::link::Recipient;
 use switchyard_types::*;
 
 const VALIDATORS: usize = 49;
@@ -78,7 +77,7 @@ fn network(wan: Option<Wan>) -> Vec<Transport> {
     let start = |(me, listener)| {
         let key_seed = test.key_seed(TestKey::Validator(me));
         let options = Options { me, key_seed, epochs: epochs.clone(), listener, peers: peers.clone() };
-        Transport::start(options, Budget::new(CAP_BYTES_DEFAULT, committee).unwrap(), wan.clone()).unwrap()
+        Transport::start(options, 8 << 20, wan.clone()).unwrap()
     };
     committee.validators().zip(listeners).map(start).collect()
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
-use switchyard_engine::budget::HANDSHAKE_BYTES_MAX;
+use switchyard_types::link::HANDSHAKE_BYTES_MAX;
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;

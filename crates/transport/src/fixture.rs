@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use rustls::{ClientConnection, ServerConnection};
-use switchyard_engine::wire::Lane;
+use switchyard_types::link::Lane;
 use switchyard_types::{Committee, ValidatorId};
 
 use crate::Connection;

@@ -9,7 +9,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use switchyard_engine::wire::WIRE_VERSION;
+use switchyard_types::link::WIRE_VERSION;
 use switchyard_types::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Join, Take};
 use tokio::net::TcpStream;

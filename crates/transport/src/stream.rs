@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use socket2::SockRef;
-use switchyard_engine::wire::Lane;
 use switchyard_types::Committee;
+use switchyard_types::link::Lane;
 
 use crate::inbox::Inbox;
 use crate::mirror::{Copier, Mirror};
@@ -154,7 +154,6 @@ impl Stream {
                 scratch.extend_from_slice(&(frame.len() as u32).to_le_bytes());
                 scratch.extend_from_slice(&frame);
             }
-            self.outbox.count_write(now);
             if self.stalls.passes(now, scratch) {
                 self.encrypt(scratch)?;
             }

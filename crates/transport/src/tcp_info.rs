@@ -23,17 +23,10 @@ const REPLY_BYTES_MAX: usize = 2 << 10;
 
 // Offsets in `struct tcp_info`. The last needs Linux 4.19.
 const RTT: usize = 68;
-const SND_CWND: usize = 80;
 const TOTAL_RETRANS: usize = 100;
 const MIN_RTT: usize = 148;
 const DATA_SEGS_OUT: usize = 156;
 const DSACK_DUPS: usize = 216;
-
-pub(crate) struct Report {
-    pub reading: Reading,
-    /// The least round trip over the congestion window.
-    pub packet_spacing: Duration,
-}
 
 pub(crate) struct TcpInfo(Socket);
 
@@ -51,7 +44,7 @@ impl TcpInfo {
     }
 
     /// The kernel replies before the request's system call returns.
-    pub fn read(&self, local: SocketAddr, remote: SocketAddr) -> io::Result<Report> {
+    pub fn read(&self, local: SocketAddr, remote: SocketAddr) -> io::Result<Reading> {
         self.0.send(&request(local, remote))?;
         let mut reply = [0; REPLY_BYTES_MAX];
         let bytes = (&self.0).read(&mut reply)?;
@@ -97,18 +90,12 @@ fn find_info(reply: &[u8]) -> Option<&[u8]> {
     }
 }
 
-fn report(info: &[u8]) -> Option<Report> {
+fn report(info: &[u8]) -> Option<Reading> {
     let word = |offset| field(info, offset).map(u32::from_ne_bytes);
-    let reading = Reading {
+    Some(Reading {
         sent: word(DATA_SEGS_OUT)?,
         lost: word(TOTAL_RETRANS)?.wrapping_sub(word(DSACK_DUPS)?),
         queueing: Duration::from_micros(word(RTT)?.saturating_sub(word(MIN_RTT)?).into()),
-    };
-    // The least round trip is the largest number until one has been measured.
-    let round_trip_us = word(MIN_RTT)?.min(word(RTT)?);
-    Some(Report {
-        reading,
-        packet_spacing: Duration::from_micros(round_trip_us.into()) / word(SND_CWND)?.max(1),
     })
 }
 
@@ -131,12 +118,12 @@ mod tests {
         let (mut client, (mut server, _)) =
             (TcpStream::connect(address).unwrap(), listener.accept().unwrap());
         let local = client.local_addr().unwrap();
-        assert_eq!(info.read(local, address).unwrap().reading.sent, 0);
+        assert_eq!(info.read(local, address).unwrap().sent, 0);
         for _ in 0..3 {
             client.write_all(b"x").unwrap();
             server.read_exact(&mut [0]).unwrap();
         }
-        assert!(info.read(local, address).unwrap().reading.sent >= 3);
-        assert_eq!(info.read(address, local).unwrap().reading, Reading::default());
+        assert!(info.read(local, address).unwrap().sent >= 3);
+        assert_eq!(info.read(address, local).unwrap(), Reading::default());
     }
 }

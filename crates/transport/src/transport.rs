@@ -2,7 +2,6 @@
 
 mod loss;
 mod receiving;
-mod riders;
 mod sending;
 
 use std::io;
@@ -11,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
-use switchyard_engine::budget::Budget;
-use switchyard_engine::wire::Lane;
-use switchyard_engine::{Leeway, Recipient};
+use switchyard_types::link::Lane;
+use switchyard_types::link::Recipient;
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 use tokio::sync::oneshot;
 
@@ -143,7 +141,8 @@ impl Links {
 }
 
 impl Transport {
-    pub fn start(options: Options, budget: Budget, wan: Option<Wan>) -> io::Result<Self> {
+    /// At most `outbound_bytes_per_peer` wait to be sent to each peer.
+    pub fn start(options: Options, outbound_bytes_per_peer: usize, wan: Option<Wan>) -> io::Result<Self> {
         let (me, committee, now) = (options.me, options.epochs.current().committee(), Instant::now());
         let (poll, loss) = (Poll::new()?, LossWatch::new(now, &options)?);
         let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
@@ -166,7 +165,7 @@ impl Transport {
             arrivals,
             links: Links::new(committee),
             receiving: Receiving::new(now, committee),
-            sending: Sending::new(budget, committee),
+            sending: Sending::new(outbound_bytes_per_peer, committee),
             loss,
             next_inspection: now,
             woke: now,
@@ -206,15 +205,12 @@ impl Transport {
             "{} bytes do not fit a frame of {lane:?}",
             frame.len()
         );
-        match to {
-            Recipient::One(peer) => self.sending.queue(Instant::now(), &mut self.links, peer, lane, frame),
-            Recipient::Others => self.sending.broadcast(Instant::now(), &mut self.links, lane, frame),
+        let now = Instant::now();
+        for peer in self.links.committee.validators() {
+            if to == Recipient::Others || to == Recipient::One(peer) {
+                self.sending.queue(now, &mut self.links, peer, lane, frame);
+            }
         }
-    }
-
-    /// How long broadcast votes and small batches may wait to share a packet, for each validator.
-    pub fn set_leeways(&mut self, leeways: &[Leeway]) {
-        self.sending.leeways.copy_from_slice(leeways);
     }
 
     /// Writes all votes that are due and a slice of the bulk data. The next poll does not wait if any is left.

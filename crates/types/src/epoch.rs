@@ -54,8 +54,14 @@ impl Committee {
     pub fn quorum(self, model: FaultModel) -> usize {
         match model {
             FaultModel::Crash => self.size / 2 + 1,
-            FaultModel::Byzantine => (self.size + self.liars_max()) / 2 + 1,
+            FaultModel::Byzantine => self.panel_quorum(self.size),
         }
+    }
+
+    /// So many of a panel's `members` that any two such sets share an honest one. It is always more than can lie,
+    /// or else more than the panel has.
+    pub fn panel_quorum(self, members: usize) -> usize {
+        (members + self.liars_max()) / 2 + 1
     }
 
     pub fn validators(self) -> impl Iterator<Item = ValidatorId> + Clone {

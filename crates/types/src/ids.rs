@@ -124,7 +124,9 @@ impl std::str::FromStr for SubmissionId {
 }
 
 /// A set of validators, with room for the most that a network can have.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct ValidatorSet([u64; crate::limits::VALIDATORS_MAX / 64]);
 
 impl ValidatorSet {

@@ -8,6 +8,7 @@ mod epoch;
 mod genesis;
 mod ids;
 pub mod limits;
+pub mod link;
 mod merkle;
 mod proposal;
 mod receipt;

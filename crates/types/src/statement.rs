@@ -59,6 +59,14 @@ pub enum Claim {
         hash: Digest,
         needs: FaultModel,
     },
+    /// Only these validators may sign the statement, and [`Committee::panel_quorum`] of them make a quorum.
+    Panel(ValidatorSet),
+}
+
+impl Statement {
+    pub fn may_be_signed_by(&self, signer: ValidatorId) -> bool {
+        !matches!(self.claim, Claim::Panel(panel) if !panel.contains(signer))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -133,14 +141,20 @@ impl Epoch {
 
     /// How many must sign `statement` in this epoch.
     pub fn signers_needed(&self, statement: &Statement) -> usize {
-        self.committee().quorum(match statement.claim {
-            Claim::Block { needs, .. } => needs.max(self.config.model),
-            _ => self.config.model,
-        })
+        let committee = self.committee();
+        match statement.claim {
+            Claim::Block { needs, .. } => committee.quorum(needs.max(self.config.model)),
+            Claim::Panel(panel) if statement.slot.kind != SEAL => committee.panel_quorum(panel.len()),
+            _ => self.quorum(),
+        }
     }
 
     pub fn check_quorum(&self, quorum: Quorum) -> Result<Verified<Quorum>, ProofError> {
         let Quorum { statement, signatures } = &quorum;
+        if let Some(&(signer, _)) = signatures.iter().find(|(signer, _)| !statement.may_be_signed_by(*signer))
+        {
+            return Err(ProofError::UnknownSigner { signer });
+        }
         let needed = self.signers_needed(statement);
         check_signatures(self.context(), &encode(statement), signatures, &self.config.validators, needed)?;
         Ok(Verified::new(quorum))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::tree::{Node, Stage};
+use crate::chain::tree::{Node, Stage};
 
 const CERTIFICATES_AHEAD_MAX: usize = 256;
 const HURRIED_PROPOSALS_MAX: u64 = 32;

@@ -3,59 +3,14 @@
 use std::time::Duration;
 
 use switchyard_protocol::{Host, Note, PIPELINE_DEPTH_MAX, Recipient, Release, Standing};
-use switchyard_types::limits::{MEMO_BYTES_MAX, PROPOSAL_BYTES_MAX};
+use switchyard_types::limits::MEMO_BYTES_MAX;
 
 use super::*;
-use crate::budget::PIPELINE_BYTES_MAX;
-use crate::outbox::Held;
+use crate::voting::outbox::Held;
 
-/// Between empty blocks that lead up to the end of an epoch.
-const EMPTY_BLOCK_INTERVAL: Duration = ms(20);
 const TIME_AHEAD_MAX: Duration = ms(1000);
 /// Less than an id may be early by, so that a slow clock cannot keep fresh submissions out.
 const TIME_BEHIND_MAX: Duration = ms(4000);
-/// After so many leaders in a row have failed, the next opens with an empty proposal.
-const JAM_LEADERS: u32 = 4;
-
-impl Core {
-    pub(super) fn ends_epoch(&self, header: &Header) -> bool {
-        header.next_epoch.is_some() && header.epoch == self.epoch_number()
-    }
-
-    /// The batches for a child of `parent`: the ripe ones, or any if none is ripe.
-    fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
-        let ripe = self.select_aged(parent, |source| self.timetables.ripening(source));
-        if ripe.is_empty() { self.select_aged(parent, |_| Duration::ZERO) } else { ripe }
-    }
-
-    fn select_aged(&self, parent: ProposalId, age_min: impl Fn(ValidatorId) -> Duration) -> Vec<BatchRef> {
-        if self.newest_after(parent).is_some_and(|newest| self.ends_epoch(newest)) {
-            return Vec::new();
-        }
-        let tree = &self.epoch.tree;
-        let room_bytes = PIPELINE_BYTES_MAX.saturating_sub(tree.pinned_bytes()).min(PROPOSAL_BYTES_MAX);
-        let taken =
-            tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
-        self.pool.select(taken, room_bytes, |source, held| {
-            self.now - held.arrived >= age_min(source) && self.watchdog.may_propose(source, held)
-        })
-    }
-
-    /// Whether followers may have no room for a child of `parent`. An empty one needs none, and its certificate
-    /// clears their forks away. Rounds alone may have been skipped, and leaders alone may just be ahead of the seals.
-    fn may_be_jammed(&self, parent: ProposalId, round: Round) -> bool {
-        let tree = &self.epoch.tree;
-        let parent_round = tree.get(parent).map_or(tree.anchor.round, |node| node.proposal.round);
-        self.watchdog.failed_leaders() >= JAM_LEADERS
-            && round.0.saturating_sub(parent_round.0) >= u64::from(JAM_LEADERS)
-    }
-
-    fn wants_empty_block(&self, parent: ProposalId) -> bool {
-        let made = self.epoch.tree.get(parent).map_or(self.last_commit, |node| node.since);
-        let wanted = |newest: &Header| newest.wants_successor() && !self.ends_epoch(newest);
-        self.now >= made + EMPTY_BLOCK_INTERVAL && self.newest_after(parent).is_some_and(wanted)
-    }
-}
 
 impl Host for Core {
     fn sign(&mut self, statement: Statement) -> Option<Verified<Vote>> {
@@ -66,6 +21,7 @@ impl Host for Core {
 
     fn vote(&mut self, statement: Statement) {
         assert_ne!(statement.slot.kind, SEAL, "only the core seals");
+        assert!(self.is_tallied(&statement), "a protocol casts only the votes that it declares");
         self.outbox.want_checkpoint();
         self.cast(statement);
     }
@@ -153,6 +109,10 @@ impl Host for Core {
 
     fn has_withheld(&self, validator: ValidatorId) -> bool {
         self.watchdog.has_withheld(self.now, validator)
+    }
+
+    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {
+        self.peers.distances.between(one, other)
     }
 
     fn round_trip(&self) -> Duration {

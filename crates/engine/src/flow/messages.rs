@@ -3,8 +3,8 @@
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::server::Ask;
-use crate::watchdog::CLAIMS_MAX;
+use crate::mempool::watchdog::CLAIMS_MAX;
+use crate::sync::server::Ask;
 use crate::wire::Heartbeat;
 
 /// What one peer may have waiting for the next epoch.
@@ -37,10 +37,7 @@ impl Core {
 
     fn on_message(&mut self, from: ValidatorId, message: Message) {
         match message {
-            Message::Vote { epoch, .. }
-            | Message::Note { epoch, .. }
-            | Message::Proposals { epoch, .. }
-            | Message::Collected { epoch, .. }
+            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Proposals { epoch, .. }
                 if epoch != self.epoch_number() =>
             {
                 self.counters.frames_dropped += u64::from(epoch > self.epoch_number());
@@ -56,9 +53,7 @@ impl Core {
             Message::Fetched(batch) => self.on_fetched(from, batch),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
-            Message::Timetable(table) => self.timetables.take(from, table),
-            Message::Collector(collector) => self.collectors.take(from, collector),
-            Message::Collected { quorum, .. } => self.on_collected(from, quorum),
+            Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
             Message::Request(request) => self.on_ask(from, Ask::Request(request)),
             Message::FetchProposal { proposal, after } => {
                 self.on_ask(from, Ask::Proposal { proposal, after })
@@ -94,6 +89,10 @@ impl Core {
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
         self.peers.take_heartbeat(self.now, from, heartbeat, self.position());
         self.peers.take_mark(from, heartbeat.mark);
+        if let Some(ping) = &heartbeat.ping {
+            self.peers.distances.take_row(from, &ping.distances);
+            self.outbox.send_to(from, &Message::Pong { nonce: ping.nonce });
+        }
         for &id in heartbeat.overdue.iter().take(CLAIMS_MAX) {
             // A claim from beyond the batch's commit is about a repeat, which is as much work as any other.
             if !self.pool.was_committed_beyond(id, heartbeat.position.height) {

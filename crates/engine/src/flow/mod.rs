@@ -4,34 +4,36 @@ mod batches;
 mod chain;
 mod host;
 mod messages;
+mod own;
+mod proposing;
 mod restart;
 mod serving;
+mod status;
 mod upkeep;
 mod votes;
+mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 
 pub use restart::high_water_of;
-use switchyard_protocol::Event;
+use switchyard_protocol::{Event, Protocol};
 use switchyard_types::*;
 
-use crate::attendance::Attendance;
-use crate::catch_up::CatchUp;
-use crate::checker::Checker;
-use crate::collectors::Collectors;
-use crate::fetcher::Fetcher;
-use crate::guard::Guard;
-use crate::outbox::Outbox;
+use crate::chain::tree::{Backing, Tree};
+use crate::mempool::checker::Checker;
+use crate::mempool::pool::Pool;
+use crate::mempool::watchdog::Watchdog;
 use crate::pace::{Cadence, Pace};
 use crate::peers::Peers;
-use crate::pool::Pool;
-use crate::reads::Reads;
-use crate::recovery::Recovery;
-use crate::server::Server;
-use crate::tally::Tally;
-use crate::timetable::Timetables;
-use crate::tree::{Backing, Tree};
-use crate::watchdog::Watchdog;
+use crate::sync::catch_up::CatchUp;
+use crate::sync::fetcher::Fetcher;
+use crate::sync::reads::Reads;
+use crate::sync::recovery::Recovery;
+use crate::sync::server::Server;
+use crate::voting::attendance::Attendance;
+use crate::voting::guard::Guard;
+use crate::voting::outbox::Outbox;
+use crate::voting::tally::Tally;
 use crate::wire::{Message, Position, WireNote};
 use crate::*;
 
@@ -108,9 +110,7 @@ pub struct Core {
     reads: Reads,
     recovery: Recovery,
     watchdog: Watchdog,
-    pub timetables: Timetables,
-    collectors: Collectors,
-    own_batches: batches::OwnBatches,
+    own_batches: own::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,
     evidence: Vec<Equivocation>,
@@ -141,6 +141,11 @@ impl Core {
             sequence: self.epoch.tree.anchor.sequence,
             height: self.tip.height,
         }
+    }
+
+    /// The epoch's protocol, if this build has it.
+    fn protocol(&self) -> Option<&Protocol> {
+        self.config.protocols.iter().find(|known| known.name == self.epochs.current().config.protocol)
     }
 
     pub fn may_sign(&self) -> bool {

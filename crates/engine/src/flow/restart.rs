@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_protocol::{Note, Start};
 
 use super::*;
-use crate::guard::HighWater;
+use crate::voting::guard::HighWater;
 use crate::wire::Report;
 
 const REJOIN_REPEAT: std::time::Duration = ms(2000);
@@ -53,7 +53,7 @@ impl Core {
             tip: tip.header,
             epoch: EpochState { saved_module: saved.module, ..EpochState::new(tip.anchor, committee) },
             outbox: Outbox::default(),
-            peers: Peers::new(now, me, committee, config.wall_clock),
+            peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
             guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
             mark,
             pool: Pool::new(me, committee, config.budget.pool_bytes_per_peer),
@@ -64,8 +64,6 @@ impl Core {
             reads: Reads::new(config.nonce, pace.probe),
             recovery: Recovery::new(now, committee, mark, config.vouched),
             watchdog: Watchdog::new(me, committee),
-            timetables: Timetables::new(me, committee),
-            collectors: Collectors::new(me, committee),
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
             evidence,
@@ -212,8 +210,7 @@ impl Core {
             return None;
         }
         let epoch = self.epochs.current();
-        let Some(protocol) = self.config.protocols.iter().find(|known| known.name == epoch.config.protocol)
-        else {
+        let Some(protocol) = self.protocol().copied() else {
             self.halt(Halt::UnknownProtocol {
                 epoch: epoch.config.number,
                 protocol: epoch.config.protocol.clone(),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::server::Ask;
+use crate::sync::server::Ask;
 use crate::wire::{FETCH_BYTES_MAX, Lane, Request, take_newest};
 
 impl Core {

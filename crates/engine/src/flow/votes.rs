@@ -3,8 +3,8 @@
 use switchyard_protocol::{NOTE_BODY_BYTES_MAX, NOTE_PROPOSALS_MAX, NOTE_QUORUMS_MAX, Note, Recipient};
 
 use super::*;
-use crate::outbox::Held;
-use crate::tally::Counted;
+use crate::voting::outbox::Held;
+use crate::voting::tally::Counted;
 
 const OWN_VOTES_MAX: usize = 160;
 /// One piece convicts a validator; a few more are kept for the record.
@@ -45,7 +45,7 @@ impl Core {
     pub(super) fn on_vote(&mut self, vote: Vote) {
         let Vote { signer, statement: Statement { slot, .. }, .. } = vote;
         self.epoch.attendance.record(signer, slot.sequence);
-        if !self.is_open(slot) {
+        if !self.is_open(slot) || !self.is_tallied(&vote.statement) {
             self.counters.frames_dropped += u64::from(slot.sequence > self.epoch.tree.anchor.sequence);
             return;
         }
@@ -65,7 +65,7 @@ impl Core {
         }
         match self.epoch.tally.count(self.epochs.current(), vote) {
             Counted::Nothing => {}
-            Counted::Quorum(quorum) => self.on_quorum(quorum, false),
+            Counted::Quorum(quorum) => self.on_quorum(quorum),
             Counted::Split if slot.kind == SEAL => {}
             Counted::Split => {
                 self.watchdog.note_betrayal(self.now);
@@ -81,34 +81,26 @@ impl Core {
 
     fn is_open(&self, slot: Slot) -> bool {
         let tree = &self.epoch.tree;
-        slot.kind < KINDS_MAX
-            && (slot.sequence == tree.anchor.sequence || tree.is_ahead_in_window(slot.sequence))
+        slot.sequence == tree.anchor.sequence || tree.is_ahead_in_window(slot.sequence)
     }
 
-    /// It needs no allowance: each slot is checked once, and a false quorum ends its sender's turn as collector.
-    pub(super) fn on_collected(&mut self, from: ValidatorId, quorum: Quorum) {
-        let slot = quorum.statement.slot;
-        let is_welcome = from == self.collectors.own() && !self.peers.is_convicted(self.now, from);
-        if !is_welcome || !self.is_open(slot) || self.epoch.tally.is_decided(slot) {
-            return;
-        }
-        match check_quorum(self.epochs.current(), &mut self.epoch.tally, quorum) {
-            Ok(quorum) => {
-                self.epoch.tally.decide(&quorum);
-                self.cross_check(&quorum);
-                self.on_quorum(quorum, true);
-            }
-            Err(error) => self.peers.convict(self.now, from, &error),
+    /// Whether it is a seal, or a vote of a kind that the protocol declares. Others, such as timeouts, can
+    /// make valid quorums too, which the module must never take for quorums of its votes.
+    pub(super) fn is_tallied(&self, statement: &Statement) -> bool {
+        let kind = statement.slot.kind;
+        match statement.claim {
+            Claim::Block { .. } => kind == SEAL,
+            Claim::None => self.protocol().is_some_and(|protocol| protocol.votes.contains(&kind)),
+            Claim::Panel(_) => self.protocol().is_some_and(|protocol| protocol.panel_votes.contains(&kind)),
+            Claim::Lock { .. } => false,
         }
     }
 
-    fn on_quorum(&mut self, quorum: Verified<Quorum>, collected: bool) {
-        self.collectors.count_quorum(collected);
-        self.counters.quorums_collected += u64::from(collected);
-        let epoch = self.epoch_number();
-        for peer in self.collectors.served() {
-            self.outbox.send_to(peer, &Message::Collected { epoch, quorum: (*quorum).clone() });
-        }
+    fn names_stray_panel(&self, statement: &Statement) -> bool {
+        matches!(statement.claim, Claim::Panel(_)) && !self.is_tallied(statement)
+    }
+
+    fn on_quorum(&mut self, quorum: Verified<Quorum>) {
         match quorum.statement.slot.kind {
             SEAL => self.on_certificate(quorum),
             _ => self.epoch.events.push_back(Event::Quorum(quorum)),
@@ -184,6 +176,9 @@ impl Core {
             && note.votes.len() <= self.peers.committee().size() + 1
             && note.quorums.len() <= NOTE_QUORUMS_MAX
             && note.proposals.len() <= NOTE_PROPOSALS_MAX;
+        if note.quorums.iter().any(|quorum| self.names_stray_panel(&quorum.statement)) {
+            return self.peers.convict(self.now, from, &"its quorum names a panel where none may");
+        }
         if !within_limits {
             return self.peers.convict(self.now, from, &"its note exceeds a limit");
         }

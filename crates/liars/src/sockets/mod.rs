@@ -74,6 +74,7 @@ fn heartbeat(sent: Time) -> Message {
         wall_clock: switchyard_client::now(),
         sent,
         echo: None,
+        ping: None,
         reach_us: 0,
         overdue: Vec::new(),
         withholders: ValidatorSet::default(),

@@ -182,6 +182,10 @@ impl Host for World {
         self.standings[validator.index()]
     }
 
+    fn distance(&self, _: ValidatorId, _: ValidatorId) -> Option<Duration> {
+        None
+    }
+
     fn round_trip(&self) -> Duration {
         Duration::from_millis(50)
     }

@@ -81,9 +81,9 @@ impl Page<'_> {
         self.counter("leader_changes", "Changes of leader", engine.counters.leader_changes);
         self.counter("proposals", "Proposals that this validator made", engine.counters.proposals_made);
         self.counter(
-            "quorums_collected",
+            "quorums_relayed",
             "Quorums that a collector brought first",
-            engine.counters.quorums_collected,
+            engine.counters.quorums_relayed,
         );
         self.counter("batches_fetched", "Batches that had to be asked for", engine.counters.batches_fetched);
         self.counter("frames_refused", "Frames past their sender's share", engine.counters.frames_dropped);

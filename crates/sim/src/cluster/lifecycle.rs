@@ -149,6 +149,7 @@ impl Cluster {
                 .expect("the default cap suffices"),
             verifiers: 1 + self.dice.below(3),
             nonce: u128::from_le_bytes(self.dice.bytes()),
+            secret: machine as u128,
             vouched: std::mem::take(&mut self.machines[machine].vouched),
             wall_clock: self.wall_clock(machine),
         }

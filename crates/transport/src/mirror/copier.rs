@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_engine::wire::Lane;
 use switchyard_types::Committee;
+use switchyard_types::link::Lane;
 
 use super::Datagram;
 

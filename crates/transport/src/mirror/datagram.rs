@@ -2,8 +2,8 @@
 //! bytes their offset in the stream and the bytes themselves.
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
-use switchyard_engine::wire::Lane;
 use switchyard_types::ValidatorId;
+use switchyard_types::link::Lane;
 
 pub(super) const DATAGRAM_BYTES_MAX: usize = 32 << 10;
 /// What a datagram holds beside a lane's bytes.

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use switchyard_engine::wire::Lane;
+use switchyard_types::link::Lane;
 
 use super::*;
 use crate::fixture::{Side, link, peek};
@@ -13,7 +13,7 @@ impl Side {
     }
 
     fn write(&mut self, now: Instant, frame: &[u8]) {
-        self.lanes[0].outbox.push(now, Bytes::copy_from_slice(frame), Duration::ZERO);
+        self.lanes[0].outbox.push(now, Bytes::copy_from_slice(frame));
         self.lanes[0].write(now, now, &mut Vec::new(), Some(&mut self.mirror)).unwrap();
     }
 }

@@ -1,7 +1,7 @@
 //! Finds the links that lose packets, and gives them BBR and a mirror.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use socket2::SockRef;
 use switchyard_types::ValidatorId;
@@ -17,9 +17,6 @@ use crate::{Connection, Options};
 
 /// A validator that receives more than this is in a busy network, whose loss may come of its load.
 const RECEIVED_BYTES_PER_S_MAX: f64 = (10 << 20) as f64;
-
-/// A window smaller than this suggests has just collapsed, and will have grown by the next reading.
-const SPACING_MAX: Duration = Duration::from_millis(15);
 
 pub(super) struct LossWatch {
     me: End,
@@ -65,7 +62,7 @@ impl LossWatch {
         (self.last_reading, self.bytes_received) = (now, links.counters.bytes_received);
         let (mut open, mut lossy, mut packets) = (0, 0, Packets::default());
         for link in links.open.iter_mut().flatten() {
-            if let Ok(reading) = self.read(&mut link.lanes, link.control) {
+            if let Ok(reading) = self.read(&link.lanes) {
                 packets = packets + link.gauge.record(reading);
             }
             open += 1;
@@ -85,14 +82,11 @@ impl LossWatch {
         }
     }
 
-    /// Also fits each connection's writes to its window, unless BBR, whose window comes and goes, is in charge.
-    fn read(&self, [votes, bulk]: &mut [Stream; 2], control: Control) -> io::Result<Reading> {
-        let read = |stream: &mut Stream| -> io::Result<Reading> {
+    fn read(&self, [votes, bulk]: &[Stream; 2]) -> io::Result<Reading> {
+        let read = |stream: &Stream| -> io::Result<Reading> {
             let Some(kernel) = &self.kernel else { return Ok(stream.stalls.reading()) };
-            let report = kernel.read(stream.socket.local_addr()?, stream.socket.peer_addr()?)?;
-            let spacing = (control == Control::Cubic).then_some(report.packet_spacing.min(SPACING_MAX));
-            stream.outbox.spacing = spacing.unwrap_or_default();
-            Ok(stream.stalls.reading() + report.reading)
+            let reading = kernel.read(stream.socket.local_addr()?, stream.socket.peer_addr()?)?;
+            Ok(stream.stalls.reading() + reading)
         };
         // The bulk lane is often idle, and then its round trip is mostly the wait for a delayed acknowledgement.
         Ok(read(votes)? + Reading { queueing: Default::default(), ..read(bulk)? })

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_engine::wire::Lane;
+use switchyard_types::link::Lane;
 use switchyard_types::{Committee, ValidatorId};
 
 use super::{BULK_SLICE, Event, LANES, Links, OpenLink};

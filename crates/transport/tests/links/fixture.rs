@@ -4,7 +4,6 @@ use std::net::TcpListener;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
 use switchyard_transport::{Connector, Event, Link, Options, Transport, Wan};
 use switchyard_types::*;
 
@@ -76,7 +75,6 @@ pub fn key_seed(validator: u16, epoch: u64) -> [u8; 32] {
 
 pub struct Node {
     pub transport: Transport,
-    pub budget: Budget,
     pub links: Vec<(u16, bool)>,
     pub frames: Vec<(u16, Vec<u8>)>,
 }
@@ -87,9 +85,8 @@ impl Node {
     }
 
     pub fn start_on(options: Options, wan: Option<Wan>) -> Self {
-        let budget = Budget::new(CAP_BYTES_DEFAULT, options.epochs.current().committee()).unwrap();
-        let transport = Transport::start(options, budget, wan).unwrap();
-        Self { transport, budget, links: Vec::new(), frames: Vec::new() }
+        let transport = Transport::start(options, OUTBOUND_BYTES_PER_PEER, wan).unwrap();
+        Self { transport, links: Vec::new(), frames: Vec::new() }
     }
 
     pub fn turn(&mut self) {
@@ -132,3 +129,5 @@ pub fn write_raw(connection: &mut switchyard_transport::Connection, bytes: &[u8]
         connection.tls.write_tls(&mut connection.socket).unwrap();
     }
 }
+
+pub const OUTBOUND_BYTES_PER_PEER: usize = 8 << 20;

@@ -5,10 +5,10 @@ use std::net::TcpStream;
 
 use bytes::Bytes;
 use fixture::*;
-use switchyard_engine::Recipient;
-use switchyard_engine::budget::HANDSHAKE_BYTES_MAX;
-use switchyard_engine::wire::Lane;
 use switchyard_transport::Options;
+use switchyard_types::link::HANDSHAKE_BYTES_MAX;
+use switchyard_types::link::Lane;
+use switchyard_types::link::Recipient;
 use switchyard_types::*;
 
 #[test]
@@ -140,7 +140,7 @@ fn a_peer_that_never_reads_fills_only_its_share_and_leaves_room_for_votes() {
     let network = Network::new(2);
     let (mut nodes, _deaf) = ([network.start(0)], network.start_raw(1));
     run_until(&mut nodes, |[a]| a.is_linked(1));
-    let [Node { transport, budget, .. }] = &mut nodes;
+    let [Node { transport, .. }] = &mut nodes;
     let frame = Bytes::from(vec![0; 100_000]);
     while transport.counters().frames_dropped == 0 {
         transport.send(Recipient::Others, Lane::Bulk, &frame);
@@ -149,7 +149,7 @@ fn a_peer_that_never_reads_fills_only_its_share_and_leaves_room_for_votes() {
     transport.send(Recipient::Others, Lane::Votes, &frame.slice(..Lane::Votes.frame_bytes_max()));
     assert_eq!(transport.counters().frames_dropped, 1);
     let [_, (_, outbound), _] = transport.buffered_bytes();
-    assert!((budget.outbound_bytes_per_peer / 2..=budget.outbound_bytes_per_peer).contains(&outbound));
+    assert!((OUTBOUND_BYTES_PER_PEER / 2..=OUTBOUND_BYTES_PER_PEER).contains(&outbound));
 }
 
 #[test]

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use socket2::{Domain, Socket, Type};
-use switchyard_engine::Recipient;
-use switchyard_engine::wire::Lane;
 use switchyard_transport::{Counters, Wan};
+use switchyard_types::link::Lane;
+use switchyard_types::link::Recipient;
 use switchyard_types::*;
 
 use crate::fixture::*;

@@ -1,14 +1,16 @@
 //! What is known of each peer: whether it lives, how far away it is, its clock and its record.
 
+mod distances;
+
 use std::time::Duration;
 
 use switchyard_protocol::Standing;
 use switchyard_types::*;
 
+use self::distances::Distances;
 use crate::wire::{Heartbeat, Position, SignedMark};
 use crate::{PeerStatus, ms};
 
-/// Releases before 0.3.0 expect heartbeats this often in a network of any size.
 const HEARTBEAT_STEP: Duration = ms(100);
 const HEARTBEATS_PER_STEP_MAX: usize = 64;
 /// With a round trip on top, this outlasts the repair of one lost packet.
@@ -44,8 +46,6 @@ pub struct Peer {
     /// Its last heartbeat's `sent`, and when that arrived.
     echo: Option<(Time, Time)>,
     round_trip: Option<Duration>,
-    /// The round trip without queueing.
-    distance: Option<Duration>,
     reach: Option<Duration>,
     /// Its wall clock less this process's monotonic one.
     clock_offset_us: Option<i64>,
@@ -61,16 +61,6 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Whether it has said that it runs a release after the first, which takes an unknown message for a lie.
-    pub fn reads_additions(&self) -> bool {
-        !["", "0.1.0"].contains(&self.version.as_str())
-    }
-
-    /// The same for what came after 0.2.0.
-    pub fn reads_collectors(&self) -> bool {
-        self.reads_additions() && self.version != "0.2.0"
-    }
-
     /// A delay only ever makes a clock look slow, so a slower sample must wait for the last to grow old.
     fn take_clock(&mut self, now: Time, offset_us: i64) {
         let is_slower =
@@ -85,6 +75,7 @@ pub struct Peers {
     me: ValidatorId,
     committee: Committee,
     peers: Vec<Peer>,
+    pub distances: Distances,
     /// These four are refreshed with each heartbeat sent.
     network_height: Height,
     round_trip: Duration,
@@ -115,22 +106,25 @@ pub fn ranked<T: Ord + Copy>(values: impl Iterator<Item = T>, rank: usize) -> Op
 }
 
 impl Peers {
-    pub fn new(now: Time, me: ValidatorId, committee: Committee, wall_clock: Timestamp) -> Self {
+    pub fn new(
+        now: Time,
+        me: ValidatorId,
+        committee: Committee,
+        wall_clock: Timestamp,
+        secret: u128,
+    ) -> Self {
         let mut peers = vec![Peer::default(); committee.size()];
         let clock_offset_us = offset_us(wall_clock, now);
         let mut rotation: Vec<_> = committee.validators().collect();
         rotation.sort_by_key(|validator| validator.0.wrapping_mul(GOLDEN_TURN));
         let zero = Some(Duration::ZERO);
-        peers[me.index()] = Peer {
-            round_trip: zero,
-            distance: zero,
-            clock_offset_us: Some(clock_offset_us),
-            ..Peer::default()
-        };
+        peers[me.index()] =
+            Peer { round_trip: zero, clock_offset_us: Some(clock_offset_us), ..Peer::default() };
         Self {
             me,
             committee,
             peers,
+            distances: Distances::new(me, committee, secret),
             network_height: Height(0),
             round_trip: ms(100),
             good_reach: None,
@@ -145,6 +139,10 @@ impl Peers {
     pub fn others(&self) -> impl Iterator<Item = ValidatorId> + use<> {
         let me = self.me;
         self.committee.validators().filter(move |&peer| peer != me)
+    }
+
+    pub fn linked(&self) -> ValidatorSet {
+        self.others().filter(|&peer| self[peer].linked_since.is_some()).collect()
     }
 
     pub fn committee(&self) -> Committee {
@@ -172,6 +170,7 @@ impl Peers {
     }
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat, own: Position) {
+        let travel = self.distance(from) / 2;
         let peer = &mut self[from];
         let still_ahead = peer.ahead_since.filter(|_| peer.position > own);
         peer.ahead_since = (heartbeat.position > own).then(|| still_ahead.unwrap_or(now));
@@ -186,10 +185,7 @@ impl Peers {
             .filter(|&echo| echo <= now && peer.linked_since.is_some_and(|since| since <= echo));
         if let Some(sample) = echo.map(|echo| (now - echo).min(ROUND_TRIP_MAX)) {
             peer.round_trip = Some(peer.round_trip.map_or(sample, |old| (old * 7 + sample) / 8));
-            let crept = |old: Duration| old + old / 256 + Duration::from_micros(5);
-            peer.distance = Some(peer.distance.map_or(sample, |old| crept(old).min(sample)));
         }
-        let travel = peer.distance.unwrap_or_default() / 2;
         let is_delayed = echo.is_some_and(|echo| now - echo > CLOCK_SAMPLE_LIFETIME);
         let before = peer.clock_offset_us;
         if !is_delayed || peer.clock_offset_us.is_none() {
@@ -209,9 +205,7 @@ impl Peers {
     }
 
     pub fn next_heartbeat(&self, now: Time) -> Time {
-        let is_patient =
-            |peer: ValidatorId| self[peer].linked_since.is_none() || self[peer].reads_collectors();
-        now + if self.others().all(is_patient) { heartbeat_interval(self.committee) } else { HEARTBEAT_STEP }
+        now + heartbeat_interval(self.committee)
     }
 
     pub fn echo_for(&self, now: Time, peer: ValidatorId) -> Option<Time> {
@@ -221,11 +215,11 @@ impl Peers {
     /// Recomputes what depends on all peers. Ranks keep the liars from moving any of it far.
     pub fn refresh(&mut self, now: Time, voting: bool) {
         let quorum = self.committee.quorum(FaultModel::Byzantine);
-        let live = || self.committee.validators().filter(|&v| self.is_live(now, v)).map(|v| &self[v]);
-        let round_trip = ranked(live().filter_map(|peer| peer.round_trip), quorum);
-        let measured = live().filter(|peer| peer.distance.is_some()).count();
-        let enough = measured >= self.committee.quorum(FaultModel::Crash);
-        let reach = ranked(live().filter_map(|peer| peer.distance), quorum).filter(|_| enough);
+        let live = || self.committee.validators().filter(|&v| self.is_live(now, v));
+        let round_trip = ranked(live().filter_map(|v| self[v].round_trip), quorum);
+        let enough =
+            live().filter_map(|v| self[v].round_trip).count() >= self.committee.quorum(FaultModel::Crash);
+        let reach = ranked(live().filter_map(|v| self.distances.to(v)), quorum).filter(|_| enough);
         self.estimate_time(now);
         self.network_height = self.claimed(now, |position| position.height);
         self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
@@ -261,17 +255,14 @@ impl Peers {
 
     /// The median excess of a live peer's round trip over its distance.
     pub fn queueing(&self, now: Time) -> Duration {
-        let live = || self.others().filter(|&peer| self.is_live(now, peer)).map(|peer| &self[peer]);
-        let excesses = live().filter_map(|peer| Some(peer.round_trip?.saturating_sub(peer.distance?)));
+        let live = || self.others().filter(|&peer| self.is_live(now, peer));
+        let excesses =
+            live().filter_map(|peer| Some(self[peer].round_trip?.saturating_sub(self.distances.to(peer)?)));
         ranked(excesses, live().count() / 2 + 1).unwrap_or_default()
     }
 
     pub fn distance(&self, validator: ValidatorId) -> Duration {
-        self[validator].distance.unwrap_or_default()
-    }
-
-    pub fn is_within(&self, validator: ValidatorId, distance_max: Duration) -> bool {
-        self[validator].distance.is_some_and(|distance| distance <= distance_max)
+        self.distances.to(validator).unwrap_or_default()
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -297,7 +288,7 @@ impl Peers {
 
     pub fn is_live(&self, now: Time, validator: ValidatorId) -> bool {
         let peer = &self[validator];
-        let round_trip = self.round_trip.max(peer.distance.unwrap_or_default().min(DISTANCE_ALLOWED));
+        let round_trip = self.round_trip.max(self.distance(validator).min(DISTANCE_ALLOWED));
         let patience = heartbeat_interval(self.committee) + REPAIR + round_trip;
         validator == self.me
             || (peer.linked_since.is_some() && peer.heard.is_some_and(|at| now - at < patience))
@@ -396,11 +387,13 @@ impl Peers {
         now: Time,
         suitable: impl Fn(ValidatorId, &Peer) -> bool,
     ) -> Option<ValidatorId> {
-        let near = self.round_trip / 3;
+        let is_near =
+            |&peer: &ValidatorId| self.distances.to(peer).is_some_and(|its| its < self.round_trip / 3);
+        let near: ValidatorSet = self.others().filter(is_near).collect();
         let next_to_ask = std::mem::replace(&mut self.next_to_ask, self.next_near);
         let picked = self.pick(now, |id, peer| {
             let is_sound = peer.shunned_until.max(peer.convicted_until) <= now;
-            is_sound && peer.distance.is_some_and(|distance| distance < near) && suitable(id, peer)
+            is_sound && near.contains(id) && suitable(id, peer)
         });
         self.next_near = std::mem::replace(&mut self.next_to_ask, next_to_ask);
         picked

@@ -6,8 +6,8 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::budget::PINNED_BYTES_MAX;
-use crate::fetcher::{Fetching, grace, patience};
 use crate::peers::Peer;
+use crate::sync::fetcher::{Fetching, grace, patience};
 use crate::wire::{Message, Position, Request};
 use crate::{Output, ms};
 

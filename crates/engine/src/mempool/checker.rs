@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::pool::Pool;
+use crate::mempool::pool::Pool;
 use crate::{Map, Output};
 
 /// Beyond this a larger job saves little, so it need not wait.

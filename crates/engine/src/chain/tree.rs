@@ -7,7 +7,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
-use crate::pool::Pool;
+use crate::mempool::pool::Pool;
 use crate::wire::proposal_bytes;
 use crate::{Map, Set, ms};
 

@@ -110,6 +110,9 @@ impl Tally {
     /// The signer must have no vote in the slot.
     pub fn count(&mut self, epoch: &Epoch, vote: Vote) -> Counted {
         let (signer, slot) = (vote.signer, vote.statement.slot);
+        if !vote.statement.may_be_signed_by(signer) {
+            return Counted::Forged(vec![signer]);
+        }
         self.by_signer[signer.index()].push_back(slot);
         if self.by_signer[signer.index()].len() > VOTES_PER_SIGNER_MAX
             && let Some(oldest) = self.by_signer[signer.index()].pop_front()
@@ -121,7 +124,7 @@ impl Tally {
         let candidate = votes.insert(vote);
         let needed = epoch.signers_needed(&vote.statement);
         if decided || candidate.signatures.len() < needed {
-            let is_split = !decided && votes.dissenters() > self.by_signer.len() - needed;
+            let is_split = !decided && votes.dissenters() > self.by_signer.len() - epoch.quorum();
             return if is_split { Counted::Split } else { Counted::Nothing };
         }
         candidate.signatures.sort_unstable_by_key(|(voter, _)| *voter);
@@ -137,16 +140,6 @@ impl Tally {
         let forgers: Vec<_> = candidate.signatures.iter().filter_map(is_forged).collect();
         forgers.iter().for_each(|&forger| self.remove(forger, slot));
         Counted::Forged(forgers)
-    }
-
-    pub fn is_decided(&self, slot: Slot) -> bool {
-        self.slots.get(&(slot.sequence, slot)).is_some_and(|votes| votes.decided)
-    }
-
-    /// The slot's votes are still kept, as evidence, but complete no second quorum.
-    pub fn decide(&mut self, quorum: &Verified<Quorum>) {
-        let slot = quorum.statement.slot;
-        self.slots.entry((slot.sequence, slot)).or_default().decided = true;
     }
 
     pub fn known(&self, statement: &Statement) -> Option<&Verified<Quorum>> {

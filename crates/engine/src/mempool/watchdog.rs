@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::patience::Patience;
+use crate::chain::tree::Tree;
+use crate::mempool::patience::Patience;
+use crate::mempool::pool::{Held, Pool};
 use crate::peers::{Peers, heartbeat_interval};
-use crate::pool::{Held, Pool};
-use crate::tree::Tree;
 use crate::{Map, Set, ms};
 
 /// Shorter round trips say little of how long a busy machine takes.

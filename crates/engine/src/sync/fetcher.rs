@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::outbox::Outbox;
+use crate::chain::tree::{Node, Tree, Want};
+use crate::mempool::pool::Pool;
 use crate::pace::Pace;
 use crate::peers::{Peer, Peers};
-use crate::pool::Pool;
-use crate::tree::{Node, Tree, Want};
+use crate::voting::outbox::Outbox;
 use crate::wire::{FETCH_BYTES_MAX, Message, Position, Request};
 use crate::{Map, ms};
 

@@ -1,0 +1,3 @@
+//! The proposals beyond the newest certificate.
+
+pub mod tree;

@@ -1,0 +1,104 @@
+//! The round trips between all validators, without queueing.
+//!
+//! A pong must repeat a number that only the ping reveals, so a liar can seem further away than it is, but
+//! not nearer. Validators tell each other what they measure, and the longer of two ends' figures counts.
+
+use std::time::Duration;
+
+use switchyard_crypto::HashDomain;
+use switchyard_types::*;
+
+use crate::tuning::PING_INTERVAL;
+use crate::wire::Ping;
+
+const PING: HashDomain = HashDomain::new("switchyard 2 ping");
+const UNIT: Duration = Duration::from_micros(100);
+const SAMPLES: usize = 4;
+
+#[derive(Clone, Default)]
+struct Path {
+    /// The newest pings, first to last, with when they left. An answer takes its ping out.
+    pings: [Option<(u64, Time)>; SAMPLES],
+    /// First to last.
+    samples: [Option<u16>; SAMPLES],
+    next_ping: Time,
+}
+
+pub struct Distances {
+    me: ValidatorId,
+    secret: u128,
+    paths: Vec<Path>,
+    /// What each validator says that it has measured to each other, in [`UNIT`]s.
+    rows: Vec<Vec<Option<u16>>>,
+}
+
+fn push<T>(newest: &mut [Option<T>; SAMPLES], value: T) {
+    newest.rotate_left(1);
+    newest[SAMPLES - 1] = Some(value);
+}
+
+impl Distances {
+    pub fn new(me: ValidatorId, committee: Committee, secret: u128) -> Self {
+        let mut rows = vec![vec![None; committee.size()]; committee.size()];
+        committee.validators().for_each(|v| rows[v.index()][v.index()] = Some(0));
+        Self { me, secret, paths: vec![Path::default(); committee.size()], rows }
+    }
+
+    /// The ping for the next heartbeat to `peer`, if one is due. A new path gets one with every heartbeat.
+    pub fn ping(&mut self, now: Time, peer: ValidatorId) -> Option<Ping> {
+        let path = &mut self.paths[peer.index()];
+        if now < path.next_ping && path.samples[0].is_some() {
+            return None;
+        }
+        let digest = PING.hash_value(&(self.secret, peer, now));
+        let nonce = u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
+        path.next_ping = now + PING_INTERVAL;
+        push(&mut path.pings, (nonce, now));
+        Some(Ping { nonce, distances: self.rows[self.me.index()].clone() })
+    }
+
+    pub fn take_pong(&mut self, now: Time, from: ValidatorId, nonce: u64) {
+        let path = &mut self.paths[from.index()];
+        let answered = path.pings.iter_mut().find_map(|ping| ping.take_if(|(its, _)| *its == nonce));
+        let Some((_, sent)) = answered else { return };
+        push(&mut path.samples, ((now - sent).as_micros() / UNIT.as_micros()).try_into().unwrap_or(u16::MAX));
+        self.rows[self.me.index()][from.index()] = path.samples.iter().flatten().min().copied();
+    }
+
+    pub fn take_row(&mut self, from: ValidatorId, row: &[Option<u16>]) {
+        if row.len() == self.rows.len() {
+            self.rows[from.index()].copy_from_slice(row);
+        }
+    }
+
+    /// By this validator's own measure.
+    pub fn to(&self, peer: ValidatorId) -> Option<Duration> {
+        self.rows[self.me.index()][peer.index()].map(|units| UNIT * units.into())
+    }
+
+    /// None until both ends have measured it.
+    pub fn between(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {
+        let units = self.rows[one.index()][other.index()]?.max(self.rows[other.index()][one.index()]?);
+        Some(if one == other { Duration::ZERO } else { UNIT * units.into() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    #[test]
+    fn a_peer_can_seem_further_than_it_is_but_not_nearer() {
+        let [me, peer] = [0, 1].map(ValidatorId);
+        let mut distances = Distances::new(me, Committee::new(2), 7);
+        let nonce = distances.ping(Time(0), peer).unwrap().nonce;
+        distances.take_pong(Time(1), peer, nonce + 1);
+        assert_eq!(distances.to(peer), None);
+        distances.take_pong(Time(0) + ms(80), peer, nonce);
+        distances.take_row(peer, &[Some(0), Some(0)]);
+        assert_eq!(distances.between(peer, me), Some(ms(80)));
+        distances.take_row(peer, &[Some(900), Some(0)]);
+        assert_eq!((distances.between(me, peer), distances.to(peer)), (Some(ms(90)), Some(ms(80))));
+    }
+}

@@ -1,0 +1,16 @@
+//! The engine's durations, each with its reason. None of them bears on safety.
+
+use std::time::Duration;
+
+use crate::ms;
+
+// Peers
+
+/// Between two pings of one peer. A distance is the least of four, so it follows a new route within 2 s.
+pub const PING_INTERVAL: Duration = ms(400);
+
+// Sending
+
+// Mempool
+
+// Chain and sync
