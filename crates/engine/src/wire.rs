@@ -65,6 +65,11 @@ pub enum Message {
     Fetched(Batch),
     /// The sender has caught a validator signing twice, which may have fooled too few to replace it.
     Evidence(Box<Equivocation>),
+    /// From a relay, in place of the votes.
+    Quorum {
+        epoch: EpochNumber,
+        quorum: Quorum,
+    },
     /// Answers a heartbeat's [`Ping`] at once.
     Pong {
         nonce: u64,

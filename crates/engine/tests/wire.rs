@@ -48,6 +48,7 @@ fn samples() -> Vec<Message> {
             first: vote,
             second: Vote { statement: sealed, ..vote },
         })),
+        Message::Quorum { epoch, quorum },
         Message::Pong { nonce: 22 },
     ]
 }

@@ -241,12 +241,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_1_keeps_its_layout() {
+    fn version_2_keeps_its_layout() {
         let (from, to) = (ValidatorId(3), ValidatorId(4));
         let hello =
-            Hello { version: 1, network: [7; 32], epoch: EpochNumber(2), from, to, bulk: true, attempt: 5 };
+            Hello { version: 2, network: [7; 32], epoch: EpochNumber(2), from, to, bulk: true, attempt: 5 };
         let bytes =
-            [&[1, 0][..], &[7; 32], &2u64.to_le_bytes(), &[3, 0, 4, 0, 1], &5u64.to_le_bytes()].concat();
+            [&[2, 0][..], &[7; 32], &2u64.to_le_bytes(), &[3, 0, 4, 0, 1], &5u64.to_le_bytes()].concat();
         assert_eq!(decode_hello(&bytes).unwrap(), hello);
     }
 

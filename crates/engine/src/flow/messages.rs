@@ -53,6 +53,7 @@ impl Core {
             Message::Fetched(batch) => self.on_fetched(from, batch),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
+            Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
             Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
             Message::Request(request) => self.on_ask(from, Ask::Request(request)),
             Message::FetchProposal { proposal, after } => {

@@ -100,6 +100,27 @@ impl Core {
         matches!(statement.claim, Claim::Panel(_)) && !self.is_tallied(statement)
     }
 
+    /// It needs no allowance: each slot is checked once, and the sender of a false quorum is no longer heard.
+    pub(super) fn on_relayed_quorum(&mut self, from: ValidatorId, quorum: Quorum) {
+        let slot = quorum.statement.slot;
+        if !self.is_tallied(&quorum.statement) {
+            return self.peers.convict(self.now, from, &"it relayed a quorum of a kind that is not tallied");
+        }
+        if self.peers.is_convicted(self.now, from) || !self.is_open(slot) || self.epoch.tally.is_decided(slot)
+        {
+            return;
+        }
+        match check_quorum(self.epochs.current(), &mut self.epoch.tally, quorum) {
+            Ok(quorum) => {
+                self.counters.quorums_relayed += 1;
+                self.epoch.tally.decide(slot);
+                self.cross_check(&quorum);
+                self.on_quorum(quorum);
+            }
+            Err(error) => self.peers.convict(self.now, from, &error),
+        }
+    }
+
     fn on_quorum(&mut self, quorum: Verified<Quorum>) {
         match quorum.statement.slot.kind {
             SEAL => self.on_certificate(quorum),

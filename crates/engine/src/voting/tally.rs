@@ -142,6 +142,15 @@ impl Tally {
         Counted::Forged(forgers)
     }
 
+    pub fn is_decided(&self, slot: Slot) -> bool {
+        self.slots.get(&(slot.sequence, slot)).is_some_and(|votes| votes.decided)
+    }
+
+    /// The slot's votes are still kept, as evidence, but complete no second quorum.
+    pub fn decide(&mut self, slot: Slot) {
+        self.slots.entry((slot.sequence, slot)).or_default().decided = true;
+    }
+
     pub fn known(&self, statement: &Statement) -> Option<&Verified<Quorum>> {
         self.known.get(statement)
     }

@@ -32,7 +32,7 @@ fn attack(
                 Message::Heartbeat(heartbeat) => {
                     heartbeat.echo = heartbeat.echo.map(|echo| echo + round_trip(liar, to.index()))
                 }
-                Message::Note { .. } | Message::Vote { .. } | Message::Collected { .. } if is_mute.get() => {
+                Message::Note { .. } | Message::Vote { .. } | Message::Quorum { .. } if is_mute.get() => {
                     return Vec::new();
                 }
                 _ => {}
@@ -96,10 +96,9 @@ fn attack(
     signatures
         .extend(liars.iter().map(|&liar| (id(liar), cluster.pen(liar).sign(epoch, statement).signature)));
     signatures.sort();
-    let collected = Message::Collected { epoch, quorum: Quorum { statement, signatures } };
+    let collected = Message::Quorum { epoch, quorum: Quorum { statement, signatures } };
     println!("epoch {epoch}, height {height}: the collector has a quorum of {:?}", statement.slot);
-    let collected_by =
-        |cluster: &Cluster, machine| cluster.status(machine).unwrap().counters.quorums_collected;
+    let collected_by = |cluster: &Cluster, machine| cluster.status(machine).unwrap().counters.quorums_relayed;
     let before: Vec<_> = honest.iter().map(|&machine| collected_by(&cluster, machine)).collect();
     for &victim in honest.iter().filter(|_| sends_the_quorum) {
         cluster.inject(COLLECTOR, id(victim), &collected);
@@ -132,7 +131,6 @@ fn at_one_site() -> Cluster {
 }
 
 #[test]
-#[ignore = "core"]
 fn hotstuff_goes_on_after_a_liar_passes_on_timeouts() {
     attack(at_one_site(), (2, 3), |_, _| Duration::ZERO, true);
 }
@@ -150,13 +148,11 @@ fn on_the_reference_network(liars: usize, sends_the_quorum: bool) {
 }
 
 #[test]
-#[ignore = "core"]
 fn hotstuff_goes_on_after_16_liars_pass_on_timeouts_at_49_on_wan5() {
     on_the_reference_network(16, true);
 }
 
 #[test]
-#[ignore = "core"]
 fn hotstuff_goes_on_after_7_liars_pass_on_timeouts_at_49_on_wan5() {
     on_the_reference_network(7, true);
 }
