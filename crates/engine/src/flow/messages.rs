@@ -37,7 +37,10 @@ impl Core {
 
     fn on_message(&mut self, from: ValidatorId, message: Message) {
         match message {
-            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Proposals { epoch, .. }
+            Message::Vote { epoch, .. }
+            | Message::Note { epoch, .. }
+            | Message::Proposals { epoch, .. }
+            | Message::Quorum { epoch, .. }
                 if epoch != self.epoch_number() =>
             {
                 self.counters.frames_dropped += u64::from(epoch > self.epoch_number());
