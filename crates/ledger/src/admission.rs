@@ -67,8 +67,9 @@ impl State {
             }
         };
         match &submission.content.action {
-            Action::Member { member, .. } => listed(&self.charter.operators, *member),
+            Action::Member { member, .. } => listed(self.operators(), *member),
             Action::Rejoin(rejoin) => listed(self.governance.validators(), rejoin.validator),
+            Action::Upgrade { validator, .. } => listed(self.governance.validators(), *validator),
             Action::Transfers(transfers) => {
                 let holder = |transfer: &Transfer| match self.accounts.get(transfer.from) {
                     Some(payer) if payer.key == submission.key => Ok(payer.member),

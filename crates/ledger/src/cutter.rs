@@ -37,6 +37,8 @@ pub struct Cutter<'a> {
     versions: &'a mut VecDeque<Version>,
     proposal: &'a Proposal,
     block: OpenBlock,
+    /// An upgrade has been included, so the epoch ends with this proposal.
+    upgrading: bool,
     execution: Execution,
 }
 
@@ -60,7 +62,7 @@ impl<'a> Cutter<'a> {
     pub fn new(state: &'a mut State, versions: &'a mut VecDeque<Version>, proposal: &'a Proposal) -> Self {
         let block = OpenBlock::after(newest(versions), proposal, state);
         let execution = execution_without_blocks(proposal);
-        Self { state, versions, proposal, block, execution }
+        Self { state, versions, proposal, block, upgrading: false, execution }
     }
 
     /// Makes at least one block.
@@ -142,6 +144,11 @@ impl<'a> Cutter<'a> {
                 let outcome = Arc::make_mut(&mut self.state.governance).rejoin(rejoin, self.block.stamp.time);
                 self.execution.outcomes.push(outcome);
             }
+            Action::Upgrade { version, .. } => {
+                let is_newer = *version > self.state.version();
+                self.upgrading |= is_newer;
+                self.execution.outcomes.push(if is_newer { Outcome::Settled } else { Outcome::Lapsed });
+            }
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
         self.block.leaves.push(candidate.encoding, index, outcomes);
@@ -149,7 +156,7 @@ impl<'a> Cutter<'a> {
     }
 
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Outcome {
-        let State { accounts, governance, charter, .. } = self.state;
+        let State { accounts, governance, .. } = self.state;
         let OpenBlock { stamp, unapproved, .. } = &mut self.block;
         match *order {
             MemberOrder::OpenAccount { key } => accounts.open(member, key),
@@ -162,11 +169,15 @@ impl<'a> Cutter<'a> {
                 if unapproved.iter().filter(|sender| **sender == member).count() == UNAPPROVED_MOTIONS_MAX {
                     return Outcome::TooSoon;
                 }
-                if approved.check(&charter.network, &charter.operators).is_err() {
+                if approved.check(&self.state.charter.network, self.state.operators()).is_err() {
                     unapproved.push(member);
                     return Outcome::NotApproved;
                 }
-                Arc::make_mut(governance).carry(&approved.motion, stamp.height, &charter.protocols)
+                Arc::make_mut(&mut self.state.governance).carry(
+                    &approved.motion,
+                    stamp.height,
+                    &self.state.charter.protocols,
+                )
             }
         }
     }
@@ -174,9 +185,20 @@ impl<'a> Cutter<'a> {
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
         let epoch = self.state.governance.epoch.number;
-        let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal);
+        let parent = newest(self.versions).hash();
+        let ends_epoch =
+            self.state.governance.ends_with(stamp, last_of_proposal) || self.upgrading && last_of_proposal;
         if ends_epoch {
-            Arc::make_mut(&mut self.state.governance).begin_epoch(stamp, self.proposal.proposer);
+            let ended = self.state.governance.epoch.clone();
+            if self.upgrading {
+                self.state.upgrade();
+            }
+            Arc::make_mut(&mut self.state.governance).begin_epoch(
+                &ended,
+                stamp,
+                &parent,
+                self.proposal.proposer,
+            );
         }
         let undo = Arc::new(self.state.close_block());
         let outline = self.state.outline();
@@ -185,7 +207,7 @@ impl<'a> Cutter<'a> {
         let tree = std::mem::take(&mut self.block.leaves).into_tree();
         let header = Header {
             height: stamp.height,
-            parent: newest(self.versions).hash(),
+            parent,
             epoch,
             time: stamp.time,
             sequence: self.proposal.sequence,

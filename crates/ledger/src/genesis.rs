@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("the genesis has version {found}, and this release reads version {GENESIS_VERSION}")]
+    #[error("the genesis has version {found}, and this release reads versions 1 to {GENESIS_VERSION}")]
     Version { found: u32 },
     #[error("a network has 1 to {VALIDATORS_MAX} members, not {count}")]
     MemberCount { count: usize },
@@ -35,7 +35,7 @@ pub enum GenesisError {
 
 /// Checks that a network can start from `genesis` with these `protocols`.
 pub fn check_genesis(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Result<(), GenesisError> {
-    if genesis.version != GENESIS_VERSION {
+    if FormatVersion::of(genesis.version).is_none() {
         return Err(GenesisError::Version { found: genesis.version });
     }
     check_protocol(genesis, protocols)?;
@@ -54,11 +54,12 @@ pub fn check_genesis(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Res
 
 fn check_protocol(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Result<(), GenesisError> {
     let (protocol, stated) = (genesis.protocol.clone(), genesis.model);
-    match protocols.iter().find(|(name, _)| *name == protocol) {
+    let protocols = protocols.iter().filter(|(name, _)| genesis.format_version().admits(name));
+    match protocols.clone().find(|(name, _)| *name == protocol) {
         Some(&(_, actual)) if actual == stated => Ok(()),
         Some(&(_, actual)) => Err(GenesisError::WrongModel { protocol, stated, actual }),
         None => {
-            let known = protocols.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ");
+            let known = protocols.map(|(name, _)| *name).collect::<Vec<_>>().join(", ");
             Err(GenesisError::UnknownProtocol { protocol, known })
         }
     }

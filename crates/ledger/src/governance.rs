@@ -1,49 +1,22 @@
 //! Switches, rejoins and new validator keys: all that ends an epoch.
 
+use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
 use crate::register::Stamp;
+use crate::seats::Seat;
 
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
-/// After a validator's rejoin takes effect, its next is [`Outcome::TooSoon`] for this long. So too for keys.
-pub const VALIDATOR_REST_MIN: Duration = Duration::from_secs(5);
 
-/// Something that one validator may want of the next epoch.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct Request<T> {
-    waiting: Option<T>,
-    rests_until: Timestamp,
-}
+/// The part of the governance that version 2 added. It has its default value throughout version 1.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Additions {}
 
-impl<T> Request<T> {
-    const NONE: Self = Self { waiting: None, rests_until: Timestamp(0) };
-
-    /// Takes the place of the one that is waiting.
-    fn make(&mut self, value: T, now: Timestamp) -> Outcome {
-        if now < self.rests_until {
-            return Outcome::TooSoon;
-        }
-        self.waiting = Some(value);
-        Outcome::Settled
-    }
-
-    fn grant(&mut self, now: Timestamp) -> Option<T> {
-        self.waiting.take().inspect(|_| self.rests_until = now + VALIDATOR_REST_MIN)
-    }
-}
-
-/// The two rest apart, or the thief of a validator's key could rejoin so often that it is never replaced.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct Seat {
-    rejoin: Request<u128>,
-    key: Request<PublicKey>,
-}
-
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Governance {
     /// The epoch of the next block.
     pub epoch: EpochConfig,
@@ -51,13 +24,38 @@ pub struct Governance {
     pub motions: u64,
     pub pending_switch: Option<Switch>,
     seats: Vec<Seat>,
+    pub added: Additions,
+}
+
+impl BorshSerialize for Governance {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { epoch, epoch_began, motions, pending_switch, seats, added } = self;
+        (epoch, epoch_began, motions, pending_switch, seats).serialize(writer)?;
+        epoch.version.write_added(added, writer)
+    }
+}
+
+impl BorshDeserialize for Governance {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let epoch = EpochConfig::deserialize_reader(reader)?;
+        let (epoch_began, motions, pending_switch, seats) = BorshDeserialize::deserialize_reader(reader)?;
+        let added = epoch.version.read_added(reader)?;
+        Ok(Self { epoch, epoch_began, motions, pending_switch, seats, added })
+    }
 }
 
 impl Governance {
     pub fn new(genesis: &Header) -> Self {
         let epoch = Epoch::after(genesis).expect("the genesis names the first epoch").config;
-        let seats = vec![Seat { rejoin: Request::NONE, key: Request::NONE }; epoch.validators.len()];
-        Self { epoch, epoch_began: genesis.time, motions: 0, pending_switch: None, seats }
+        let seats = vec![Seat::IDLE; epoch.validators.len()];
+        Self {
+            epoch,
+            epoch_began: genesis.time,
+            motions: 0,
+            pending_switch: None,
+            seats,
+            added: Additions::default(),
+        }
     }
 
     pub fn validators(&self) -> &[PublicKey] {
@@ -83,7 +81,8 @@ impl Governance {
         if *number != self.motions {
             return Outcome::Lapsed;
         }
-        let known = protocols.iter().any(|(name, model)| *name == switch.protocol && *model == switch.model);
+        let known = protocols.iter().any(|(name, model)| *name == switch.protocol && *model == switch.model)
+            && self.epoch.version.admits(&switch.protocol);
         self.pending_switch = match (cancel, &self.pending_switch) {
             (true, Some(pending)) if pending == switch => None,
             (true, _) => return Outcome::NoSuchSwitch,
@@ -111,7 +110,14 @@ impl Governance {
         self.pending_switch.as_ref().is_some_and(|switch| switch.height == height.next())
     }
 
-    pub fn begin_epoch(&mut self, last_block: Stamp, proposer: ValidatorId) {
+    /// `parent` is that of the last block. The new epoch begins an era unless it has the signers of `ended`.
+    pub fn begin_epoch(
+        &mut self,
+        ended: &EpochConfig,
+        last_block: Stamp,
+        parent: &Digest,
+        proposer: ValidatorId,
+    ) {
         if self.switches_after(last_block.height)
             && let Some(switch) = self.pending_switch.take()
         {
@@ -130,6 +136,9 @@ impl Governance {
             if let Some(key) = seat.key.grant(last_block.time) {
                 self.epoch.validators[validator.index()] = key;
             }
+        }
+        if !self.epoch.has_signers_of(ended) {
+            self.epoch.begin_era(parent);
         }
     }
 }

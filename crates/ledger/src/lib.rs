@@ -16,14 +16,16 @@ mod reads;
 mod register;
 mod replay;
 mod restore;
+mod seats;
 mod snapshot;
 mod state;
 
 pub use admission::Capacity;
 pub use genesis::{GenesisError, check_genesis};
-pub use governance::{EPOCH_SPAN_MIN, VALIDATOR_REST_MIN};
+pub use governance::EPOCH_SPAN_MIN;
 pub use ledger::Ledger;
 pub use reads::{ReadError, Reading};
 pub use replay::{Overwritten, account_after, account_before, balance_before};
 pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot};
+pub use seats::VALIDATOR_REST_MIN;
 pub use snapshot::{PIECE_BYTES_MAX, Snapshot};

@@ -118,6 +118,7 @@ impl Restorer {
             names: Register::new(outline.names, names),
             names_held: outline.names_held,
             governance: outline.governance,
+            added: outline.added,
         };
         Ok(Ledger::at(state, self.tip.header, self.tip.anchor.id))
     }

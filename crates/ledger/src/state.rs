@@ -1,6 +1,7 @@
 //! The state after the newest executed block, and the versions by which it goes back.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +19,7 @@ const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
 /// What no block changes.
 pub struct Charter {
     pub network: NetworkId,
+    /// Those of the genesis. [`State::operators`] gives the ones in force.
     pub operators: Vec<PublicKey>,
     pub protocols: Vec<(String, FaultModel)>,
     pub capacity: Capacity,
@@ -34,8 +36,12 @@ impl Charter {
     }
 }
 
+/// The small parts of the state that version 2 added. They have their default values throughout version 1.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Additions {}
+
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub struct Outline {
     pub accounts: u32,
     pub balances: Digest,
@@ -44,12 +50,40 @@ pub struct Outline {
     pub names: Extent,
     pub names_held: Arc<Vec<u32>>,
     pub governance: Arc<Governance>,
+    pub added: Additions,
+}
+
+/// What an outline holds beside the accounts.
+struct Rest<'a>(&'a Outline);
+
+impl BorshSerialize for Rest<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Outline { ids, names, names_held, governance, added, .. } = self.0;
+        (ids, names, names_held, governance).serialize(writer)?;
+        governance.epoch.version.write_added(added, writer)
+    }
+}
+
+impl BorshSerialize for Outline {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.accounts, self.balances, self.holders, Rest(self)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Outline {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (accounts, balances, holders, ids, names, names_held) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let governance = Arc::<Governance>::deserialize_reader(reader)?;
+        let added = governance.epoch.version.read_added(reader)?;
+        Ok(Self { accounts, balances, holders, ids, names, names_held, governance, added })
+    }
 }
 
 impl Outline {
     pub fn summary(&self) -> StateSummary {
-        let Self { accounts, balances, holders, ids, names, names_held, governance } = self;
-        let rest = REST.hash_value(&(ids, names, names_held, governance));
+        let Self { accounts, balances, holders, .. } = self;
+        let rest = REST.hash_value(&Rest(self));
         StateSummary { accounts: *accounts, balances: *balances, holders: *holders, rest }
     }
 }
@@ -71,18 +105,42 @@ pub struct State {
     /// How much of its quota each member uses.
     pub names_held: Arc<Vec<u32>>,
     pub governance: Arc<Governance>,
+    pub added: Additions,
 }
 
 impl State {
     pub fn opening(genesis: &Header, charter: Charter, accounts: Accounts) -> Self {
-        Self {
+        let mut state = Self {
             accounts,
             ids: Register::new(Extent::EMPTY, VecDeque::new()),
             names: Register::new(Extent::EMPTY, VecDeque::new()),
             names_held: Arc::new(vec![0; charter.operators.len()]),
             governance: Arc::new(Governance::new(genesis)),
+            added: Additions::default(),
             charter,
+        };
+        if state.version() >= FormatVersion::V2 {
+            state.upgrade();
         }
+        state
+    }
+
+    /// The version whose rules apply to the open block, or else to the next.
+    pub fn version(&self) -> FormatVersion {
+        self.governance.epoch.version
+    }
+
+    pub fn operators(&self) -> &[PublicKey] {
+        match self.version() {
+            FormatVersion::V1 => &self.charter.operators,
+            FormatVersion::V2 => &self.governance.epoch.operators,
+        }
+    }
+
+    /// Sets up what version 2 added: at its genesis, or as the last block of version 1 closes.
+    pub fn upgrade(&mut self) {
+        let epoch = &mut Arc::make_mut(&mut self.governance).epoch;
+        (epoch.version, epoch.operators) = (FormatVersion::V2, self.charter.operators.clone());
     }
 
     /// Holds between blocks only.
@@ -95,6 +153,7 @@ impl State {
             names: self.names.extent(),
             names_held: self.names_held.clone(),
             governance: self.governance.clone(),
+            added: self.added.clone(),
         }
     }
 
@@ -111,5 +170,6 @@ impl State {
         self.names.rewind(before.names);
         self.names_held = before.names_held.clone();
         self.governance = before.governance.clone();
+        self.added = before.added.clone();
     }
 }

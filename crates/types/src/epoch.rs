@@ -7,6 +7,7 @@ use switchyard_crypto::{Context, HashDomain, Purpose};
 use crate::*;
 
 const EPOCH: HashDomain = HashDomain::new("switchyard 1 epoch");
+const SCOPE: HashDomain = HashDomain::new("switchyard 1 epoch scope");
 const SUCCESSION: HashDomain = HashDomain::new("switchyard 1 succession");
 
 /// Ordered by the size of the quorum.
@@ -64,21 +65,16 @@ impl Committee {
         (members + self.liars_max()) / 2 + 1
     }
 
+    /// The seals that end a crash epoch before a Byzantine one. The honest validators that are not among them
+    /// are too few to make a majority with the liars, so nobody can later certify a rival in the crash epoch.
+    pub fn handover_quorum(self) -> usize {
+        let sealers = self.size + self.liars_max() - self.quorum(FaultModel::Crash) + 1;
+        sealers.max(self.quorum(FaultModel::Byzantine))
+    }
+
     pub fn validators(self) -> impl Iterator<Item = ValidatorId> + Clone {
         (0..self.size as u16).map(ValidatorId)
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EpochConfig {
-    pub number: EpochNumber,
-    pub protocol: String,
-    pub model: FaultModel,
-    pub validators: Vec<PublicKey>,
-    /// Whoever proposed the last block before it.
-    pub first_leader: ValidatorId,
-    /// Validators that vote again from this epoch on.
-    pub rejoined: Vec<Rejoin>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,8 +112,13 @@ impl Epoch {
         Anchor { id: self.id, sequence: Sequence(0), round: Round(0), memo: Vec::new() }
     }
 
+    /// What its statements are signed under. From version 2 on, whoever knows the era can work it out.
+    pub fn scope(&self) -> Digest {
+        self.config.era.map_or(self.id, |era| SCOPE.hash_value(&(era, self.config.number)))
+    }
+
     pub(crate) fn context(&self) -> Context {
-        Context::new(Purpose::Statement, &self.id)
+        Context::new(Purpose::Statement, &self.scope())
     }
 }
 
@@ -132,6 +133,7 @@ pub struct Handoff {
 #[derive(Clone, Debug)]
 pub struct EpochChain {
     network: NetworkId,
+    founding_operators: Vec<PublicKey>,
     epochs: Vec<Epoch>,
     handoffs: Vec<Handoff>,
 }
@@ -140,7 +142,8 @@ impl EpochChain {
     pub fn new(genesis: &Genesis) -> Self {
         let header = genesis.header();
         let first = Epoch::after(&header).expect("the genesis names the first epoch");
-        Self { network: header.parent, epochs: vec![first], handoffs: Vec::new() }
+        let founding_operators = genesis.members.iter().map(|member| member.operator_key).collect();
+        Self { network: header.parent, founding_operators, epochs: vec![first], handoffs: Vec::new() }
     }
 
     pub fn network(&self) -> &NetworkId {
@@ -149,6 +152,14 @@ impl EpochChain {
 
     pub fn current(&self) -> &Epoch {
         self.epochs.last().expect("there is always a first epoch")
+    }
+
+    /// The members' operator keys in the current epoch.
+    pub fn operators(&self) -> &[PublicKey] {
+        match &self.current().config {
+            EpochConfig { version: FormatVersion::V1, .. } => &self.founding_operators,
+            EpochConfig { operators, .. } => operators,
+        }
     }
 
     pub fn get(&self, epoch: EpochNumber) -> Result<&Epoch, ProofError> {

@@ -9,7 +9,8 @@ use crate::*;
 const GENESIS: HashDomain = HashDomain::new("switchyard 1 genesis");
 const TEST_KEY: HashDomain = HashDomain::new("switchyard 1 test key");
 
-pub const GENESIS_VERSION: u32 = 1;
+/// That of a new genesis.
+pub const GENESIS_VERSION: u32 = FormatVersion::NEWEST as u32;
 
 /// The hash of the genesis: the fingerprint that founders compare.
 pub type NetworkId = Digest;
@@ -112,6 +113,11 @@ impl Genesis {
         GENESIS.hash_value(self)
     }
 
+    /// That of the first epoch. The ledger's `check_genesis` refuses a version that is unknown.
+    pub fn format_version(&self) -> FormatVersion {
+        FormatVersion::of(self.version).unwrap_or(FormatVersion::NEWEST)
+    }
+
     pub fn committee(&self) -> Committee {
         Committee::new(self.members.len())
     }
@@ -125,17 +131,23 @@ impl Genesis {
 
     /// Block 0. Its parent is the network's id, which fixes the opening state, so its roots are zero.
     pub fn header(&self) -> Header {
-        let first = EpochConfig {
+        let (version, parent) = (self.format_version(), self.id());
+        let operators = self.members.iter().map(|member| member.operator_key);
+        let mut first = EpochConfig {
+            version,
             number: EpochNumber(1),
             protocol: self.protocol.clone(),
             model: self.model,
             validators: self.members.iter().map(|member| member.validator_key).collect(),
             first_leader: ValidatorId(0),
             rejoined: Vec::new(),
+            operators: operators.filter(|_| version >= FormatVersion::V2).collect(),
+            era: None,
         };
+        first.begin_era(&parent);
         Header {
             height: Height(0),
-            parent: self.id(),
+            parent,
             epoch: EpochNumber(0),
             time: self.time,
             sequence: Sequence(0),

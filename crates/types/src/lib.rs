@@ -5,6 +5,7 @@ mod batch;
 mod block;
 mod commit;
 mod epoch;
+mod epoch_config;
 mod genesis;
 mod ids;
 pub mod limits;
@@ -18,11 +19,13 @@ mod statement;
 mod submission;
 mod switch;
 mod verified;
+mod version;
 
 pub use batch::*;
 pub use block::*;
 pub use commit::*;
 pub use epoch::*;
+pub use epoch_config::EpochConfig;
 pub use genesis::*;
 pub use ids::*;
 pub use merkle::*;
@@ -35,6 +38,7 @@ pub use submission::*;
 pub use switch::*;
 pub use switchyard_crypto::{Digest, PublicKey, SecretKey, Signature};
 pub use verified::Verified;
+pub use version::FormatVersion;
 
 /// The Borsh encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

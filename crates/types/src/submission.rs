@@ -40,6 +40,8 @@ pub enum Action {
     Member { member: ValidatorId, order: MemberOrder },
     /// Signed by the validator's key: it has forgotten its votes and asks for a new epoch.
     Rejoin(Rejoin),
+    /// Signed by the validator's key: it ends an epoch of an older version, and the next has `version`.
+    Upgrade { validator: ValidatorId, version: FormatVersion },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -195,6 +197,7 @@ impl Content {
             Action::Transfers(transfers) => Scope::Account(transfers[0].from),
             Action::Member { member, .. } => Scope::Member(*member),
             Action::Rejoin(rejoin) => Scope::Member(rejoin.validator),
+            Action::Upgrade { validator, .. } => Scope::Member(*validator),
         }
     }
 

@@ -19,13 +19,22 @@ class Epoch:
     protocol: str
     model: Model
     validator_keys: tuple[bytes, ...]
+    operator_keys: tuple[bytes, ...]
+    era: bytes | None
+    """None in version 1."""
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        epoch = cls(reader.uint(8), reader.string(), Model.read(reader), reader.listed(Reader.digest))
-        reader.uint(2)
-        reader.listed(read_rejoin)
-        return epoch
+        number = reader.uint(8)
+        is_version_1 = number != 0
+        if not is_version_1:
+            require(reader.uint(1) == 2, "the epoch has an unknown version")
+            number = reader.uint(8)
+        epoch = number, reader.string(), Model.read(reader), reader.listed(Reader.digest)
+        _first_leader, _rejoined = reader.uint(2), reader.listed(read_rejoin)
+        if is_version_1:
+            return cls(*epoch, (), None)
+        return cls(*epoch, reader.listed(Reader.digest), reader.digest())
 
 
 @dataclass(frozen=True)
@@ -55,6 +64,10 @@ class Header:
     def of_genesis(cls, genesis: Genesis) -> Self:
         first_epoch = uint(1, 8) + string(genesis.protocol) + uint(genesis.model, 1)
         first_epoch += listed(genesis.validator_keys) + uint(0, 2) + listed([])
+        if genesis.version > 1:
+            keys = listed(genesis.validator_keys) + listed(genesis.operator_keys)
+            era = digest("era", genesis.network_id + uint(1, 8) + uint(genesis.model, 1) + keys)
+            first_epoch = uint(0, 8) + uint(2, 1) + first_epoch + listed(genesis.operator_keys) + era
         head = uint(0, 8) + genesis.network_id + uint(0, 8) + uint(genesis.time_us, 8)
         return decode(head + bytes(8 + 4 + 4 + 4 + 32 + 32 + 8 + 1 + 1) + optional(first_epoch), cls.read)
 
@@ -146,6 +159,7 @@ class Epochs:
         ascending = all(a < b for a, b in pairwise([*signers, self._validators]))
         require(ascending, "the signers are repeated, unknown or out of order")
         require(len(signers) >= needs.quorum(self._validators), "the certificate has too few signatures")
-        signed = signed_bytes(Purpose.STATEMENT, epoch_id, certificate.statement)
+        scope = digest("epoch scope", epoch.era + uint(epoch.number, 8)) if epoch.era else epoch_id
+        signed = signed_bytes(Purpose.STATEMENT, scope, certificate.statement)
         for signer, signature in certificate.signatures:
             require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")

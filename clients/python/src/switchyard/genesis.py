@@ -9,7 +9,7 @@ from typing import Any, Self
 from .crypto import SecretKey, digest
 from .encoding import Reader, listed, optional, string, uint
 
-VERSION = 1
+VERSIONS = (1, 2)
 
 
 class Model(IntEnum):
@@ -43,12 +43,14 @@ class Account:
 
 class Genesis:
     def __init__(self, fields: dict[str, Any]) -> None:
-        if fields["version"] != VERSION:
-            raise ValueError(f"the genesis has version {fields['version']}, and this client reads {VERSION}")
+        self.version: int = fields["version"]
+        if self.version not in VERSIONS:
+            raise ValueError(f"the genesis has version {self.version}, and this client reads {VERSIONS}")
         self.time_us: int = fields["time"]
         self.protocol: str = fields["protocol"]
         self.model = Model[fields["model"].upper()]
         self.validator_keys = tuple(bytes.fromhex(member["validator_key"]) for member in fields["members"])
+        self.operator_keys = tuple(bytes.fromhex(member["operator_key"]) for member in fields["members"])
         self._accounts = [Account(**{**a, "key": bytes.fromhex(a["key"])}) for a in fields["accounts"]]
         self._test: dict[str, int] | None = fields.get("test")
         self.network_id = digest("genesis", self._encode(fields))
@@ -80,7 +82,7 @@ class Genesis:
         if self._test is not None:
             sizes = {"seed": 8, "accounts": 4, "opening_balance": 8}
             test = b"".join(uint(self._test[field], size) for field, size in sizes.items())
-        head = uint(VERSION, 4) + string(fields["name"]) + uint(self.time_us, 8)
+        head = uint(self.version, 4) + string(fields["name"]) + uint(self.time_us, 8)
         accounts = listed([account.encode() for account in self._accounts])
         return (
             head + string(self.protocol) + uint(self.model, 1) + listed(members) + accounts + optional(test)

@@ -126,14 +126,16 @@ def read_rejoin(reader: Reader) -> tuple[int, int]:
 
 def _read_action(reader: Reader) -> tuple[Transfer, ...] | bytes:
     start = reader.position
-    match reader.variant(3):
+    match reader.variant(4):
         case 0:
             return reader.listed(Transfer.read)
         case 1:
             reader.uint(2)
             _skip_order(reader)
-        case _:
+        case 2:
             read_rejoin(reader)
+        case _:
+            reader.take(2 + 1)
     return reader.since(start)
 
 

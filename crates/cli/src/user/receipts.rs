@@ -92,6 +92,9 @@ fn describe(entry: &Entry) -> String {
         }
         Action::Member { member, order } => vec![format!("member {member} {}", describe_order(order))],
         Action::Rejoin(rejoin) => vec![format!("validator {} rejoins", rejoin.validator)],
+        Action::Upgrade { version, .. } => {
+            vec![format!("the network upgrades to version {}", *version as u8)]
+        }
     };
     let mut text = String::new();
     for (line, outcome) in lines.iter().zip(&entry.outcomes) {

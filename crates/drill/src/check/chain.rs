@@ -49,7 +49,10 @@ impl<'a> Chain<'a> {
     fn append(&mut self, header: &Header) {
         let digest = hash("header", header);
         self.hashes.push(digest);
-        self.epochs.extend(header.next_epoch.as_deref().map(|next| (hash("epoch", &digest), next.clone())));
+        let scope = |next: &EpochConfig| {
+            next.era.map_or_else(|| hash("epoch", &digest), |era| hash("epoch scope", &(era, next.number)))
+        };
+        self.epochs.extend(header.next_epoch.as_deref().map(|next| (scope(next), next.clone())));
     }
 
     pub fn height(&self) -> Height {

@@ -65,7 +65,11 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(accounts: u32) -> Self {
-        let genesis = genesis(accounts);
+        Self::in_version(FormatVersion::NEWEST, accounts)
+    }
+
+    pub fn in_version(version: FormatVersion, accounts: u32) -> Self {
+        let genesis = Genesis { version: version as u32, ..genesis(accounts) };
         Self {
             ledger: Ledger::new(&genesis, genesis.accounts.iter().copied(), PROTOCOLS),
             network: genesis.id(),

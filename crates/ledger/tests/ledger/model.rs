@@ -75,7 +75,10 @@ impl Expected {
     pub fn of(execution: &Execution) -> Self {
         let Execution { headers, fates, outcomes, batches_used, starts, .. } = execution.clone();
         let zero = Digest::ZERO;
-        let unhashed = |header| Header { parent: zero, entries_root: zero, state_root: zero, ..header };
+        let unhashed = |header: Header| {
+            let next_epoch = header.next_epoch.map(|next| Box::new(EpochConfig { era: None, ..*next }));
+            Header { parent: zero, entries_root: zero, state_root: zero, next_epoch, ..header }
+        };
         Self { headers: headers.into_iter().map(unhashed).collect(), fates, outcomes, batches_used, starts }
     }
 }
@@ -86,7 +89,7 @@ impl Model {
         Self {
             accounts: genesis.accounts.clone(),
             header: Header { parent: Digest::ZERO, ..genesis.header() },
-            epoch: *genesis.header().next_epoch.unwrap(),
+            epoch: EpochConfig { era: None, ..*genesis.header().next_epoch.unwrap() },
             ended: false,
             began: genesis.time.0,
             operators: genesis.members.iter().map(|member| member.operator_key).collect(),
@@ -180,6 +183,7 @@ impl Model {
             Action::Transfers(transfers) => return Ok(self.accounts[transfers[0].from.0 as usize].member),
             Action::Member { member, .. } => (*member, &self.operators),
             Action::Rejoin(rejoin) => (rejoin.validator, &self.epoch.validators),
+            Action::Upgrade { validator, .. } => (*validator, &self.epoch.validators),
         };
         if keys.get(member.index()) == Some(&submission.key) { Ok(member) } else { Err(Fate::Unauthorised) }
     }
@@ -228,6 +232,7 @@ impl Model {
         match &content.action {
             Action::Transfers(transfers) => transfers.iter().map(|transfer| self.pay(transfer)).collect(),
             Action::Member { order, .. } => vec![self.obey(member, order).err().unwrap_or(Outcome::Settled)],
+            Action::Upgrade { .. } => vec![Outcome::Lapsed],
             Action::Rejoin(_) if self.is_resting(member, "rejoin") => vec![Outcome::TooSoon],
             Action::Rejoin(rejoin) => {
                 self.rejoins.insert(member, rejoin.nonce);

@@ -9,7 +9,11 @@ use crate::chain::*;
 
 /// Two pages of balances, and two segments each of ids and names, the first with a block for each name.
 fn busy_chain() -> (Chain, Vec<Vec<u8>>) {
-    let mut chain = Chain::new(9_000);
+    busy_chain_in(FormatVersion::NEWEST)
+}
+
+fn busy_chain_in(version: FormatVersion) -> (Chain, Vec<Vec<u8>>) {
+    let mut chain = Chain::in_version(version, 9_000);
     for payer in 0..2_100 {
         let payment = named(chain.pay(payer, 8_999 - payer, 5), "wages", 0, 1);
         chain.fate(&payment);
@@ -61,8 +65,8 @@ fn one_account_can_be_read_from_stored_pieces() {
 
 /// The hash chain and the outline are consensus: a release that changes this root forks the network.
 #[test]
-fn the_state_root_and_the_pieces_keep_their_format() {
-    let (chain, pieces) = busy_chain();
+fn the_state_root_and_the_pieces_of_version_1_keep_their_format() {
+    let (chain, pieces) = busy_chain_in(FormatVersion::V1);
     assert_eq!(
         chain.ledger.certified().state_root.to_string(),
         "d7647b4ff752f31d92661a521d1ffd16dee3a37fd3d0ec9092f2497c8936528c"

@@ -67,12 +67,15 @@ impl World {
     pub fn new(protocol: Protocol, size: usize) -> Self {
         let keys = || (0..size).map(|index| SecretKey::from_seed(&[index as u8 + 1; 32]));
         let config = EpochConfig {
+            version: switchyard_types::FormatVersion::V1,
             number: EpochNumber(1),
             protocol: protocol.name.into(),
             model: protocol.model,
             validators: keys().map(|key| key.public_key()).collect(),
             first_leader: ValidatorId(0),
             rejoined: Vec::new(),
+            operators: Vec::new(),
+            era: None,
         };
         let epoch = Epoch { id: Digest([7; 32]), config, first_height: Height(1) };
         let core = |key| {

@@ -43,6 +43,7 @@ fn write_the_sample() {
 #[test]
 fn the_sample_of_version_1_opens_from_its_snapshot_and_from_its_genesis() {
     let Chain { genesis, accounts, .. } = Chain::new(6, 0);
+    let genesis = Genesis { version: 1, ..genesis };
     for keeps_snapshots in [true, false] {
         let (data, mark) = (MemoryDisk::new(), MemoryDisk::new());
         copy(&RealDisk::new(&sample(1).join("data")).unwrap(), &data);

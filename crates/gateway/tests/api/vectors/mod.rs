@@ -28,8 +28,15 @@ fn decode<T: BorshDeserialize>(text: &Value) -> T {
     borsh::from_slice(&bytes(text)).unwrap()
 }
 
+/// The newest version's vectors, and those that older releases published.
+const FOLDERS: [&str; 2] = [".", "1"];
+
 fn genesis() -> Genesis {
-    from_value(vectors("genesis")["test"]["genesis"].take()).unwrap()
+    genesis_in(FOLDERS[0])
+}
+
+fn genesis_in(folder: &str) -> Genesis {
+    from_value(vectors(&format!("{folder}/genesis"))["test"]["genesis"].take()).unwrap()
 }
 
 fn genesis_case(genesis: &Genesis) -> Value {
@@ -72,8 +79,8 @@ fn proves(genesis: &Genesis, receipt: &[u8]) -> Option<Value> {
 
 #[test]
 fn a_genesis_gives_its_ids() {
-    for kind in ["test", "founded"] {
-        let case = &vectors("genesis")[kind];
+    for (folder, kind) in FOLDERS.iter().flat_map(|folder| [(folder, "test"), (folder, "founded")]) {
+        let case = &vectors(&format!("{folder}/genesis"))[kind];
         assert_eq!(genesis_case(&from_value(case["genesis"].clone()).unwrap()), *case);
     }
 }
@@ -106,7 +113,11 @@ fn signatures_get_the_published_verdict() {
 
 #[test]
 fn good_receipts_prove_their_outcomes_and_bad_ones_nothing() {
-    let (vectors, genesis) = (vectors("receipts"), genesis());
+    FOLDERS.into_iter().for_each(check_receipts);
+}
+
+fn check_receipts(folder: &str) {
+    let (vectors, genesis) = (vectors(&format!("{folder}/receipts")), genesis_in(folder));
     for case in cases(&vectors["good"]) {
         assert_eq!(proves(&genesis, &bytes(&case["receipt"])).unwrap(), case["proves"]);
     }
@@ -117,7 +128,12 @@ fn good_receipts_prove_their_outcomes_and_bad_ones_nothing() {
 
 #[test]
 fn proofs_give_their_accounts() {
-    let (vectors, mut epochs) = (vectors("accounts"), EpochChain::new(&genesis()));
+    FOLDERS.into_iter().for_each(check_accounts);
+}
+
+fn check_accounts(folder: &str) {
+    let (vectors, mut epochs) =
+        (vectors(&format!("{folder}/accounts")), EpochChain::new(&genesis_in(folder)));
     cases(&vectors["handoffs"]).iter().for_each(|handoff| epochs.extend(&decode(handoff)).unwrap());
     let finality = decode::<Finality>(&vectors["finality"]).check(&epochs).unwrap();
     let header = finality.header(from_value(vectors["height"].clone()).unwrap()).unwrap();

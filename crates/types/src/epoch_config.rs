@@ -1,0 +1,70 @@
+//! What an epoch's last header says of the next epoch.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_crypto::HashDomain;
+
+use crate::*;
+
+const ERA: HashDomain = HashDomain::new("switchyard 1 era");
+/// No epoch has this number, so where version 1 has the number, it announces a later version.
+const VERSION_FOLLOWS: EpochNumber = EpochNumber(0);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EpochConfig {
+    pub version: FormatVersion,
+    pub number: EpochNumber,
+    pub protocol: String,
+    pub model: FaultModel,
+    pub validators: Vec<PublicKey>,
+    /// Whoever proposed the last block before it.
+    pub first_leader: ValidatorId,
+    /// Validators that vote again from this epoch on.
+    pub rejoined: Vec<Rejoin>,
+    /// Empty in version 1, where they are those of the genesis.
+    pub operators: Vec<PublicKey>,
+    /// Names an era: a run of epochs with the same keys and fault model. None in version 1, where each epoch
+    /// is an era of its own.
+    pub era: Option<Digest>,
+}
+
+impl EpochConfig {
+    /// Whether the same signatures count in both.
+    pub fn has_signers_of(&self, other: &Self) -> bool {
+        (self.version, self.model, &self.validators, &self.operators)
+            == (other.version, other.model, &other.validators, &other.operators)
+    }
+
+    /// Makes this epoch the first of an era. `parent` is that of the header that will hold it.
+    pub fn begin_era(&mut self, parent: &Digest) {
+        let identity = (parent, self.number, self.model, &self.validators, &self.operators);
+        self.era = (self.version >= FormatVersion::V2).then(|| ERA.hash_value(&identity));
+    }
+}
+
+impl BorshSerialize for EpochConfig {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, number, protocol, model, validators, first_leader, rejoined, operators, era } =
+            self;
+        version.write_added(&(VERSION_FOLLOWS, version), writer)?;
+        (number, protocol, model, validators, first_leader, rejoined).serialize(writer)?;
+        version.write_added(&(operators, era.unwrap_or(Digest::ZERO)), writer)
+    }
+}
+
+impl BorshDeserialize for EpochConfig {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, number) = match EpochNumber::deserialize_reader(reader)? {
+            VERSION_FOLLOWS => Some(<(FormatVersion, EpochNumber)>::deserialize_reader(reader)?)
+                .filter(|(version, _)| *version > FormatVersion::V1)
+                .ok_or_else(|| io::Error::other("version 1 does not announce itself"))?,
+            number => (FormatVersion::V1, number),
+        };
+        let (protocol, model, validators, first_leader, rejoined) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let operators = version.read_added(reader)?;
+        let era = (version >= FormatVersion::V2).then(|| Digest::deserialize_reader(reader)).transpose()?;
+        Ok(Self { version, number, protocol, model, validators, first_leader, rejoined, operators, era })
+    }
+}
