@@ -227,7 +227,7 @@ impl Worker {
 
     fn serve(&self, reader: &Reader, jobs: Receiver<(ValidatorId, Request)>) -> Result<(), NodeError> {
         for (peer, request) in jobs {
-            self.mailbox.post(Letter::Input(Input::Served { peer, frames: reader.serve(&request) }));
+            self.mailbox.post(Letter::Input(Input::Served { peer, frames: reader.serve(&request).frames }));
         }
         Ok(())
     }

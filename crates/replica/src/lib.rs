@@ -21,6 +21,7 @@ pub use download::DownloadInput;
 pub use executor::Executor;
 pub use open::{Replica, ReplicaError, open};
 pub use reader::Reader;
+pub use serve::Served;
 pub use settings::Settings;
 pub use switchyard_store::{Disks, History, MemoryDisk, ReadError, Search, StoreError, set_up};
 pub use writer::Writer;

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use switchyard_ledger::Ledger;
-use switchyard_store::{Disks, ReadError, Store, StoreError};
+use switchyard_store::{Disks, ReadError, Store, StoreError, has_room, prune_before_start};
 use switchyard_types::*;
 
 use crate::download::Download;
 use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
-use crate::snapshot::{Catalog, Listed, Schedule, SnapshotFile};
+use crate::snapshot::{Catalog, Listed, Schedule, SnapshotFile, take_expired};
 use crate::{Chores, Executor, Reader, Settings, Writer};
 
 pub struct Replica {
@@ -41,7 +41,9 @@ pub fn open<Accounts: Iterator<Item = Account>>(
 ) -> Result<Replica, ReplicaError> {
     let origins = Origins { disks, genesis, network: genesis.id(), protocols };
     let mut listed = origins.list()?;
+    prune(disks, &mut listed, &settings)?;
     let Origin { scan, snapshot } = origins.choose(&listed)?;
+    remove_drafts(disks)?;
     let Store { recovered, log, history, upkeep } = scan.open(settings.segment_bytes)?;
     let (start, handoffs, ledger) = match snapshot {
         Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
@@ -58,8 +60,8 @@ pub fn open<Accounts: Iterator<Item = Account>>(
     }
     tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
 
-    let catalog =
-        Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed: Mutex::new(listed) });
+    let listed = Arc::new(Mutex::new(listed));
+    let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
     let taker = executor.schedule.taker(catalog.clone());
     let reader = Reader {
         genesis: Arc::new(genesis.clone()),
@@ -75,11 +77,32 @@ pub fn open<Accounts: Iterator<Item = Account>>(
     Ok(Replica { recovered, executor, writer: Writer::new(log), reader, chores })
 }
 
-/// Removes the snapshots that are damaged, unfinished or beyond the log.
+/// Comes before any write, so that turning pruning on is enough to start from a full disk.
+fn prune(disks: &Disks, listed: &mut Vec<Listed>, settings: &Settings) -> Result<(), StoreError> {
+    let (expired, oldest) = take_expired(listed, settings);
+    expired.iter().try_for_each(|old| disks.data.remove(&SnapshotFile::name(old.height)))?;
+    if let Some(oldest) = oldest {
+        prune_before_start(disks, |reach| reach.point < oldest.point)?;
+    }
+    // Blocks that have had their time are usually kept back to a snapshot, from which old balances are read.
+    if let (Some(retain), [.., newest]) = (settings.retain, &listed[..])
+        && !has_room(disks, settings.segment_bytes)
+    {
+        let base = listed[listed.len().saturating_sub(2)].point;
+        prune_before_start(disks, |reach| reach.point < base && newest.time - reach.time >= retain)?;
+    }
+    Ok(())
+}
+
+fn remove_drafts(disks: &Disks) -> Result<(), StoreError> {
+    let mut drafts = disks.data.list()?.into_iter().filter(|name| name.ends_with(".draft"));
+    drafts.try_for_each(|name| disks.data.remove(&name))
+}
+
+/// Removes the snapshots that are damaged or beyond the log.
 fn remove_unlisted(disks: &Disks, listed: &[Listed]) -> Result<(), StoreError> {
     let is_listed = |height: &Height| listed.binary_search_by_key(height, |snapshot| snapshot.height).is_ok();
     let unlisted = SnapshotFile::list(&*disks.data)?.into_iter().filter(|height| !is_listed(height));
-    let drafts = disks.data.list()?.into_iter().filter(|name| name.ends_with(".draft"));
-    unlisted.map(SnapshotFile::name).chain(drafts).try_for_each(|name| disks.data.remove(&name))?;
+    unlisted.map(SnapshotFile::name).try_for_each(|name| disks.data.remove(&name))?;
     disks.data.sync()
 }

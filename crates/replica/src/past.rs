@@ -21,14 +21,7 @@ impl Reader {
         height: Height,
     ) -> Result<Vec<Option<Account>>, ReadError> {
         let mut accounts: Accounts = ids.iter().map(|id| (*id, None)).collect();
-        let mut reached = self.catalog.newest_up_to(height).map_or(Height(0), |snapshot| snapshot.height);
-        if reached == Height(0) {
-            accounts.iter_mut().for_each(|(id, account)| *account = self.genesis.account(*id));
-        } else if let Some(file) = self.catalog.open(reached)? {
-            read_snapshot(&file, &mut accounts)?;
-        } else {
-            return Err(self.pruned());
-        }
+        let mut reached = self.starting_point(&mut accounts, height)?;
         let (start, mut commits) = (reached, self.history.commits_from(reached.next()));
         while reached < height {
             let commit =
@@ -46,6 +39,18 @@ impl Reader {
             }
         }
         Ok(ids.iter().map(|id| accounts[id]).collect())
+    }
+
+    /// Fills `accounts` from the newest sound snapshot up to `height`, or the genesis, and returns its height.
+    fn starting_point(&self, accounts: &mut Accounts, mut height: Height) -> Result<Height, StoreError> {
+        while let Some(snapshot) = self.catalog.newest_up_to(height) {
+            if self.catalog.read(snapshot.height, |file| read_snapshot(&file, accounts))?.is_some() {
+                return Ok(snapshot.height);
+            }
+            height = Height(snapshot.height.0 - 1);
+        }
+        accounts.iter_mut().for_each(|(id, account)| *account = self.genesis.account(*id));
+        Ok(Height(0))
     }
 
     /// Accounts can be read from the first snapshot that the unbroken history follows.

@@ -48,7 +48,7 @@ impl Reader {
         match self.history.commit(height) {
             Ok(commit) => Ok(commit.finality(height).expect("the commit holds this height")),
             Err(pruned @ ReadError::Pruned { .. }) => {
-                let proof = self.catalog.open(height)?.ok_or(pruned)?.manifest()?.proof;
+                let proof = self.catalog.read(height, |file| file.manifest())?.ok_or(pruned)?.proof;
                 Ok(Finality { headers: vec![proof.header], certificate: proof.certificate })
             }
             Err(error) => Err(error),

@@ -1,16 +1,33 @@
 //! Answers peers' requests from disk.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use switchyard_engine::wire::*;
-use switchyard_store::{Point, ReadError};
+use switchyard_store::{Meter, Point, ReadError};
 use switchyard_types::*;
 
 use crate::Reader;
 use crate::download::answer;
+use crate::snapshot::Catalog;
+
+/// The answer to a request, for `Input::Served`.
+pub struct Served {
+    pub frames: Vec<Bytes>,
+    /// What it took from the disk, which can be far more than the frames hold.
+    pub read_bytes: usize,
+}
 
 impl Reader {
-    /// The frames for `Input::Served`. What is damaged here is as good as pruned, so the peer asks another.
-    pub fn serve(&self, request: &Request) -> Vec<Bytes> {
+    /// What is damaged here is as good as pruned, so the peer asks another.
+    pub fn serve(&self, request: &Request) -> Served {
+        let meter = Meter::default();
+        let catalog = Arc::new(Catalog { disk: meter.on(&self.catalog.disk), ..(*self.catalog).clone() });
+        let frames = Self { history: self.history.metered(&meter), catalog, ..self.clone() }.frames(request);
+        Served { frames, read_bytes: meter.read_bytes() }
+    }
+
+    fn frames(&self, request: &Request) -> Vec<Bytes> {
         let messages = match *request {
             Request::Stretch { epoch, after } => self.stretch(Point { epoch, sequence: after }),
             Request::Batches { epoch, sequence, ref batches } => {

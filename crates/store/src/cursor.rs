@@ -30,7 +30,7 @@ impl Cursor {
     pub fn seek(history: &History, reached: impl Fn(&Reach) -> bool) -> Result<Self, ReadError> {
         let mut cursor = Self {
             history: history.clone(),
-            reader: Reader::new(&history.0.disk),
+            reader: history.reader(),
             entries: Default::default(),
             sequel: Sequel::Tip,
             start: Reach::ORIGIN,

@@ -25,6 +25,12 @@ pub enum StoreError {
     Stopped,
 }
 
+impl StoreError {
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. })
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
     #[error("this validator's history ends at block {newest}")]

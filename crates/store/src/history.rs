@@ -9,11 +9,11 @@ use crate::cursor::Cursor;
 use crate::format::*;
 use crate::reader::Reader;
 use crate::segments::{Segment, Shared};
-use crate::{ReadError, StoreError};
+use crate::{Meter, ReadError, StoreError};
 
 /// A commit can be read once the log has been flushed. Calls wait for the disk, but never for the writer's.
 #[derive(Clone)]
-pub struct History(pub(crate) Arc<Shared>);
+pub struct History(pub(crate) Arc<Shared>, pub(crate) Option<Meter>);
 
 /// A step of a commit. The last comes with the certificate, and the newest header, which that seals.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,16 @@ pub struct Passage {
 }
 
 impl History {
+    /// The same history, with every read counted.
+    #[must_use]
+    pub fn metered(&self, meter: &Meter) -> Self {
+        Self(self.0.clone(), Some(meter.clone()))
+    }
+
+    pub(crate) fn reader(&self) -> Reader {
+        Reader::new(&self.1.as_ref().map_or_else(|| self.0.disk.clone(), |meter| meter.on(&self.0.disk)))
+    }
+
     /// The newest block.
     pub fn tip(&self) -> Header {
         self.0.view.lock().tip.header.clone()

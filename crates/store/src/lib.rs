@@ -25,7 +25,7 @@ mod segments;
 mod state;
 mod upkeep;
 
-pub use disk::{Disk, Disks, File, MemoryDisk, RealDisk};
+pub use disk::{Disk, Disks, File, MemoryDisk, Meter, RealDisk};
 pub use error::{ReadError, StoreError};
 pub use format::{Point, Reach};
 pub use frame::{FORMAT_VERSION, Preamble};
@@ -35,4 +35,4 @@ pub use open::{Store, set_up};
 pub use patch::Patch;
 pub use scan::{Base, Scan};
 pub use search::Search;
-pub use upkeep::Upkeep;
+pub use upkeep::{Upkeep, has_room, prune_before_start};

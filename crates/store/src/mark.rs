@@ -32,8 +32,12 @@ pub(crate) struct MarkFile {
 pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<(Marked, usize)>, StoreError> {
     let Some(file) = disk.open(MARK_FILE)? else { return Ok(None) };
     let mut newest = None;
-    for (slot, bytes) in file.read(0, 2 * SLOT_BYTES)?.chunks(SLOT_BYTES).enumerate() {
-        if Preamble::check(bytes, network, MARK_FILE)?
+    for slot in 0..2 {
+        let bytes = match file.read((slot * SLOT_BYTES) as u64, SLOT_BYTES) {
+            Err(StoreError::Damaged { .. }) => continue,
+            bytes => bytes?,
+        };
+        if Preamble::check(&bytes, network, MARK_FILE)?
             && let Ok((marked, checksum)) = <(Marked, u32)>::deserialize(&mut &bytes[Preamble::BYTES..])
             && checksum == crc32fast::hash(&encode(&marked))
         {

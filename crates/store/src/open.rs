@@ -75,6 +75,8 @@ impl Scan {
         let (uncertified, unreadable) = self.read_pending(&mut state)?;
         let amnesia = amnesia.or(unreadable);
 
+        // On a full disk, this makes room for the few writes of a start.
+        self.disks.data.remove(SPARE_FILE)?;
         // The lapse is durable before its signs are cleared away, so a second crash cannot hide it.
         let found = Marked { lapses: 0, mark: Mark::default(), token: self.disks.fresh_token };
         let found = self.marked.unwrap_or(found);
@@ -87,7 +89,7 @@ impl Scan {
         let Carried { tip, checkpoint, evidence, .. } = state.carried.clone();
         let view = View::new(first.unwrap_or(current), current, &state, self.base.epochs.handoffs());
         let (disk, view, patches) = (self.disks.data, Mutex::new(view), Mutex::default());
-        let history = History(Arc::new(Shared { disk, segment_bytes, view, patches }));
+        let history = History(Arc::new(Shared { disk, segment_bytes, view, patches }), None);
         history.find_patches(&network)?;
         let checkpoint = checkpoint.map(|stored| stored.checkpoint);
         Ok(Store {

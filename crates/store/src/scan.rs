@@ -10,6 +10,9 @@ use crate::segments::*;
 use crate::state::State;
 use crate::{Disks, Preamble, StoreError};
 
+/// A segment that cannot be read at once is read in parts of this size, as far as that goes.
+const SALVAGE_BYTES: usize = 512;
+
 /// A point of the chain whose ledger state the caller has: the genesis or a snapshot.
 #[derive(Clone)]
 pub struct Base {
@@ -59,11 +62,11 @@ impl Scan {
         let numbers = list_segments(&*disks.data)?;
         let start = scan.start(&numbers)?;
         for &number in numbers.iter().filter(|number| **number >= start) {
-            let bytes = scan.read(number)?;
+            let (bytes, is_readable) = scan.read(number)?;
             let whole = scan.follow(number, &bytes)?;
             let end = scan.prefix.as_ref().map_or(Place { segment: start, offset: 0 }, |prefix| prefix.end);
             let token = marked.map_or(disks.fresh_token, |marked| marked.token);
-            if !whole || Frame::any_synced_past(&bytes, number, token, end) {
+            if !whole || !is_readable || Frame::any_synced_past(&bytes, number, token, end) {
                 scan.damage = Some(damaged(end));
                 break;
             }
@@ -96,7 +99,7 @@ impl Scan {
                 needed.get_or_insert(summary.needs);
             }
             if needed.is_some_and(|needed| number <= needed)
-                && self.opening(number, &self.read(number)?)?.is_some()
+                && self.opening(number, &self.read(number)?.0)?.is_some()
             {
                 return Ok(number);
             }
@@ -104,9 +107,24 @@ impl Scan {
         Ok(numbers.first().copied().unwrap_or_default())
     }
 
-    fn read(&self, number: u32) -> Result<Vec<u8>, StoreError> {
-        let Some(file) = self.disks.data.open(&segment_name(number))? else { return Ok(Vec::new()) };
-        file.read(0, file.size()? as usize)
+    /// As much of the segment's start as can be read, and whether that is all of it. What cannot be read may
+    /// have been synced, so it must never pass for a torn end.
+    fn read(&self, number: u32) -> Result<(Vec<u8>, bool), StoreError> {
+        let mut bytes = Vec::new();
+        let mut read = || {
+            let Some(file) = self.disks.data.open(&segment_name(number))? else { return Ok(()) };
+            let size = file.size()?;
+            match file.read(0, size as usize) {
+                Err(StoreError::Damaged { .. }) => (0..size)
+                    .step_by(SALVAGE_BYTES)
+                    .try_for_each(|offset| file.read(offset, SALVAGE_BYTES).map(|part| bytes.extend(part))),
+                all => all.map(|all| bytes = all),
+            }
+        };
+        match read() {
+            Err(StoreError::Damaged { .. }) => Ok((bytes, false)),
+            result => result.map(|()| (bytes, true)),
+        }
     }
 
     fn opening(&self, number: u32, bytes: &[u8]) -> Result<Option<Opening>, StoreError> {

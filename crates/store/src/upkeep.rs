@@ -2,11 +2,32 @@
 
 use crate::mark::MarkFile;
 use crate::reader::Reader;
-use crate::segments::{SPARE_FILE, remove_segments};
-use crate::{File, History, Point, StoreError};
+use crate::segments::{SPARE_FILE, list_segments, remove_segments};
+use crate::{Disks, File, History, Point, Reach, StoreError};
 
 /// The most zeros written in one step.
 const FILL_BYTES_MAX: u32 = 512 << 10;
+
+/// Prunes as [`Upkeep::prune`] does, but with the log closed and without a write, so that it works on a full disk.
+/// It keeps all from the last segment that begins at a place which `is_dispensable`.
+pub fn prune_before_start(disks: &Disks, is_dispensable: impl Fn(&Reach) -> bool) -> Result<(), StoreError> {
+    // The last segment is passed over, because its opening may not be durable.
+    let closed = list_segments(&*disks.data)?.into_iter().rev().skip(1);
+    for segment in Reader::new(&disks.data).segments(closed) {
+        let summary = segment?.summary;
+        if is_dispensable(&summary.reach) {
+            return remove_segments(&*disks.data, |number| number < summary.needs);
+        }
+    }
+    Ok(())
+}
+
+/// Whether another segment would fit. It finds out by writing one, which it removes again.
+pub fn has_room(disks: &Disks, segment_bytes: u32) -> bool {
+    let fill = || disks.data.create(SPARE_FILE)?.write(0, &vec![0; segment_bytes as usize]);
+    let filled = disks.data.remove(SPARE_FILE).and_then(|()| fill());
+    disks.data.remove(SPARE_FILE).and(filled).is_ok()
+}
 
 pub struct Upkeep {
     history: History,

@@ -22,8 +22,8 @@ pub(crate) fn answer(Reader { catalog, history, .. }: &Reader, request: &[u8]) -
 
 fn offer(catalog: &Catalog, known: EpochNumber) -> Result<Option<Reply>, StoreError> {
     let Some(newest) = catalog.newest_up_to(Height(u64::MAX)) else { return Ok(None) };
-    let Some(file) = catalog.open(newest.height)? else { return Ok(None) };
-    let Manifest { proof, handoffs, .. } = file.manifest()?;
+    let manifest = catalog.read(newest.height, |file| file.manifest())?;
+    let Some(Manifest { proof, handoffs, .. }) = manifest else { return Ok(None) };
     if proof.header.epoch <= known {
         return Ok(Some(Reply::Offer(Box::new(proof))));
     }
@@ -37,8 +37,5 @@ fn offer(catalog: &Catalog, known: EpochNumber) -> Result<Option<Reply>, StoreEr
 }
 
 fn piece(catalog: &Catalog, height: Height, number: u32) -> Result<Option<Reply>, StoreError> {
-    catalog
-        .open(height)?
-        .map(|file| Ok(Reply::Piece { height, number, bytes: file.piece(number)? }))
-        .transpose()
+    catalog.read(height, |file| Ok(Reply::Piece { height, number, bytes: file.piece(number)? }))
 }

@@ -40,16 +40,42 @@ impl Listed {
     }
 }
 
+/// Takes the snapshots that are older than history need be out of `listed`, which is oldest first. Returns
+/// them, and the one from which history is then kept.
+pub(crate) fn take_expired(listed: &mut Vec<Listed>, settings: &Settings) -> (Vec<Listed>, Option<Listed>) {
+    let now = listed.last().map(|newest| newest.time).unwrap_or_default();
+    let is_past = |old: &Listed| settings.retain.is_some_and(|retain| now - old.time >= retain);
+    match listed[..listed.len().saturating_sub(NEWEST_KEPT - 1)].iter().rposition(is_past) {
+        Some(oldest) => (listed.drain(..oldest).collect(), Some(listed[0])),
+        None => (Vec::new(), None),
+    }
+}
+
+#[derive(Clone)]
 pub(crate) struct Catalog {
     pub disk: Arc<dyn Disk>,
     pub network: NetworkId,
     /// Oldest first. Never held across I/O.
-    pub listed: Mutex<Vec<Listed>>,
+    pub listed: Arc<Mutex<Vec<Listed>>>,
 }
 
 impl Catalog {
-    pub fn open(&self, height: Height) -> Result<Option<SnapshotFile>, StoreError> {
-        SnapshotFile::open(&*self.disk, &self.network, height)
+    /// None if there is no sound snapshot at `height`. One that proves damaged is removed, and later reads
+    /// start from the one before.
+    pub fn read<T>(
+        &self,
+        height: Height,
+        read: impl FnOnce(SnapshotFile) -> Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        let file = SnapshotFile::open(&*self.disk, &self.network, height);
+        match file.and_then(|file| file.map(read).transpose()) {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%error, "removing a damaged snapshot");
+                self.listed.lock().retain(|listed| listed.height != height);
+                self.disk.remove(&SnapshotFile::name(height)).map(|()| None)
+            }
+            result => result,
+        }
     }
 
     pub fn newest_up_to(&self, height: Height) -> Option<Listed> {
@@ -60,10 +86,7 @@ impl Catalog {
     pub fn add(&self, new: Listed, settings: &Settings) -> Result<Option<Point>, StoreError> {
         let mut listed = self.listed.lock();
         listed.push(new);
-        let is_past = |old: &&Listed| settings.retain.is_some_and(|retain| new.time - old.time >= retain);
-        let oldest = listed[..listed.len().saturating_sub(NEWEST_KEPT - 1)].iter().rfind(is_past).copied();
-        let mut removed: Vec<_> =
-            listed.extract_if(.., |old| oldest.is_some_and(|o| old.height < o.height)).collect();
+        let (mut removed, oldest) = take_expired(&mut listed, settings);
         if let Some(third) = listed.len().checked_sub(NEWEST_KEPT + 1) {
             let Listed { height, transfers, downloaded, .. } = listed[third];
             let before = listed[..third].last().map_or(0, |before| before.transfers);

@@ -6,7 +6,7 @@ mod file;
 mod manifest;
 mod taker;
 
-pub(crate) use catalog::{Catalog, Listed};
+pub(crate) use catalog::{Catalog, Listed, take_expired};
 pub(crate) use file::{SnapshotFile, SnapshotWriter};
 pub(crate) use manifest::{Manifest, TipProof};
 pub(crate) use taker::{Schedule, Taker};

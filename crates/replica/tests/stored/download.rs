@@ -63,7 +63,7 @@ impl Peers {
     fn answer(&mut self, now: Time, peer: ValidatorId, frame: &[u8]) {
         let Ok(Message::Request(request)) = Message::decode(frame) else { panic!("not a request") };
         let (manner, reader) = &self.peers[peer.index()];
-        let Ok(Message::Snapshot(mut bytes)) = Message::decode(&reader.serve(&request)[0]) else {
+        let Ok(Message::Snapshot(mut bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
             panic!("no reply")
         };
         let is_piece =

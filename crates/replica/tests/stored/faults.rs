@@ -3,6 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_replica::{MemoryDisk, ReadError, Settings};
+use switchyard_store::Disk;
 use switchyard_types::*;
 
 use crate::chain::Chain;
@@ -116,5 +117,20 @@ fn no_crash_during_a_repair_makes_a_damaged_disk_look_intact() {
             machine.crash(Some(random.random()));
             assert_eq!(machine.backup().recover().amnesia.is_some(), has_lost);
         }
+    });
+}
+
+#[test]
+fn an_unreadable_sector_in_any_file_stops_no_start_and_never_passes_for_a_torn_end() {
+    for_each_seed(|machine, random| {
+        machine.run_to(random.random_range(1..machine.chain.turns.len()));
+        let disk = if random.random_ratio(1, 10) { &machine.mark } else { &machine.data };
+        let names = disk.list().unwrap();
+        let name = &names[random.random_range(..names.len())];
+        let size = disk.open(name).unwrap().unwrap().size().unwrap();
+        disk.break_sector(name, random.random_range(..=size));
+        let recovered = machine.recover();
+        assert!(recovered.amnesia.is_some() || machine.is_whole(&recovered));
+        assert_eq!(machine.run_to(usize::MAX).history().tip(), machine.chain.tip.header);
     });
 }

@@ -123,7 +123,7 @@ fn garbage_from_a_peer_gets_at_most_one_bounded_reply() {
             Request::Stretch { epoch, after: sequence },
             Request::Batches { epoch, sequence, batches },
         ] {
-            let frames = process.replica.reader.serve(&request);
+            let frames = process.replica.reader.serve(&request).frames;
             assert!(frames.len() <= 1 && frames.iter().all(|frame| frame.len() < limits::BATCH_BYTES_MAX));
         }
     }

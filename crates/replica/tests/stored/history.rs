@@ -11,7 +11,14 @@ use crate::chain::Chain;
 use crate::machine::*;
 
 fn serve(process: &Process, request: Request) -> Vec<Message> {
-    process.replica.reader.serve(&request).iter().map(|frame| Message::decode(frame).unwrap()).collect()
+    process
+        .replica
+        .reader
+        .serve(&request)
+        .frames
+        .iter()
+        .map(|frame| Message::decode(frame).unwrap())
+        .collect()
 }
 
 #[test]

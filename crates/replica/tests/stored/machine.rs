@@ -28,6 +28,12 @@ pub struct Machine<'a> {
     pub confirmed: Option<usize>,
 }
 
+/// The forms that damage takes.
+pub const HARMS: [fn(&Machine, &str, u64); 2] = [
+    |machine, file, offset| machine.spoil(file, offset),
+    |machine, file, offset| machine.data.break_sector(file, offset),
+];
+
 pub struct Process<'a> {
     pub replica: Replica,
     pub chain: &'a Chain,

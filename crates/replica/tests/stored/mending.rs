@@ -34,7 +34,7 @@ const TRUTH: Lie = |_| {};
 
 fn reply((reader, lie): Peer, frame: &[u8]) -> Vec<u8> {
     let Ok(Message::Request(request)) = Message::decode(frame) else { panic!("not a request") };
-    let Ok(Message::Snapshot(bytes)) = Message::decode(&reader.serve(&request)[0]) else {
+    let Ok(Message::Snapshot(bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
         panic!("no reply")
     };
     let Ok((REPLY_HISTORY, ask, page, true)) = borsh::from_slice::<(u8, (Point, u32), Vec<u8>, bool)>(&bytes)
@@ -139,9 +139,10 @@ fn damage_anywhere_in_an_old_segment_or_a_patch_is_found_unasked_and_mended() {
         for file in &original.files(suffix)[..3] {
             let bytes = original.data.open(file).unwrap().unwrap().read(0, 1 << 20).unwrap();
             let written = bytes.iter().rposition(|byte| *byte != 0).unwrap() as u64;
-            for offset in (0..written).step_by(499).chain([60, written]) {
+            let offsets = (0..written).step_by(499).chain([60, written]);
+            for (offset, harm) in offsets.flat_map(|offset| HARMS.map(|harm| (offset, harm))) {
                 let machine = original.backup();
-                machine.spoil(file, offset);
+                harm(&machine, file, offset);
                 let mut process = machine.start().unwrap();
                 assert_eq!(process.replica.recovered.amnesia, None);
                 run(&mut process, honest(), 8).unwrap();
@@ -336,4 +337,11 @@ fn a_patch_never_takes_history_past_the_log() {
             assert!(matches!(past_the_tip, Err(ReadError::Behind { .. })));
         }
     }
+}
+
+#[test]
+fn a_request_that_gets_no_history_is_still_charged_for_what_was_read() {
+    let past_the_page = (2_u8, Point { epoch: EpochNumber(1), sequence: Sequence(0) }, u32::MAX);
+    let served = PLAIN.serve(&switchyard_engine::wire::Request::Snapshot(encode(&past_the_page)));
+    assert!(served.frames.concat().len() < 100 && served.read_bytes > 100 << 10, "{}", served.read_bytes);
 }

@@ -1,5 +1,7 @@
 //! Snapshots, pruning, and reads of old heights.
 
+use std::time::Duration;
+
 use switchyard_engine::wire::{Message, Request};
 use switchyard_replica::*;
 use switchyard_store::Disk;
@@ -35,12 +37,46 @@ fn a_snapshot_that_a_crash_cut_short_is_taken_again_by_the_next_start() {
 #[test]
 fn damaged_snapshots_cost_only_a_longer_replay() {
     let chain = Chain::new(4, 60);
-    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
-    while let Some(newest) = machine.files(".snapshot").pop() {
-        machine.spoil(&newest, 100);
-        let recovered = machine.recover();
-        assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
-        assert!(!machine.files(".snapshot").contains(&newest));
+    for (harm, offset) in HARMS.into_iter().flat_map(|harm| [(harm, 100), (harm, 5000)]) {
+        let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+        while let Some(newest) = machine.files(".snapshot").pop() {
+            harm(&machine, &newest, offset);
+            let recovered = machine.recover();
+            assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
+            assert!(!machine.files(".snapshot").contains(&newest));
+        }
+    }
+}
+
+#[test]
+fn a_read_that_meets_a_damaged_snapshot_starts_from_the_one_before() {
+    let chain = Chain::new(4, 200);
+    for harm in HARMS {
+        let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+        let (process, damaged) = (machine.start().unwrap(), machine.files(".snapshot")[..2].to_vec());
+        damaged.iter().for_each(|name| harm(&machine, name, 5000));
+        (0..=chain.tip.header.height.0).for_each(|height| process.check_accounts(Height(height)).unwrap());
+        assert!(machine.files(".snapshot").iter().all(|name| !damaged.contains(name)));
+    }
+}
+
+#[test]
+fn turning_pruning_on_starts_a_validator_whose_disk_is_full() {
+    let chain = Chain::new(4, 200);
+    // The second kind has only its two newest snapshots, and neither is old enough to prune to.
+    let sparse = Settings { snapshot_every_transfers: 60, ..SETTINGS };
+    for (settings, seconds) in [(SETTINGS, 10), (sparse, 40)] {
+        let mut machine = Machine::new(&chain, settings);
+        machine.run_to(chain.turns.len() - 20);
+        machine.data.remove("spare").unwrap();
+        machine.data.set_capacity(Some(machine.data.used() - settings.segment_bytes as usize));
+        machine.settings.retain = Some(Duration::from_secs(seconds));
+        let process = machine.run_to(usize::MAX);
+        assert_eq!(process.replica.recovered.amnesia, None);
+        let oldest = process.history().header(process.history().oldest()).unwrap();
+        assert!(
+            oldest.height > Height(1) && Some(chain.tip.header.time - oldest.time) >= machine.settings.retain
+        );
     }
 }
 
@@ -73,7 +109,7 @@ fn pruning_levels_the_disk_and_keeps_handoffs_evidence_and_the_checkpoint() {
     assert!(recovered.amnesia.is_none() && machine.is_whole(recovered));
     assert_eq!(recovered.evidence, [&evidence[..4], &evidence[9..]].concat());
     let request = Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) };
-    assert_eq!(reader.serve(&request), [Message::Pruned.encode()]);
+    assert_eq!(reader.serve(&request).frames, [Message::Pruned.encode()]);
 
     let Err(ReadError::Pruned { oldest }) = process.check_accounts(Height(1)) else { panic!("not pruned") };
     (oldest.0..=recovered.tip.header.height.0)

@@ -42,7 +42,7 @@ impl Cluster {
                 self.give(machine, Input::Checked { job, verdicts });
             }
             Job::Serve { peer, request } => {
-                let frames = self.process(machine).reader.serve(&request);
+                let frames = self.process(machine).reader.serve(&request).frames;
                 self.give(machine, Input::Served { peer, frames });
             }
         }

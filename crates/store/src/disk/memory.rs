@@ -1,6 +1,6 @@
 //! A disk in memory that fails on demand, the same way for the same seed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
 
@@ -43,6 +43,8 @@ struct Contents {
     durable: Vec<u8>,
     /// The two are equal before this offset.
     synced: usize,
+    /// Reads of these sectors fail until they are written again.
+    bad_sectors: BTreeSet<usize>,
     /// Each open file has a clone, and keeps the contents readable after their name has gone.
     handle: Arc<()>,
 }
@@ -56,6 +58,10 @@ struct MemoryFile {
 
 fn failed(action: &'static str, name: &str, kind: ErrorKind) -> StoreError {
     StoreError::Io { action, path: name.into(), cause: kind.into() }
+}
+
+fn sectors(offset: usize, bytes: usize) -> std::ops::Range<usize> {
+    if bytes == 0 { 0..0 } else { offset / SECTOR_BYTES..(offset + bytes).div_ceil(SECTOR_BYTES) }
 }
 
 impl MemoryDisk {
@@ -109,6 +115,13 @@ impl MemoryDisk {
             }
             offset -= contents.bytes.len();
         }
+    }
+
+    /// Makes every read fail that touches the sector with this byte of the file.
+    pub fn break_sector(&self, name: &str, offset: u64) {
+        let folder = &mut *self.0.lock();
+        let contents = folder.files.get_mut(&folder.names[name]).expect("a named file exists");
+        contents.bad_sectors.insert(offset as usize / SECTOR_BYTES);
     }
 
     /// The size of all files.
@@ -267,8 +280,12 @@ impl File for MemoryFile {
     fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
         self.access("read", |contents| {
             let rest = contents.bytes.get(offset as usize..).unwrap_or_default();
-            rest[..length.min(rest.len())].to_vec()
-        })
+            let bytes = &rest[..length.min(rest.len())];
+            match contents.bad_sectors.range(sectors(offset as usize, bytes.len())).next() {
+                Some(_) => Err(StoreError::Damaged { file: self.name.clone(), offset }),
+                None => Ok(bytes.to_vec()),
+            }
+        })?
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
@@ -279,6 +296,7 @@ impl File for MemoryFile {
             contents.synced = contents.synced.min(start);
             contents.bytes.resize(contents.bytes.len().max(end), 0);
             contents.bytes[start..end].copy_from_slice(&bytes[..end - start]);
+            contents.bad_sectors.retain(|sector| !sectors(start, end - start).contains(sector));
             end - start == bytes.len()
         })?;
         if fitted { Ok(()) } else { Err(failed("write", &self.name, ErrorKind::StorageFull)) }
@@ -288,6 +306,7 @@ impl File for MemoryFile {
         self.change("truncate", |contents| {
             contents.bytes.resize(size as usize, 0);
             contents.synced = contents.synced.min(size as usize);
+            contents.bad_sectors.retain(|sector| sector * SECTOR_BYTES < size as usize);
         })
     }
 

@@ -1,6 +1,7 @@
 //! All that the store asks of a file system.
 
 mod memory;
+mod meter;
 mod real;
 
 use std::hash::{BuildHasher, RandomState};
@@ -8,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use memory::MemoryDisk;
+pub use meter::Meter;
 pub use real::RealDisk;
 
 use crate::StoreError;
@@ -29,7 +31,7 @@ pub trait Disk: Send + Sync {
 /// Until [`File::sync`], a crash may keep any part of a write.
 pub trait File: Send + Sync {
     fn size(&self) -> Result<u64, StoreError>;
-    /// Short only at the end of the file.
+    /// Short only at the end of the file. What the medium cannot give back is [`StoreError::Damaged`].
     fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, StoreError>;
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError>;
     fn truncate(&self, size: u64) -> Result<(), StoreError>;
@@ -41,8 +43,8 @@ pub trait File: Send + Sync {
 pub struct Disks {
     pub data: Arc<dyn Disk>,
     pub mark: Arc<dyn Disk>,
-    /// Goes into a new mark file as its token, which no client must be able to guess.
-    pub(crate) fresh_token: u64,
+    /// A secret for new files, such as the mark's token, which no client must be able to guess.
+    pub fresh_token: u64,
 }
 
 impl Disks {

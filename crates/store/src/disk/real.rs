@@ -19,6 +19,20 @@ fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StoreE
     move |cause| StoreError::Io { action, path: path.into(), cause }
 }
 
+/// What Linux says when a device or a file system cannot give back what was stored. Any other error, such as
+/// a missing permission, says nothing against the data, so nothing may be thrown away for it.
+const MEDIUM_ERRORS: [i32; 5] = [libc::EIO, libc::EBADMSG, libc::EUCLEAN, libc::ENODATA, libc::EILSEQ];
+
+fn unreadable(action: &'static str, path: &Path, offset: u64) -> impl FnOnce(io::Error) -> StoreError {
+    move |cause| {
+        if !cause.raw_os_error().is_some_and(|code| MEDIUM_ERRORS.contains(&code)) {
+            return failed(action, path)(cause);
+        }
+        tracing::warn!(file = %path.display(), offset, %cause, "the disk cannot read a file");
+        StoreError::Damaged { file: path.file_name().unwrap_or_default().to_string_lossy().into(), offset }
+    }
+}
+
 impl RealDisk {
     /// Creates the folder, durably, if it is missing.
     pub fn new(path: &Path) -> Result<Self, StoreError> {
@@ -52,7 +66,7 @@ impl Disk for RealDisk {
         match fs::File::options().read(true).write(true).open(&path) {
             Ok(handle) => Ok(Some(Box::new(RealFile { handle, path }))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(failed("open", &path)(error)),
+            Err(error) => Err(unreadable("open", &path, 0)(error)),
         }
     }
 
@@ -82,7 +96,7 @@ impl Disk for RealDisk {
 
 impl File for RealFile {
     fn size(&self) -> Result<u64, StoreError> {
-        Ok(self.handle.metadata().map_err(failed("measure", &self.path))?.len())
+        Ok(self.handle.metadata().map_err(unreadable("measure", &self.path, 0))?.len())
     }
 
     fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
@@ -92,7 +106,7 @@ impl File for RealFile {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(failed("read", &self.path)(error)),
+                Err(error) => return Err(unreadable("read", &self.path, offset + filled as u64)(error)),
             }
         }
         bytes.truncate(filled);
