@@ -47,8 +47,8 @@ crash() {
 # Waits until the status that alder's client sees meets a jq condition.
 await() {
   local deadline=$((SECONDS + 60))
-  until client alder status --json | jq -e "$1" >/dev/null; do
-    ((SECONDS < deadline)) || { client alder status >&2; echo "FAILED: never saw $1" >&2; exit 1; }
+  until jq -e "$1" <<<"$(client alder status --json)" >/dev/null; do
+    ((SECONDS < deadline)) || { client alder status >&2 || true; echo "FAILED: never saw $1" >&2; exit 1; }
     sleep 0.2
   done
 }

@@ -1,13 +1,12 @@
 //! A key file holds an Ed25519 seed in hexadecimal and a newline, and only its owner may read it.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use switchyard_types::SecretKey;
 
-use crate::file::{FileError, read_text};
+use crate::file::{FileError, Placement, read_text, write_file};
 
 /// Writes a new random key. Never replaces a file.
 pub fn generate(path: &Path) -> Result<SecretKey, FileError> {
@@ -17,12 +16,7 @@ pub fn generate(path: &Path) -> Result<SecretKey, FileError> {
 
 /// Never replaces a file.
 pub fn write(path: &Path, seed: &[u8; 32]) -> Result<(), FileError> {
-    let create = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(seed))?;
-        file.sync_all()
-    };
-    create().map_err(|error| FileError::new(path, error))
+    write_file(path, hex::encode(seed) + "\n", Placement::Secret)
 }
 
 pub fn read(path: &Path) -> Result<SecretKey, FileError> {

@@ -27,7 +27,7 @@ pub use accounts::{Accounts, Proofs};
 pub use client::{Client, Options, now};
 pub use confirmation::Confirmation;
 pub use error::Error;
-pub use file::FileError;
+pub use file::{FileError, Placement, create_folder, write_file};
 pub use follow::Follower;
 pub use history::FinalBlock;
 pub use movements::{Holder, Movement};

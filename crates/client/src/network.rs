@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::*;
 
-use crate::file::{FileError, read_text, write_text};
+use crate::file::{FileError, Placement, read_text, write_file};
 
 /// Where one validator listens, each as `host:port`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,9 +87,10 @@ impl Network {
     pub fn save(&self, folder: &Path) -> Result<(), FileError> {
         let path = folder.join(Self::ADDRESS_FILE);
         let file = AddressFile { validators: self.validators.clone() };
-        write_text(&path, &toml::to_string(&file).map_err(|error| FileError::new(&path, error))?)?;
+        let addresses = toml::to_string(&file).map_err(|error| FileError::new(&path, error))?;
+        write_file(&path, addresses, Placement::Replace)?;
         let genesis = serde_json::to_string_pretty(&self.genesis).expect("a genesis is plain data");
-        write_text(&folder.join(Self::GENESIS_FILE), &(genesis + "\n"))
+        write_file(&folder.join(Self::GENESIS_FILE), genesis + "\n", Placement::Replace)
     }
 
     pub fn committee(&self) -> Committee {
@@ -160,7 +161,7 @@ mod tests {
     #[test]
     fn a_later_version_is_refused_by_its_number() {
         let (folder, _) = saved();
-        write_text(&folder.path().join(Network::GENESIS_FILE), r#"{"version": 2, "new": 1}"#).unwrap();
+        std::fs::write(folder.path().join(Network::GENESIS_FILE), r#"{"version": 2, "new": 1}"#).unwrap();
         assert!(Network::load(folder.path()).unwrap_err().reason.contains("version is 2"));
     }
 }

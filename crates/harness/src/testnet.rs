@@ -4,7 +4,7 @@ use std::fs;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use switchyard_client::{Credentials, FileError, Network, key_file};
+use switchyard_client::{Credentials, FileError, Network, Placement, create_folder, key_file, write_file};
 use switchyard_engine::budget::CAP_BYTES_DEFAULT;
 use switchyard_node::{ApiTls, Config, NodeError, TestSettings, Wan};
 use switchyard_types::*;
@@ -77,9 +77,9 @@ impl Spec {
     /// The genesis is written last, so a folder that has one is whole.
     pub fn write(&self, folder: &Path) -> Result<Network, WriteError> {
         let wan = self.wan.as_deref().map(read_wan).transpose()?;
-        fs::create_dir_all(folder).map_err(|error| FileError::new(folder, error))?;
+        create_folder(folder)?;
         if let Some(text) = wan {
-            fs::write(folder.join(WAN_FILE), text).map_err(|error| FileError::new(folder, error))?;
+            write_file(&folder.join(WAN_FILE), text, Placement::Replace)?;
         }
         let mut network = Network::new(self.genesis(), self.hosts.iter().map(Host::addresses).collect());
         if !self.hosts.iter().all(Host::is_loopback) {
@@ -91,8 +91,7 @@ impl Spec {
             key_file::write(&home.join(&config.key), &self.test.key_seed(TestKey::Validator(validator)))?;
         }
         let keys = folder.join(ACCOUNT_KEYS_FILE);
-        fs::write(&keys, account_keys(self.test).as_flattened())
-            .map_err(|error| FileError::new(&keys, error))?;
+        write_file(&keys, account_keys(self.test).as_flattened(), Placement::Replace)?;
         network.save(folder)?;
         Ok(network)
     }

@@ -1,15 +1,12 @@
 //! Self-signed certificates for the client API. Each side lists the other's, so there is no authority to run.
 
-use std::fs::OpenOptions;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use p256::ecdsa::signature::Signer;
 use p256::ecdsa::{Signature, SigningKey};
 use p256::pkcs8::{DecodePrivateKey, EncodePrivateKey};
 use rcgen::{CertificateParams, DnType, KeyPair, PublicKeyData, SignatureAlgorithm};
-use switchyard_client::FileError;
+use switchyard_client::{FileError, Placement, write_file};
 
 /// Keys are P-256, which every gRPC library supports.
 pub enum KeySource {
@@ -59,13 +56,8 @@ pub fn write_identity(
         Ok((params.self_signed(&signer)?.pem(), key.serialize_pem()))
     };
     let (certificate, key) = make().map_err(|error| FileError::new(certificate_path, error))?;
-    create(key_path, &key, 0o600)?;
-    create(certificate_path, &certificate, 0o644)
-}
-
-fn create(path: &Path, text: &str, mode: u32) -> Result<(), FileError> {
-    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(|error| FileError::new(path, error))
+    write_file(key_path, key, Placement::Secret)?;
+    write_file(certificate_path, certificate, Placement::New)
 }
 
 #[cfg(test)]

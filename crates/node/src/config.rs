@@ -5,6 +5,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use switchyard_client::{Placement, write_file};
 use switchyard_engine::budget::CAP_BYTES_DEFAULT;
 use switchyard_types::{Genesis, PublicKey, ValidatorId};
 
@@ -111,6 +112,12 @@ impl Config {
         let text = std::fs::read_to_string(path).map_err(NodeError::file("read the configuration", path))?;
         let config: Self = toml::from_str(&text).map_err(NodeError::content("configuration", path))?;
         Ok(config.within(path.parent().expect("a file has a folder")))
+    }
+
+    /// Never replaces a file.
+    pub fn create(&self, path: &Path) -> Result<(), NodeError> {
+        let text = toml::to_string_pretty(self).map_err(NodeError::content("configuration", path))?;
+        Ok(write_file(path, text, Placement::New)?)
     }
 
     pub fn buffer_cap_bytes(&self) -> usize {

@@ -1,6 +1,6 @@
 //! Why a validator did not start, or stopped.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -40,17 +40,34 @@ pub enum NodeError {
     Storage(#[from] ReplicaError),
     #[error("the validator halted: {0}")]
     Halted(#[from] Halt),
+    #[error(
+        "the validator halted on a fork, and stays down while {} records it: see \"A fork\" in the runbooks",
+        path.display()
+    )]
+    Forked { path: PathBuf },
     #[error("the system refused a thread, a socket or a timer: {0}")]
     System(#[from] io::Error),
 }
 
 impl NodeError {
-    /// Whether the operator's input is at fault, rather than the machine or the network.
-    pub fn is_bad_input(&self) -> bool {
-        !matches!(
-            self,
-            Self::InUse { .. } | Self::Listen { .. } | Self::Storage(_) | Self::Halted(_) | Self::System(_)
-        )
+    /// Whether it is the machine that failed, so that a later start may succeed with nothing changed.
+    pub fn may_pass(&self) -> bool {
+        use ErrorKind::*;
+        match self {
+            Self::File { cause, .. }
+            | Self::Listen { cause, .. }
+            | Self::Storage(ReplicaError::Store(StoreError::Io { cause, .. })) => !matches!(
+                cause.kind(),
+                NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidData
+            ),
+            Self::Storage(ReplicaError::Store(
+                StoreError::OtherNetwork { .. } | StoreError::UnknownVersion { .. },
+            )) => false,
+            Self::Storage(_) | Self::InUse { .. } | Self::Gateway(StartError::Io(_)) | Self::System(_) => {
+                true
+            }
+            _ => false,
+        }
     }
 
     pub(crate) fn file(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {

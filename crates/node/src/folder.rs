@@ -1,9 +1,10 @@
 //! A validator's folder: its first set-up, and the files that it reads at each start.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{BufReader, Read, Write};
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
+use switchyard_client::FileError;
 use switchyard_gateway::Tls;
 use switchyard_replica::Disks;
 use switchyard_transport::Wan;
@@ -14,14 +15,11 @@ use crate::{ApiTls, CONFIG_FILE, Config, NodeError};
 /// Writes `config.toml`, the mark and the data of a validator that has never signed. The key file and the
 /// genesis file are the caller's to write.
 pub fn set_up(folder: &Path, config: &Config, genesis: &Genesis) -> Result<(), NodeError> {
-    fs::create_dir_all(folder).map_err(NodeError::file("create the validator's folder", folder))?;
-    let path = folder.join(CONFIG_FILE);
-    let text = toml::to_string_pretty(config).map_err(NodeError::content("configuration", &path))?;
-    File::create_new(&path)
-        .and_then(|mut file| file.write_all(text.as_bytes()))
-        .map_err(NodeError::file("write the configuration", &path))?;
+    switchyard_client::create_folder(folder)?;
     let Config { data, mark_folder, .. } = config.clone().within(folder);
-    Ok(switchyard_replica::set_up(&Disks::real(&data, &mark_folder)?, genesis)?)
+    switchyard_replica::set_up(&Disks::real(&data, &mark_folder)?, genesis)?;
+    // The configuration comes last, so a folder that has one is whole.
+    config.create(&folder.join(CONFIG_FILE))
 }
 
 /// This process's sole use of a key and a data folder. The locks end with the process, however it ends.
@@ -54,6 +52,12 @@ fn lock(path: &Path) -> Result<File, NodeError> {
         Err(TryLockError::WouldBlock) => Err(NodeError::InUse { path: path.into() }),
         Err(TryLockError::Error(cause)) => Err(NodeError::file("take a lock", path)(cause)),
     }
+}
+
+/// Reads a file with one of the client's readers, whose errors do not tell a failing disk from a wrong file.
+pub(crate) fn read_with<T>(read: fn(&Path) -> Result<T, FileError>, path: &Path) -> Result<T, NodeError> {
+    read(path)
+        .map_err(|error| fs::read(path).map_or_else(NodeError::file("read the file", path), |_| error.into()))
 }
 
 pub(crate) fn read_wan(path: &Path) -> Result<Wan, NodeError> {
@@ -90,14 +94,4 @@ pub(crate) fn opening_accounts<'a>(
         file.read_exact(&mut key.0).expect("the file's length was checked");
         test.account(genesis.committee(), AccountId(account), key)
     })))
-}
-
-/// Two conflicting certificates prove that too many validators lied, so they outlive the process.
-pub(crate) fn keep_fork(config: &Config, epoch: EpochNumber, certificates: &[Certificate; 2]) {
-    let path = config.mark_folder.join(format!("fork-in-epoch-{epoch}"));
-    let write = |mut file: File| file.write_all(&encode(certificates)).and_then(|()| file.sync_all());
-    match File::create(&path).and_then(write) {
-        Ok(()) => tracing::error!(path = %path.display(), "kept both certificates as evidence"),
-        Err(error) => tracing::error!(%error, ?certificates, "cannot keep the certificates as evidence"),
-    }
 }

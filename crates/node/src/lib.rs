@@ -10,7 +10,7 @@
 //! | `log` | appends and syncs |
 //! | `chores` | the mark, snapshots, their download, and pruning |
 //! | `history` | answers peers from disk |
-//! | `monitor` | HTTP and signals |
+//! | `monitor` | HTTP |
 //!
 //! The gateway has its own.
 
@@ -19,10 +19,12 @@ mod config;
 mod consensus;
 mod error;
 mod folder;
+mod fork;
 mod mailbox;
 mod monitor;
 mod relay;
 mod replies;
+mod signals;
 mod start;
 mod workers;
 

@@ -21,7 +21,7 @@ use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{self, Monitor, Recorder};
 use crate::relay::{Direct, Relay};
 use crate::workers::{Storage, Workers};
-use crate::{Config, NodeError};
+use crate::{Config, NodeError, fork, signals};
 
 /// A stop waits no longer than this for a hung disk.
 const STOP_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -34,17 +34,15 @@ pub fn run(config_path: &Path, vouched: bool) -> Result<(), NodeError> {
 
 /// As [`run`], with `relay` between the engine and the links.
 pub fn run_with(config: Config, vouched: bool, relay: &mut impl Relay) -> Result<(), NodeError> {
+    let signalled = signals::catch()?;
     let validator = Validator::load(config, vouched)?;
     let tenancy = Tenancy::claim(&validator.config)?;
     let _log = monitor::start_logging(validator.config.log_level);
     let result = std::thread::scope(|scope| {
         let consensus = std::thread::Builder::new().name("consensus".into());
-        let thread = consensus.spawn_scoped(scope, || validator.run(&tenancy.disks, relay))?;
+        let thread = consensus.spawn_scoped(scope, || validator.run(&tenancy.disks, signalled, relay))?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     });
-    if let Err(NodeError::Halted(Halt::Fork { epoch, certificates })) = &result {
-        folder::keep_fork(&validator.config, *epoch, certificates);
-    }
     result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!(%error, "stopped"))
 }
 
@@ -69,14 +67,15 @@ struct Premises<'a> {
 
 impl Validator {
     fn load(config: Config, vouched: bool) -> Result<Self, NodeError> {
-        let genesis = switchyard_client::read_genesis(&config.genesis)?;
+        fork::require_none(&config)?;
+        let genesis = folder::read_with(switchyard_client::read_genesis, &config.genesis)?;
         switchyard_ledger::check_genesis(&genesis, &protocols())
             .map_err(NodeError::content("genesis", &config.genesis))?;
         config.check(&genesis)?;
         let wan = config.test.as_ref().and_then(|test| test.wan.as_deref());
         Ok(Self {
             vouched,
-            key_seed: switchyard_client::key_file::read_seed(&config.key)?,
+            key_seed: folder::read_with(switchyard_client::key_file::read_seed, &config.key)?,
             budget: Budget::new(config.buffer_cap_bytes(), genesis.committee())?,
             wan: wan.map(folder::read_wan).transpose()?,
             api_tls: config.api_tls.as_ref().map(folder::read_tls).transpose()?,
@@ -85,7 +84,12 @@ impl Validator {
         })
     }
 
-    fn run(&self, disks: &Disks, relay: &mut impl Relay) -> Result<(), NodeError> {
+    fn run(
+        &self,
+        disks: &Disks,
+        signalled: Arc<AtomicBool>,
+        relay: &mut impl Relay,
+    ) -> Result<(), NodeError> {
         let Self { config, genesis, .. } = self;
         let (network, version) = (genesis.id(), env!("CARGO_PKG_VERSION"));
         tracing::info!(validator = %config.validator, %network, name = genesis.name, version, "starting");
@@ -95,10 +99,10 @@ impl Validator {
             peer_listener: listen("peer", config.listen.peer)?,
             api_listener: listen("api", config.listen.api)?,
             monitor: Arc::new(Monitor::new(config, genesis)),
-            signalled: Arc::default(),
+            signalled,
         };
         let http_listener = listen("http", config.listen.http)?;
-        let _server = monitor::serve(http_listener, premises.monitor.clone(), premises.signalled.clone())?;
+        let _server = monitor::serve(http_listener, premises.monitor.clone())?;
         let mut vouched = self.vouched;
         while let Ending::SnapshotInstalled { was_voting } = self.run_engine(&premises, vouched, relay)? {
             // A process that was voting a moment ago knows that its disk is current.
@@ -128,6 +132,9 @@ impl Validator {
         let ending =
             Consensus { clock, engine, relay, transport, gateway, workers: &workers, mailbox, recorder }
                 .run(signalled);
+        if let Err(NodeError::Halted(Halt::Fork { epoch, certificates })) = &ending {
+            fork::record(&self.config, *epoch, certificates);
+        }
         // No write of the old log's may be in flight when the disk is opened again.
         let patience = if matches!(ending, Ok(Ending::SnapshotInstalled { .. })) {
             Duration::MAX

@@ -3,7 +3,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
-use switchyard_client::{Credentials, Network, key_file};
+use switchyard_client::{Credentials, Network, Placement, create_folder, key_file, write_file};
 use switchyard_harness::ports::Host;
 use switchyard_harness::testnet::buffer_cap_mib_for;
 use switchyard_harness::tls::{KeySource, write_identity};
@@ -70,8 +70,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     }
     if args.replace.is_some() {
         // A mark and a first record would claim that this validator has never voted.
-        let text = toml::to_string_pretty(&config).map_err(|error| Failure::file(&config_path, error))?;
-        fs::write(&config_path, text).map_err(|error| Failure::file(&config_path, error))?;
+        config.create(&config_path)?;
     } else {
         switchyard_node::set_up(&args.dir, &config, &network.genesis)?;
     }
@@ -125,7 +124,7 @@ fn write_client_folder(home: &Path, network: &Network, config: &Config) -> Resul
     if config.listen.api.ip().is_loopback() {
         network.validators[config.validator.index()].api = config.listen.api.to_string();
     }
-    fs::create_dir_all(&folder).map_err(|error| Failure::file(&folder, error))?;
+    create_folder(&folder)?;
     network.save(&folder)?;
     Ok(folder)
 }
@@ -148,5 +147,6 @@ fn write_credentials(home: &Path, member: ValidatorId, host: &Host) -> Result<Ap
 }
 
 fn copy(from: &Path, to: &Path) -> Result<(), Failure> {
-    fs::copy(from, to).map(drop).map_err(|error| Failure::file(to, error))
+    let contents = fs::read(from).map_err(|error| Failure::file(from, error))?;
+    Ok(write_file(to, contents, Placement::Replace)?)
 }

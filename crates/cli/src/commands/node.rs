@@ -25,6 +25,11 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 
 impl From<NodeError> for Failure {
     fn from(error: NodeError) -> Self {
-        if error.is_bad_input() { Self::input("bad_config", error) } else { Self::refused("halted", error) }
+        // `deploy/switchyard.service` starts the validator again after status 1, and not after status 2.
+        match error {
+            _ if error.may_pass() => Self::refused("failed", error),
+            NodeError::Halted(_) | NodeError::Forked { .. } => Self::input("halted", error),
+            _ => Self::input("bad_config", error),
+        }
     }
 }

@@ -76,8 +76,8 @@ impl Folder {
     pub fn await_status(&self, condition: impl Fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let Ran { exit, json } = self.run("status");
-            if exit == 0 && condition(&json) {
+            let json = self.run("status").json;
+            if json["state"].is_string() && condition(&json) {
                 return json;
             }
             assert!(Instant::now() < deadline, "the status stayed {json}");

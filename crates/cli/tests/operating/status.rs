@@ -8,12 +8,14 @@ fn a_stall_is_told_from_idleness_and_ends_when_a_validator_returns() {
     let Net { processes, folder } = &mut Net::start(10);
     let idle = folder.await_status(|status| status["state"] == "idle");
     assert_eq!((&idle["may_fail"], &idle["protocol"]), (&json!(1), &json!("pbft")));
+    folder.run("status").done();
 
     processes.kill(ValidatorId(1));
     processes.pause(ValidatorId(3));
     let stalled = folder.await_status(|status| status["missing"] == json!([1, 3]));
     assert_eq!(stalled["state"], "stalled");
     assert!(stalled["explanation"].as_str().unwrap().contains("2 of 4 validators vote and it takes 3"));
+    assert_eq!(folder.run("status").exit, 3);
     folder.run("status --validator 1").fails(3, "");
 
     processes.resume(ValidatorId(3));

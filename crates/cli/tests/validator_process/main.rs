@@ -2,6 +2,8 @@
 
 #[cfg(target_os = "linux")]
 mod careless_clients;
+mod durability;
+mod endings;
 
 use std::fs;
 use std::io::{Read, Write};
@@ -11,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use switchyard_harness::testnet::{Spec, validator_folder};
 use switchyard_node::{Config, Listen};
 use switchyard_types::{FaultModel, Genesis, ValidatorId};
@@ -113,6 +116,10 @@ impl Validator {
 }
 
 impl Running {
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
     fn end(mut self) -> (Option<i32>, String) {
         let (status, mut log) = (eventually(|| self.0.try_wait().unwrap()), String::new());
         self.0.stderr.take().unwrap().read_to_string(&mut log).unwrap();
@@ -139,7 +146,7 @@ fn sigterm_stops_it_cleanly() {
     validator.await_page("/readyz", "200 OK");
     let pid = fs::read_to_string(validator.home.join("pid")).unwrap();
     assert_eq!(pid, format!("{}\n", running.0.id()));
-    Command::new("sh").args(["-c", &format!("kill -TERM {pid}")]).status().unwrap();
+    running.signal(Signal::TERM);
     let (code, log) = running.end();
     let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert_eq!((code, lines.last().unwrap()["message"].as_str()), (Some(0), Some("stopped")));
@@ -194,7 +201,7 @@ fn an_exposed_or_missing_key_is_named() {
 #[test]
 fn a_failed_write_stops_it_and_says_why() {
     let validator = Validator::among(1);
-    let running = validator.start("trap '' XFSZ; ulimit -f 1;");
+    let running = validator.start("ulimit -f 1;");
     let _transfer = validator.transfer();
     let (code, log) = running.end();
     assert!(code == Some(1) && log.contains("storage failed") && log.contains("File too large"), "{log}");
@@ -203,7 +210,7 @@ fn a_failed_write_stops_it_and_says_why() {
 #[test]
 fn it_stops_cleanly_when_its_log_cannot_be_written_either() {
     let validator = Validator::among(1);
-    let running = validator.start("trap '' XFSZ; ulimit -f 1; exec 2>/dev/full;");
+    let running = validator.start("ulimit -f 1; exec 2>/dev/full;");
     let _transfer = validator.transfer();
     assert_eq!(running.end().0, Some(1));
 }

@@ -1,9 +1,8 @@
-//! The read-only HTTP server. Its thread also waits for the signals that stop the validator.
+//! The read-only HTTP server.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +14,6 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
@@ -34,22 +32,11 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 type Response = hyper::Response<Full<Bytes>>;
 
 /// Serves until the returned value is dropped.
-pub fn serve(
-    listener: std::net::TcpListener,
-    monitor: Arc<Monitor>,
-    signalled: Arc<AtomicBool>,
-) -> io::Result<impl Sized> {
+pub fn serve(listener: std::net::TcpListener, monitor: Arc<Monitor>) -> io::Result<impl Sized> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let context = runtime.enter();
     listener.set_nonblocking(true)?;
     runtime.spawn(accept_all(TcpListener::from_std(listener)?, monitor));
-    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signal, signalled) = (signal(kind)?, signalled.clone());
-        runtime.spawn(async move {
-            signal.recv().await;
-            signalled.store(true, Relaxed);
-        });
-    }
     drop(context);
     let (running, stopped) = oneshot::channel::<()>();
     std::thread::Builder::new().name("monitor".into()).spawn(move || runtime.block_on(stopped).ok())?;

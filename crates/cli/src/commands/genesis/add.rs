@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     genesis.members.push(Member { name: name.clone(), validator_key, operator_key });
     draft.validators.push(args.address.addresses());
     protocols::check_genesis(&draft.genesis)?;
-    std::fs::create_dir_all(&args.net).map_err(|error| Failure::file(&args.net, error))?;
+    switchyard_client::create_folder(&args.net)?;
     draft.save(&args.net)?;
 
     let holding = match accounts.len() {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use switchyard_client::{Placement, create_folder, write_file};
 use switchyard_crypto::{Context, Purpose};
 use switchyard_types::*;
 
@@ -26,9 +27,8 @@ pub fn write(
     operator: &SecretKey,
 ) -> Result<PathBuf, Failure> {
     let (path, signature) = (path(net, member), operator.sign(&context(genesis), &[]));
-    let written =
-        fs::create_dir_all(net.join(FOLDER)).and_then(|()| fs::write(&path, format!("{signature}\n")));
-    written.map_err(|error| Failure::file(&path, error))?;
+    create_folder(&net.join(FOLDER))?;
+    write_file(&path, format!("{signature}\n"), Placement::Replace)?;
     Ok(path)
 }
 

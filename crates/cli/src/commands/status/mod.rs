@@ -10,15 +10,15 @@ use switchyard_engine::{Counters, PeerStatus, Phase};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 
-use self::diagnosis::Diagnosis;
-use crate::failure::Failure;
+use self::diagnosis::{Diagnosis, State};
+use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
 
 /// A frozen validator must not hold up the view of the others.
 const SURVEY_PATIENCE_MAX: Duration = Duration::from_secs(2);
 
-/// Show whether the network is idle, settling or stalled, and why
+/// Show whether the network is idle, settling or stalled, and why. Exits with 0 only if a transfer could settle
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -92,7 +92,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     };
     let status =
         Status::new(&client, corrected(viewer, &views), &answers, checked_evidence(&client, &views).await);
-    Ok(Report::new(text::render(&status), status))
+    let exit = match status.diagnosis.state {
+        State::Idle | State::Settling => Exit::Done,
+        State::Stalled | State::Behind => Exit::NotNow,
+    };
+    Ok(Report::new(text::render(&status), status).exit(exit))
 }
 
 /// The median by height among the best connected voters, which a few odd claims cannot move far.
