@@ -76,7 +76,7 @@ impl Engine {
     }
 
     pub fn epochs(&self) -> &EpochChain {
-        &self.core.epochs
+        &self.core.chain.epochs
     }
 
     /// How many more bytes of batches [`Input::Submit`] would take now.
@@ -86,7 +86,7 @@ impl Engine {
 
     /// The batches that uncertified proposals hold.
     pub fn pinned_bytes(&self) -> usize {
-        self.core.epoch.tree.pinned_bytes()
+        self.core.chain.tree.pinned_bytes()
     }
 
     /// The least time to leave between two batches that are not full.

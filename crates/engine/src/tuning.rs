@@ -14,3 +14,8 @@ pub const PING_INTERVAL: Duration = ms(400);
 // Mempool
 
 // Chain and sync
+
+/// How often the fetcher looks at what is missing. Each look costs a pass over the unready proposals.
+pub const FETCH_POLL: Duration = ms(5);
+/// The same while a few final proposals lack batches, for which clients are waiting.
+pub const FETCH_POLL_HURRIED: Duration = ms(1);

@@ -1,3 +1,189 @@
-//! The proposals beyond the newest certificate.
+//! The certified chain and the proposals beyond it: from a ready proposal to an executed, a sealed and a
+//! committed one, and across the end of an epoch.
 
+mod certificates;
+mod seals;
 pub mod tree;
+
+use std::sync::Arc;
+
+use switchyard_types::*;
+
+use self::certificates::Certificates;
+pub use self::seals::Sealed;
+use self::seals::Seals;
+use self::tree::{Backing, Node, Stage, Tree};
+use crate::mempool::pool::Pool;
+use crate::voting::outbox::Outbox;
+use crate::wire::Position;
+use crate::{Halt, LedgerJob, Output};
+
+pub struct Chain {
+    pub epochs: EpochChain,
+    /// The newest certified header.
+    pub tip: Header,
+    pub tree: Tree,
+    pub last_commit: Time,
+    /// Something may have become ready or committable.
+    pub stirred: bool,
+    certificates: Certificates,
+    seals: Seals,
+    /// What the ledger has executed beyond the anchor, or will have once its jobs are done.
+    executing: Vec<ProposalId>,
+}
+
+impl Chain {
+    pub fn new(now: Time, epochs: EpochChain, tip: Tip) -> Self {
+        let (certificates, seals, executing) = Default::default();
+        let (tip, tree) = (tip.header, Tree::new(tip.anchor));
+        Self { epochs, tip, tree, last_commit: now, stirred: false, certificates, seals, executing }
+    }
+
+    pub fn position(&self) -> Position {
+        let epoch = self.epochs.current().config.number;
+        Position { epoch, sequence: self.tree.anchor.sequence, height: self.tip.height }
+    }
+
+    /// Whether `header` is the last of the current epoch.
+    pub fn ends_epoch(&self, header: &Header) -> bool {
+        header.next_epoch.is_some() && header.epoch == self.position().epoch
+    }
+
+    /// The newest header once `id` is executed, if it has been.
+    pub fn newest_after(&self, id: ProposalId) -> Option<&Header> {
+        match self.tree.get(id) {
+            Some(node) => node.executed.as_ref().map(|(_, newest)| newest),
+            None => (id == self.tree.anchor.id).then_some(&self.tip),
+        }
+    }
+
+    pub fn accept(&mut self, now: Time, proposal: Proposal, pool: &mut Pool) {
+        if proposal.proposer.index() < self.epochs.current().committee().size() {
+            self.tree.insert(now, proposal, pool);
+            self.stirred = true;
+        }
+    }
+
+    /// Has the proposal and its ancestors fetched, unless they are here.
+    pub fn want(&mut self, now: Time, id: ProposalId, sequence: Sequence, backing: Backing) {
+        self.tree.want(now, id, sequence, backing);
+        self.stirred = true;
+    }
+
+    /// The error is a known certificate that contradicts this one.
+    pub fn take_certificate(
+        &mut self,
+        now: Time,
+        certificate: &Verified<Certificate>,
+    ) -> Result<(), Box<Certificate>> {
+        let Statement { slot, subject, .. } = certificate.statement;
+        if let Some(rival) = self.certificates.rival_of(&certificate.statement) {
+            return Err(Box::new(rival.clone()));
+        }
+        if self.tree.is_ahead_in_window(slot.sequence) && self.certificates.add(certificate) {
+            self.want(now, subject, slot.sequence, Backing::Certificate);
+        }
+        Ok(())
+    }
+
+    /// Logs and executes the proposals that have become ready, and returns them, parents first. Also says
+    /// whether any other waits for a signature check.
+    pub fn advance(&mut self, now: Time, pool: &mut Pool, outbox: &mut Outbox) -> (Vec<Proposal>, bool) {
+        let (ready, awaits_check) = self.tree.advance(now, pool, false);
+        for proposal in &ready {
+            let (epoch, batches) = (self.position().epoch, batches_of(proposal, pool));
+            outbox.log(Record::Proposal { epoch, proposal: proposal.clone(), batches });
+            self.steer(proposal.id(), pool, outbox);
+        }
+        (ready, awaits_check)
+    }
+
+    /// The same for proposals from the log, which need no new record and had room when they were written.
+    pub fn advance_restored(&mut self, now: Time, pool: &mut Pool, outbox: &mut Outbox) {
+        for proposal in self.tree.advance(now, pool, true).0 {
+            self.steer(proposal.id(), pool, outbox);
+        }
+    }
+
+    /// Has the ledger execute up to `target`, which is ready, undoing another fork if need be.
+    fn steer(&mut self, target: ProposalId, pool: &Pool, outbox: &mut Outbox) {
+        let Self { tree, executing, .. } = self;
+        let depth = |proposal: &Proposal| (proposal.sequence.0 - tree.anchor.sequence.0 - 1) as usize;
+        let unexecuted = |proposal: &&Proposal| executing.get(depth(proposal)) != Some(&proposal.id());
+        let path: Vec<_> = tree.ancestry(target).map(|node| &node.proposal).take_while(unexecuted).collect();
+        let Some(oldest) = path.last() else { return };
+        executing.truncate(depth(oldest));
+        for proposal in path.into_iter().rev().cloned() {
+            executing.push(proposal.id());
+            outbox
+                .push(Output::Ledger(LedgerJob::Execute { batches: batches_of(&proposal, pool), proposal }));
+        }
+    }
+
+    /// Returns the newest header after the execution, unless nothing was waiting for it.
+    pub fn take_execution(&mut self, execution: Arc<Execution>, outbox: &mut Outbox) -> Option<&Header> {
+        let id = execution.proposal;
+        // Its fork may have lost while it was being executed, and a peer may since have offered it again.
+        let node = self.tree.get(id).filter(|node| node.stage == Stage::Ready && node.executed.is_none())?;
+        let newest = execution.headers.last().or(self.newest_after(node.proposal.parent));
+        let newest = newest.expect("parents are executed first").clone();
+        self.stirred |= node.is_final();
+        outbox.log(Record::Execution(execution.clone()));
+        Some(&self.tree.get_mut(id)?.executed.insert((execution, newest)).1)
+    }
+
+    /// Commits up to the lowest certificate, if its subject has been executed. The batches of the commit
+    /// stay pinned, for the caller to settle.
+    pub fn commit_next(
+        &mut self,
+        now: Time,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Arc<Commit>>, Halt> {
+        let Some(Statement { subject, claim, .. }) = self.certificates.lowest() else { return Ok(None) };
+        let Some(newest) = self.newest_after(subject).cloned() else { return Ok(None) };
+        if claim != self.epochs.current().claim_of(&newest) {
+            let certified = if let Claim::Block { hash, .. } = claim { hash } else { Digest::ZERO };
+            let first = self.tip.height.next().min(newest.height);
+            return Err(Halt::Diverged { first, height: newest.height, computed: newest.hash(), certified });
+        }
+        self.steer(subject, pool, outbox);
+        let (epoch, steps) = (self.position().epoch, self.take_steps(subject, pool));
+        let anchor = steps.last().expect("the subject is beyond the anchor").proposal.anchor();
+        let commit = Arc::new(Commit { epoch, steps, certificate: self.certificates.commit_lowest() });
+        outbox.push(Output::Ledger(LedgerJob::Commit(commit.clone())));
+        outbox.log(Record::Commit(commit.clone()));
+        outbox.write_unsynced();
+        outbox.push(Output::Committed(commit.clone()));
+        (self.tip, self.last_commit) = (newest, now);
+        if let Some(handoff) = commit.handoff() {
+            self.epochs.extend(&handoff).expect("its certificate and its claim were checked");
+            self.tree.discard_all(pool);
+            self.tree = Tree::new(self.epochs.current().origin());
+            (self.certificates, self.seals, self.executing) = Default::default();
+        } else {
+            self.tree.move_anchor(anchor, pool);
+            self.seals.forget_settled(&self.tree);
+        }
+        Ok(Some(commit))
+    }
+
+    /// Takes `subject` and its ancestors out of the tree.
+    fn take_steps(&mut self, subject: ProposalId, pool: &Pool) -> Vec<Step> {
+        let step = |node: &Node| Step {
+            proposal: node.proposal.clone(),
+            batches: batches_of(&node.proposal, pool),
+            execution: node.executed.as_ref().expect("parents are executed first").0.clone(),
+        };
+        let mut steps: Vec<_> = self.tree.ancestry(subject).map(step).collect();
+        steps.reverse();
+        self.executing.drain(..steps.len());
+        steps.iter().for_each(|step| drop(self.tree.take(step.proposal.id())));
+        steps
+    }
+}
+
+fn batches_of(proposal: &Proposal, pool: &Pool) -> Vec<Batch> {
+    let held = |batch: &BatchRef| pool.checked(batch.id).expect("a ready proposal's batches are pinned");
+    proposal.batches.iter().map(held).cloned().collect()
+}

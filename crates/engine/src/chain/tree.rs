@@ -141,6 +141,11 @@ impl Tree {
         std::iter::successors(self.get(id), |node| self.get(node.proposal.parent))
     }
 
+    /// Whether `ancestor` is `id` itself or one of its ancestors beyond the anchor.
+    pub fn descends(&self, id: ProposalId, ancestor: ProposalId) -> bool {
+        self.ancestry(id).any(|node| node.proposal.id() == ancestor)
+    }
+
     pub fn child_of(&self, id: ProposalId) -> Option<&Node> {
         self.unready.iter().map(|(_, id)| &self.nodes[id]).find(|node| node.proposal.parent == id)
     }

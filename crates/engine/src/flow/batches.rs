@@ -19,7 +19,7 @@ const WITHHELD_SLACK: Duration = ms(50);
 
 impl Core {
     pub(super) fn is_behind(&self) -> bool {
-        self.peers.network_height().0.saturating_sub(self.tip.height.0) > BEHIND_BLOCKS
+        self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > BEHIND_BLOCKS
     }
 
     pub fn intake(&self) -> Result<usize, DropReason> {
@@ -27,9 +27,9 @@ impl Core {
             return Err(DropReason::Behind);
         }
         let slow = self.own_batches.oldest().is_some_and(|oldest| self.now - oldest > BUSY_AGE);
-        let is_crowded = self.pool.loose_bytes() + self.epoch.tree.pinned_bytes() > PIPELINE_BYTES_MAX;
+        let is_crowded = self.pool.loose_bytes() + self.chain.tree.pinned_bytes() > PIPELINE_BYTES_MAX;
         let window_room =
-            if is_crowded { self.own_batches.window_room(self.last_commit) } else { usize::MAX };
+            if is_crowded { self.own_batches.window_room(self.chain.last_commit) } else { usize::MAX };
         match self.pool.own_room_bytes().min(window_room) {
             room if room > 0 && !(slow && self.own_batches.bytes > TRICKLE_BYTES) => Ok(room),
             _ => Err(DropReason::Busy),
@@ -46,7 +46,7 @@ impl Core {
         if let Some(held) = self.pool.get_mut(id) {
             held.checked = true;
             self.work_stirred = true;
-            self.chain_stirred |= self.pool.is_pinned(id);
+            self.chain.stirred |= self.pool.is_pinned(id);
         }
     }
 
@@ -69,7 +69,7 @@ impl Core {
         match self.pool.add(self.now, batch, source) {
             Arrival::New => {
                 self.checker.add(id, from);
-                self.chain_stirred |= self.pool.is_pinned(id);
+                self.chain.stirred |= self.pool.is_pinned(id);
                 let claimers = self.watchdog.take_stray(id);
                 if !claimers.is_empty() {
                     claimers.iter().for_each(|claimer| self.take_claim(claimer, id));
@@ -81,7 +81,7 @@ impl Core {
     }
 
     pub(super) fn take_claim(&mut self, from: ValidatorId, id: BatchId) {
-        let quorum = self.epochs.current().quorum();
+        let quorum = self.chain.epochs.current().quorum();
         self.work_stirred |= self.watchdog.take_claim(self.now, from, id, &mut self.pool, quorum);
     }
 
@@ -107,9 +107,9 @@ impl Core {
         }
     }
 
-    pub(super) fn commit_batch(&mut self, batch: &BatchRef) {
+    pub(super) fn commit_batch(&mut self, batch: &BatchRef, after: Height) {
         self.own_batches.commit(self.now, batch.id);
-        if self.pool.commit(batch.id, self.tip.height) {
+        if self.pool.commit(batch.id, after) {
             self.name_withholder(batch.source);
         }
     }
@@ -122,7 +122,7 @@ impl Core {
     pub(super) fn watch_senders(&mut self) {
         let patience = self.batch_patience();
         let stuck =
-            self.epoch.tree.gathering().filter(|node| !node.is_final() && self.now - node.since > patience);
+            self.chain.tree.gathering().filter(|node| !node.is_final() && self.now - node.since > patience);
         let missing =
             stuck.flat_map(|node| &node.proposal.batches).filter(|batch| self.pool.get(batch.id).is_none());
         let sources: ValidatorSet =

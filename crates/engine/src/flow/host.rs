@@ -16,7 +16,7 @@ impl Host for Core {
     fn sign(&mut self, statement: Statement) -> Option<Verified<Vote>> {
         assert_ne!(statement.slot.kind, SEAL, "only the core seals");
         self.outbox.want_checkpoint();
-        self.guard.sign(self.epochs.current(), statement)
+        self.guard.sign(self.chain.epochs.current(), statement)
     }
 
     fn vote(&mut self, statement: Statement) {
@@ -28,7 +28,7 @@ impl Host for Core {
 
     fn seal(&mut self, proposal: ProposalId, round: Round) {
         self.outbox.want_checkpoint();
-        self.epoch.seals_wanted.insert(proposal, round);
+        self.chain.want_seal(proposal, round);
         self.seal_if_executed(proposal);
     }
 
@@ -46,7 +46,7 @@ impl Host for Core {
     }
 
     fn is_due(&self, parent: ProposalId) -> bool {
-        let tree = &self.epoch.tree;
+        let tree = &self.chain.tree;
         let has_depth =
             |(_, sequence): (_, Sequence)| sequence.0 - tree.anchor.sequence.0 < PIPELINE_DEPTH_MAX;
         self.now >= self.schedule.proposal
@@ -58,7 +58,7 @@ impl Host for Core {
     fn propose(&mut self, parent: ProposalId, round: Round, memo: Vec<u8>) -> Option<Proposal> {
         assert!(memo.len() <= MEMO_BYTES_MAX, "a memo of {} bytes is too long", memo.len());
         let (_, parent_sequence) =
-            self.epoch.tree.place(parent).filter(|_| self.epoch.tree.is_ready(parent))?;
+            self.chain.tree.place(parent).filter(|_| self.chain.tree.is_ready(parent))?;
         let proposal = Proposal::new(ProposalContent {
             parent,
             sequence: parent_sequence.next(),
@@ -82,16 +82,15 @@ impl Host for Core {
     }
 
     fn fetch(&mut self, proposal: ProposalId, sequence: Sequence) {
-        self.epoch.tree.want(self.now, proposal, sequence, Backing::Quorum);
-        self.chain_stirred = true;
+        self.chain.want(self.now, proposal, sequence, Backing::Quorum);
     }
 
     fn proposal(&self, proposal: ProposalId) -> Option<&Proposal> {
-        self.epoch.tree.get(proposal).map(|node| &node.proposal)
+        self.chain.tree.get(proposal).map(|node| &node.proposal)
     }
 
     fn is_ready(&self, proposal: ProposalId) -> bool {
-        self.epoch.tree.is_ready(proposal)
+        self.chain.tree.is_ready(proposal)
     }
 
     fn is_timely(&self, proposal: &Proposal) -> bool {

@@ -91,7 +91,7 @@ impl Core {
     }
 
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
-        self.peers.take_heartbeat(self.now, from, heartbeat, self.position());
+        self.peers.take_heartbeat(self.now, from, heartbeat, self.chain.position());
         self.peers.take_mark(from, heartbeat.mark);
         if let Some(ping) = &heartbeat.ping {
             self.peers.distances.take_row(from, &ping.distances);

@@ -19,7 +19,8 @@ pub use restart::high_water_of;
 use switchyard_protocol::{Event, Protocol};
 use switchyard_types::*;
 
-use crate::chain::tree::{Backing, Tree};
+use crate::chain::Chain;
+use crate::chain::tree::Backing;
 use crate::mempool::checker::Checker;
 use crate::mempool::pool::Pool;
 use crate::mempool::watchdog::Watchdog;
@@ -34,24 +35,13 @@ use crate::voting::attendance::Attendance;
 use crate::voting::guard::Guard;
 use crate::voting::outbox::Outbox;
 use crate::voting::tally::Tally;
-use crate::wire::{Message, Position, WireNote};
+use crate::wire::{Message, WireNote};
 use crate::*;
 
 /// What lives and dies with an epoch.
 pub struct EpochState {
-    pub tree: Tree,
     pub tally: Tally,
     attendance: Attendance,
-    /// Certificates beyond the anchor.
-    certificates: BTreeMap<Sequence, Certificate>,
-    /// The newest that have been committed, oldest first.
-    recent_certificates: VecDeque<Certificate>,
-    /// What the ledger has executed beyond the anchor, or will have once its jobs are done.
-    executing: Vec<ProposalId>,
-    /// Seals that wait for an execution.
-    seals_wanted: Map<ProposalId, Round>,
-    /// The newest sealed proposal of each uncertified fork, with its newest block.
-    sealed: Vec<(ProposalId, Height)>,
     /// This validator's uncertified votes, to send again.
     own_votes: VecDeque<Vote>,
     /// The module's last checkpoint, until the module starts.
@@ -60,16 +50,10 @@ pub struct EpochState {
 }
 
 impl EpochState {
-    fn new(anchor: Anchor, committee: Committee) -> Self {
+    fn new(committee: Committee) -> Self {
         Self {
-            tree: Tree::new(anchor),
             tally: Tally::new(committee),
             attendance: Attendance::new(committee),
-            certificates: BTreeMap::new(),
-            recent_certificates: VecDeque::new(),
-            executing: Vec::new(),
-            seals_wanted: Map::default(),
-            sealed: Vec::new(),
             own_votes: VecDeque::new(),
             saved_module: None,
             events: VecDeque::new(),
@@ -93,9 +77,7 @@ pub struct Core {
     pub config: Config,
     pub pace: Pace,
     pub cadence: Cadence,
-    pub epochs: EpochChain,
-    /// The newest certified header.
-    pub tip: Header,
+    pub chain: Chain,
     pub epoch: EpochState,
     pub outbox: Outbox,
     pub peers: Peers,
@@ -117,9 +99,6 @@ pub struct Core {
     schedule: Schedule,
     /// The module's leader, as of its last step.
     pub leader: Option<ValidatorId>,
-    last_commit: Time,
-    /// Something may have become ready or committable.
-    chain_stirred: bool,
     /// The module should hear of work once the pace allows.
     work_stirred: bool,
     counters: Counters,
@@ -132,24 +111,16 @@ impl Core {
     }
 
     pub fn epoch_number(&self) -> EpochNumber {
-        self.epochs.current().config.number
-    }
-
-    fn position(&self) -> Position {
-        Position {
-            epoch: self.epoch_number(),
-            sequence: self.epoch.tree.anchor.sequence,
-            height: self.tip.height,
-        }
+        self.chain.epochs.current().config.number
     }
 
     /// The epoch's protocol, if this build has it.
     fn protocol(&self) -> Option<&Protocol> {
-        self.config.protocols.iter().find(|known| known.name == self.epochs.current().config.protocol)
+        self.config.protocols.iter().find(|known| known.name == self.chain.epochs.current().config.protocol)
     }
 
     pub fn may_sign(&self) -> bool {
-        self.recovery.voting_since().is_some() && self.guard.is_listed_in(self.epochs.current())
+        self.recovery.voting_since().is_some() && self.guard.is_listed_in(self.chain.epochs.current())
     }
 
     pub fn halt(&mut self, halt: Halt) {

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_protocol::{Note, Start};
 
 use super::*;
+use crate::chain::Sealed;
 use crate::voting::guard::HighWater;
 use crate::wire::Report;
 
@@ -17,7 +18,7 @@ struct Saved {
     /// Outlives the epoch, until a rejoin. The rest is of the mark's epoch.
     amnesia: Option<String>,
     high_water: HighWater,
-    sealed: Vec<(ProposalId, Height)>,
+    sealed: Sealed,
     module: Option<WireNote>,
 }
 
@@ -50,8 +51,7 @@ impl Core {
             now,
             pace,
             cadence: Cadence::default(),
-            tip: tip.header,
-            epoch: EpochState { saved_module: saved.module, ..EpochState::new(tip.anchor, committee) },
+            epoch: EpochState { saved_module: saved.module, ..EpochState::new(committee) },
             outbox: Outbox::default(),
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
             guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
@@ -69,21 +69,30 @@ impl Core {
             evidence,
             schedule: Schedule::default(),
             leader: None,
-            last_commit: now,
-            chain_stirred: false,
             work_stirred: false,
             counters: Counters::default(),
             halted: false,
-            epochs,
+            chain: Chain::new(now, epochs, tip),
             config,
         };
         if let Some(reason) = amnesia {
             core.follow(reason);
         }
         core.restore_proposals(uncertified);
-        core.epoch.sealed = saved.sealed;
-        core.forget_settled_seals();
+        core.chain.restore_sealed(saved.sealed);
         core
+    }
+
+    /// Puts back what was on disk at the start. It is checked again, since a disk is no witness.
+    fn restore_proposals(&mut self, uncertified: Vec<(Proposal, Vec<Batch>)>) {
+        for (proposal, batches) in uncertified {
+            self.chain.tree.insert(self.now, proposal, &mut self.pool);
+            self.chain.advance_restored(self.now, &mut self.pool, &mut self.outbox);
+            for batch in Batch::check_all(self.chain.epochs.network(), &batches).into_iter().flatten() {
+                self.add_checked(batch, None);
+            }
+            self.chain.advance_restored(self.now, &mut self.pool, &mut self.outbox);
+        }
     }
 
     fn follow(&mut self, reason: String) {
@@ -99,7 +108,7 @@ impl Core {
             let saved = Saved {
                 amnesia: self.recovery.amnesia().map(String::from),
                 high_water: self.guard.high_water(),
-                sealed: self.epoch.sealed.clone(),
+                sealed: self.chain.sealed().clone(),
                 module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.clone()),
             };
             self.mark = Mark { epoch, serial: self.mark.serial + 1 };
@@ -128,7 +137,7 @@ impl Core {
         let report = Report {
             nonce,
             intact: self.recovery.amnesia().is_none(),
-            position: self.position(),
+            position: self.chain.position(),
             your_mark: self.peers[from].mark,
             version: env!("CARGO_PKG_VERSION").into(),
             protocols: self.protocol_names(),
@@ -169,7 +178,7 @@ impl Core {
     }
 
     pub(super) fn finish_recovery(&mut self) {
-        if self.recovery.is_complete(self.now, self.epochs.current(), self.position())
+        if self.recovery.is_complete(self.now, self.chain.epochs.current(), self.chain.position())
             && self.peers.knows_time()
         {
             self.start_voting();
@@ -177,16 +186,16 @@ impl Core {
     }
 
     fn start_voting(&mut self) {
-        tracing::info!(height = %self.tip.height, epoch = %self.epoch_number(), "voting");
+        tracing::info!(height = %self.chain.tip.height, epoch = %self.epoch_number(), "voting");
         self.recovery.start_voting(self.now);
         self.schedule.heartbeat = self.now;
     }
 
     pub(super) fn ask_to_rejoin(&mut self) {
-        let listed = self.guard.is_listed_in(self.epochs.current());
-        let in_touch = self.peers.voters(self.now) >= self.epochs.current().quorum();
+        let listed = self.guard.is_listed_in(self.chain.epochs.current());
+        let in_touch = self.peers.voters(self.now) >= self.chain.epochs.current().quorum();
         let wanted = self.recovery.amnesia().is_some() && listed && in_touch && !self.is_behind();
-        if wanted && self.now >= self.schedule.rejoin && !self.tip.epoch_ending {
+        if wanted && self.now >= self.schedule.rejoin && !self.chain.tip.epoch_ending {
             self.schedule.rejoin = self.now + REJOIN_REPEAT;
             let random = self.config.nonce.to_le_bytes();
             let id =
@@ -198,7 +207,7 @@ impl Core {
     /// In an epoch that names this start's nonce, this validator cannot have voted before.
     pub(super) fn rejoin_if_named(&mut self) {
         let mine = Rejoin { validator: self.me(), nonce: self.config.nonce };
-        if self.recovery.amnesia().is_some() && self.epochs.current().config.rejoined.contains(&mine) {
+        if self.recovery.amnesia().is_some() && self.chain.epochs.current().config.rejoined.contains(&mine) {
             self.start_voting();
             self.outbox.want_checkpoint();
         }
@@ -209,7 +218,7 @@ impl Core {
         if !self.may_sign() {
             return None;
         }
-        let epoch = self.epochs.current();
+        let epoch = self.chain.epochs.current();
         let Some(protocol) = self.protocol().copied() else {
             self.halt(Halt::UnknownProtocol {
                 epoch: epoch.config.number,
@@ -227,7 +236,7 @@ impl Core {
             first_leader: epoch.config.first_leader,
             succession: epoch.succession(),
             origin: epoch.id,
-            anchor: self.epoch.tree.anchor.clone(),
+            anchor: self.chain.tree.anchor.clone(),
             saved: self.epoch.saved_module.take().map(check),
             seed: (self.config.nonce >> 64) as u64 ^ epoch.config.number.0,
         });
@@ -237,7 +246,7 @@ impl Core {
     }
 
     pub(super) fn phase(&self) -> Phase {
-        match self.recovery.phase(self.now, self.epochs.current(), self.position()) {
+        match self.recovery.phase(self.now, self.chain.epochs.current(), self.chain.position()) {
             Phase::Voting if !self.may_sign() => {
                 Phase::Following { reason: "this epoch does not list its key".into() }
             }

@@ -28,10 +28,10 @@ impl Core {
 
     /// The error is what to ask of the disk instead.
     fn answer_from_memory(&self, ask: Ask) -> Result<Vec<Message>, Request> {
-        let position = self.position();
+        let position = self.chain.position();
         match ask {
             Ask::Proposal { proposal, after } => {
-                let ancestry = self.epoch.tree.ancestry(proposal).map(|node| node.proposal.clone());
+                let ancestry = self.chain.tree.ancestry(proposal).map(|node| node.proposal.clone());
                 let mut chain: Vec<_> = ancestry.take_while(|proposal| proposal.sequence > after).collect();
                 chain.reverse();
                 let proposals = Some(take_newest(&mut chain)).filter(|proposals| !proposals.is_empty());
@@ -68,7 +68,7 @@ impl Core {
     /// Only a validator that remembers all its seals may say how far they go.
     pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u128) {
         if self.may_sign() {
-            self.outbox.send_to(from, &Message::Sealed { nonce, height: self.sealed_height() });
+            self.outbox.send_to(from, &Message::Sealed { nonce, height: self.chain.sealed_height() });
         }
     }
 
@@ -85,11 +85,13 @@ impl Core {
         if let Some(nonce) = self.reads.start_probe(self.now) {
             self.outbox.send(Recipient::Others, &Message::Probe { nonce });
             if self.may_sign() {
-                self.reads.take_claim(self.me(), nonce, self.sealed_height());
+                self.reads.take_claim(self.me(), nonce, self.chain.sealed_height());
             }
         }
-        if let Some(token) = self.reads.take_fresh(self.tip.height, self.epochs.current().quorum()) {
-            self.outbox.push(Output::ReadSettled { token, height: Some(self.tip.height) });
+        if let Some(token) =
+            self.reads.take_fresh(self.chain.tip.height, self.chain.epochs.current().quorum())
+        {
+            self.outbox.push(Output::ReadSettled { token, height: Some(self.chain.tip.height) });
         }
         while let Some(token) = self.reads.take_overdue(self.now) {
             self.outbox.push(Output::ReadSettled { token, height: None });

@@ -4,7 +4,7 @@ use super::*;
 
 impl Core {
     pub fn status(&self, now: Time, round: Round) -> EngineStatus {
-        let (epoch, tree) = (self.epochs.current(), &self.epoch.tree);
+        let (epoch, tree) = (self.chain.epochs.current(), &self.chain.tree);
         let queued = self.peers.committee().validators().flat_map(|source| self.pool.queue(source).next());
         let claimed = queued.filter(|held| held.claimed_since.is_some()).map(|held| held.arrived);
         let work = tree.ready().map(|node| node.since).chain(claimed).chain(self.own_batches.oldest()).min();
@@ -20,21 +20,21 @@ impl Core {
             self.peers.committee().validators().map(|v| self.peers.status(now, v)).collect();
         let own = &mut peers[self.me().index()];
         (own.height, own.version, own.protocols) =
-            (self.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
+            (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
         EngineStatus {
             phase: self.phase(),
-            height: self.tip.height,
+            height: self.chain.tip.height,
             epoch: epoch.config.number,
             protocol: epoch.config.protocol.clone(),
             model: epoch.config.model,
             leader: self.leader,
             round,
-            pending_switch: self.tip.pending_switch.clone(),
-            motions: self.tip.motions,
+            pending_switch: self.chain.tip.pending_switch.clone(),
+            motions: self.chain.tip.motions,
             quorum: epoch.quorum(),
             voters: self.peers.voters(now),
-            network_height: self.peers.network_height().max(self.tip.height),
-            waiting_us: work.map_or(0, |since| (now - since.max(self.last_commit)).as_micros() as u64),
+            network_height: self.peers.network_height().max(self.chain.tip.height),
+            waiting_us: work.map_or(0, |since| (now - since.max(self.chain.last_commit)).as_micros() as u64),
             network_time: self.peers.network_time(now),
             buffered_bytes: buffers.into_iter().map(|(owner, bytes)| (owner.into(), bytes)).collect(),
             peers,

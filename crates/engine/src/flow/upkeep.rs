@@ -23,7 +23,7 @@ impl Core {
         if now >= self.schedule.tick {
             self.schedule.tick = now + TICK;
             self.work_stirred = true;
-            let (certified, quorum) = (self.epoch.tree.anchor.sequence, self.epochs.current().quorum());
+            let (certified, quorum) = (self.chain.tree.anchor.sequence, self.chain.epochs.current().quorum());
             self.epoch.attendance.review(now, certified, quorum, self.peers.round_trip());
             self.watch_senders();
             self.watch_leader();
@@ -35,8 +35,8 @@ impl Core {
         }
         if now >= self.schedule.sweep {
             self.schedule.sweep = now + SWEEP;
-            self.epoch.tree.expire(now, &mut self.pool);
-            self.chain_stirred = true;
+            self.chain.tree.expire(now, &mut self.pool);
+            self.chain.stirred = true;
             self.resend_own_batches();
             self.pool.expire(now);
             self.greet();
@@ -63,10 +63,10 @@ impl Core {
         self.serve();
         self.settle_reads();
         if self.fetcher.due.is_some_and(|due| due <= self.now) {
-            let (now, epoch, position) = (self.now, self.epoch_number(), self.position());
+            let (now, epoch, position) = (self.now, self.epoch_number(), self.chain.position());
             let yields = self.catch_up.yields_to_download(now, self.is_behind());
             let Self { pool, peers, outbox, .. } = self;
-            let mut context = Fetching { now, epoch, tree: &self.epoch.tree, pool, peers, outbox };
+            let mut context = Fetching { now, epoch, tree: &self.chain.tree, pool, peers, outbox };
             if yields {
                 self.fetcher.due = None;
             } else {
@@ -105,7 +105,7 @@ impl Core {
             if watching { self.watchdog.overdue(now, &self.pool, &self.deadlines()) } else { Vec::new() };
         overdue.iter().for_each(|&id| self.take_claim(self.me(), id));
         let heartbeat = Heartbeat {
-            position: self.position(),
+            position: self.chain.position(),
             voting,
             mark: self.outbox.mark,
             wall_clock: self.peers.own_clock(now),

@@ -46,7 +46,7 @@ impl Core {
         let Vote { signer, statement: Statement { slot, .. }, .. } = vote;
         self.epoch.attendance.record(signer, slot.sequence);
         if !self.is_open(slot) || !self.is_tallied(&vote.statement) {
-            self.counters.frames_dropped += u64::from(slot.sequence > self.epoch.tree.anchor.sequence);
+            self.counters.frames_dropped += u64::from(slot.sequence > self.chain.tree.anchor.sequence);
             return;
         }
         let earlier = self.epoch.tally.vote_of(signer, slot);
@@ -58,12 +58,12 @@ impl Core {
             return;
         }
         if let Some(earlier) = earlier {
-            if self.epochs.current().check_votes(vec![earlier]).is_ok() {
+            if self.chain.epochs.current().check_votes(vec![earlier]).is_ok() {
                 return self.keep_evidence(earlier, vote);
             }
             self.epoch.tally.remove(signer, slot);
         }
-        match self.epoch.tally.count(self.epochs.current(), vote) {
+        match self.epoch.tally.count(self.chain.epochs.current(), vote) {
             Counted::Nothing => {}
             Counted::Quorum(quorum) => self.on_quorum(quorum),
             Counted::Split if slot.kind == SEAL => {}
@@ -80,7 +80,7 @@ impl Core {
     }
 
     fn is_open(&self, slot: Slot) -> bool {
-        let tree = &self.epoch.tree;
+        let tree = &self.chain.tree;
         slot.sequence == tree.anchor.sequence || tree.is_ahead_in_window(slot.sequence)
     }
 
@@ -110,7 +110,7 @@ impl Core {
         {
             return;
         }
-        match check_quorum(self.epochs.current(), &mut self.epoch.tally, quorum) {
+        match check_quorum(self.chain.epochs.current(), &mut self.epoch.tally, quorum) {
             Ok(quorum) => {
                 self.counters.quorums_relayed += 1;
                 self.epoch.tally.decide(slot);
@@ -132,7 +132,7 @@ impl Core {
         if !self.peers.afford_checks(self.now, vote.signer, 2) {
             return false;
         }
-        let checked = self.epochs.current().check_votes(vec![vote]);
+        let checked = self.chain.epochs.current().check_votes(vec![vote]);
         checked.inspect_err(|error| self.peers.convict(self.now, vote.signer, error)).is_ok()
     }
 
@@ -160,7 +160,7 @@ impl Core {
             && self.peers.is_peer(signer)
             && !self.peers.is_exposed(self.now, signer);
         if is_news && self.peers.afford_checks(self.now, from, 2) {
-            match self.epochs.current().check_equivocation(evidence) {
+            match self.chain.epochs.current().check_equivocation(evidence) {
                 Ok(()) => {
                     // Whoever found it has told everybody.
                     self.peers.expose(self.now, signer);
@@ -211,7 +211,7 @@ impl Core {
         }
         let fresh: Vec<_> =
             note.quorums.iter().map(|quorum| self.epoch.tally.known(&quorum.statement).is_none()).collect();
-        match check_note(self.epochs.current(), &mut self.epoch.tally, note) {
+        match check_note(self.chain.epochs.current(), &mut self.epoch.tally, note) {
             Ok(note) => {
                 note.quorums
                     .iter()
@@ -226,7 +226,7 @@ impl Core {
 
     /// Signs `statement`, and holds the vote until that is on disk.
     pub(super) fn cast(&mut self, statement: Statement) -> bool {
-        let Some(vote) = self.guard.sign(self.epochs.current(), statement) else { return false };
+        let Some(vote) = self.guard.sign(self.chain.epochs.current(), statement) else { return false };
         self.outbox.want_checkpoint();
         self.outbox.hold(Held::Vote(vote.into_inner()));
         true
@@ -238,7 +238,7 @@ impl Core {
                 write.held.into_iter().for_each(|held| self.release(held));
             }
         }
-        self.chain_stirred = true;
+        self.chain.stirred = true;
     }
 
     /// Releases what turns out to wait for no write. True if there was any.
@@ -256,7 +256,7 @@ impl Core {
                 if self.epoch.own_votes.is_empty() {
                     self.postpone_vote_repeat();
                 }
-                let is_open = self.epoch.tree.get(vote.statement.subject).is_some();
+                let is_open = self.chain.tree.get(vote.statement.subject).is_some();
                 if is_open && !self.epoch.own_votes.contains(&vote) {
                     self.epoch.own_votes.push_back(vote);
                 }
@@ -282,7 +282,7 @@ impl Core {
     }
 
     pub(super) fn postpone_vote_repeat(&mut self) {
-        let stalled = (self.now - self.last_commit).min(ms(8000));
+        let stalled = (self.now - self.chain.last_commit).min(ms(8000));
         let backoff = if self.epoch.own_votes.len() > 1 { stalled / 4 } else { ms(0) };
         self.schedule.vote_repeat = self.now + ms(200) + self.peers.round_trip() * 2 + backoff;
     }

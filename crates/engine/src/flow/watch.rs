@@ -19,15 +19,17 @@ const STARVED_FACTOR: u32 = 3;
 impl Core {
     /// The proposals that have waited for `patience` for a batch, while nothing came and nothing committed.
     fn starved(&self, patience: Duration) -> Set<ProposalId> {
-        if self.now - self.last_commit <= patience {
+        if self.now - self.chain.last_commit <= patience {
             return Set::default();
         }
-        self.epoch.tree.starved(&self.pool, self.last_commit + (self.now - self.last_commit - patience))
+        self.chain
+            .tree
+            .starved(&self.pool, self.chain.last_commit + (self.now - self.chain.last_commit - patience))
     }
 
     /// Starved proposals take room, but are no work.
     pub(super) fn is_loaded(&self, starved: &Set<ProposalId>) -> bool {
-        let tree = &self.epoch.tree;
+        let tree = &self.chain.tree;
         tree.pinned_bytes() - tree.pinned_bytes_of(starved) > PIPELINE_BYTES_MAX / 4
             || self.checker.backlog_bytes() > LOADED_BACKLOG_BYTES
             || self.outbox.disk_wait(self.now) > LOADED_DISK_WAIT
@@ -35,7 +37,7 @@ impl Core {
 
     pub(super) fn deadlines(&self) -> Deadlines {
         let starved = self.starved(self.batch_patience());
-        Deadlines::new(&self.peers, &self.epoch.tree, &starved, self.is_loaded(&starved))
+        Deadlines::new(&self.peers, &self.chain.tree, &starved, self.is_loaded(&starved))
     }
 
     pub fn observe_leader(&mut self, leader: Option<ValidatorId>) {
@@ -63,18 +65,18 @@ impl Core {
 
     /// Whether the epoch is due to end, and its last block has yet to be proposed.
     fn awaits_empty_block(&self) -> bool {
-        let mut executed = self.epoch.tree.ready().filter_map(|node| node.executed.as_ref());
-        self.tip.wants_successor()
+        let mut executed = self.chain.tree.ready().filter_map(|node| node.executed.as_ref());
+        self.chain.tip.wants_successor()
             && !self.is_behind()
-            && !executed.any(|(_, newest)| self.ends_epoch(newest))
+            && !executed.any(|(_, newest)| self.chain.ends_epoch(newest))
     }
 
     /// Whether the leader is in touch and has nothing under way, while batches that it must hold are late.
     fn is_stalling(&self, leader: ValidatorId) -> bool {
-        let (now, tree, heard) = (self.now, &self.epoch.tree, self.peers[leader].heard.unwrap_or_default());
+        let (now, tree, heard) = (self.now, &self.chain.tree, self.peers[leader].heard.unwrap_or_default());
         let round_trip = self.peers.round_trip();
         // The leader may begin an epoch later than this validator does.
-        let idle_since = self.last_commit + round_trip * u32::from(tree.anchor.sequence == Sequence(0));
+        let idle_since = self.chain.last_commit + round_trip * u32::from(tree.anchor.sequence == Sequence(0));
         if !self.watchdog.is_proposal_due(now, idle_since, heard, round_trip) || self.is_behind() {
             return false;
         }
@@ -92,7 +94,7 @@ impl Core {
 
     /// Whether a settled leader has proposed a batch of its own that it has not sent. A new one has a backlog.
     fn owes_own_batch(&self, leader: ValidatorId) -> bool {
-        let tree = &self.epoch.tree;
+        let tree = &self.chain.tree;
         let unready = tree.gathering().filter(|node| node.proposal.round == tree.anchor.round);
         let mut batches = unready.flat_map(|node| &node.proposal.batches);
         batches.any(|batch| batch.source == leader && self.pool.get(batch.id).is_none())
@@ -108,7 +110,7 @@ impl Core {
             return self.fetch_strays();
         }
         let now = self.now;
-        let calm = !loaded && self.peers.voters(now) >= self.epochs.current().quorum();
+        let calm = !loaded && self.peers.voters(now) >= self.chain.epochs.current().quorum();
         let is_remote = self.peers.is_remote(leader) && !self.watchdog.is_betrayed(now);
         let misplaced = self.watchdog.remote.runs_out(now, calm && is_remote);
         let can_tell = calm && !self.is_behind() && !self.peers.is_congested();
@@ -116,7 +118,7 @@ impl Core {
         let dawdling = self.watchdog.dawdling.runs_out(now, late);
         let deadlines = || {
             let starved = self.starved(self.batch_patience() * STARVED_FACTOR);
-            Deadlines::new(&self.peers, &self.epoch.tree, &starved, loaded)
+            Deadlines::new(&self.peers, &self.chain.tree, &starved, loaded)
         };
         let neglectful = !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, deadlines);
         let stalling = calm && self.is_stalling(leader);
@@ -130,7 +132,7 @@ impl Core {
         }
         let idling = calm
             && self.awaits_empty_block()
-            && self.watchdog.is_idling(now, self.last_commit, &self.deadlines());
+            && self.watchdog.is_idling(now, self.chain.last_commit, &self.deadlines());
         if absent || convicted || neglectful || stalling || dawdling || misplaced || idling {
             tracing::debug!(%leader, absent, convicted, neglectful, stalling, dawdling, misplaced, idling, "suspecting the leader");
             self.epoch.events.push_back(Event::Suspect(leader));

@@ -1,0 +1,69 @@
+//! What this validator has sealed beyond the anchor, and what it may seal next.
+
+use switchyard_types::*;
+
+use super::Chain;
+use super::tree::Tree;
+use crate::Map;
+
+/// The newest sealed proposal of each uncertified fork, with its newest block. A checkpoint holds it.
+pub type Sealed = Vec<(ProposalId, Height)>;
+
+#[derive(Default)]
+pub struct Seals {
+    /// Those that wait for an execution.
+    wanted: Map<ProposalId, Round>,
+    sealed: Sealed,
+}
+
+impl Seals {
+    pub fn forget_settled(&mut self, tree: &Tree) {
+        self.sealed.retain(|(id, _)| tree.get(*id).is_some());
+        self.wanted.retain(|id, _| tree.get(*id).is_some() || tree.wants.contains_key(id));
+    }
+}
+
+impl Chain {
+    pub fn want_seal(&mut self, subject: ProposalId, round: Round) {
+        self.seals.wanted.insert(subject, round);
+    }
+
+    /// The seal of `subject`, if one is wanted and it has been executed.
+    ///
+    /// In a crash epoch a validator never seals a rival of what it has sealed. No honest leader asks for
+    /// that, but members may turn liar once the network has left the epoch, and mislead those still in it.
+    /// So many seal the epoch's last block that the rest and the liars are no majority.
+    pub fn take_due_seal(&mut self, subject: ProposalId) -> Option<Statement> {
+        let (epoch, node) = (self.epochs.current(), self.tree.get(subject)?);
+        let (_, newest) = node.executed.as_ref()?;
+        let slot =
+            Slot { kind: SEAL, round: self.seals.wanted.remove(&subject)?, sequence: node.proposal.sequence };
+        let is_rival = |&(sealed, _): &(ProposalId, Height)| {
+            !self.tree.descends(subject, sealed) && !self.tree.descends(sealed, subject)
+        };
+        let is_barred = epoch.config.model == FaultModel::Crash && self.seals.sealed.iter().any(is_rival);
+        (!is_barred).then(|| Statement { slot, subject, claim: epoch.claim_of(newest) })
+    }
+
+    /// Takes in that `subject`, which is executed, has been sealed.
+    pub fn note_sealed(&mut self, subject: ProposalId) {
+        let height = self.newest_after(subject).expect("a seal follows an execution").height;
+        self.seals.sealed.retain(|(earlier, _)| !self.tree.descends(subject, *earlier));
+        self.seals.sealed.push((subject, height));
+    }
+
+    pub fn sealed(&self) -> &Sealed {
+        &self.seals.sealed
+    }
+
+    /// Puts back what a checkpoint held, once the log's proposals are in the tree.
+    pub fn restore_sealed(&mut self, sealed: Sealed) {
+        self.seals.sealed = sealed;
+        self.seals.forget_settled(&self.tree);
+    }
+
+    /// The highest block that this validator has sealed and that may be, or may become, certified.
+    pub fn sealed_height(&self) -> Height {
+        self.seals.sealed.iter().map(|(_, height)| *height).fold(self.tip.height, Height::max)
+    }
+}
