@@ -1,14 +1,13 @@
 //! How a command ends when it cannot do its job.
 
 use std::fmt::Display;
-use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use crate::report::print_line;
+use crate::output::print_line;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -19,7 +18,7 @@ pub enum Exit {
     Input = 2,
     /// Not now, and nothing was sent.
     NotNow = 3,
-    /// Sent, but the outcome is unknown.
+    /// The outcome is unknown: no answer came, or it could not be written.
     Unknown = 4,
 }
 
@@ -64,9 +63,18 @@ impl Failure {
         Self::new(Exit::Unknown, code, message)
     }
 
-    /// A file that the user named cannot be read, understood or written.
+    /// A file that the user named cannot be read, understood or created.
     pub fn file(path: &Path, cause: impl Display) -> Self {
         Self::input("bad_file", format!("{}: {cause}", path.display()))
+    }
+
+    /// The command may have moved money, so the status must not read as a refusal or as "nothing was sent".
+    pub fn output_lost(place: impl Display, cause: impl Display) -> Self {
+        let message = format!(
+            "{place} could not be written: {cause}. Whatever was sent stands: to get the output, run the \
+             command again, under the same name if it has one"
+        );
+        Self::unknown("output_lost", message)
     }
 
     /// Adds a field to the JSON form.
@@ -77,11 +85,8 @@ impl Failure {
     }
 
     pub fn print(&self, json: bool) -> ExitCode {
-        if json {
-            print_line(serde_json::json!(self));
-        } else {
-            // `eprintln!` would panic if the log is on the disk whose filling is being reported.
-            writeln!(std::io::stderr(), "error: {}", self.message).ok();
+        if !json || print_line(serde_json::json!(self)).is_err() {
+            note!("error: {}", self.message);
         }
         self.exit.into()
     }

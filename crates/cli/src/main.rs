@@ -1,5 +1,10 @@
 //! The `switchyard` command.
 
+#![deny(clippy::print_stdout, clippy::print_stderr, reason = "they panic on a failed write: see `output`")]
+
+#[macro_use]
+mod output;
+
 mod commands;
 mod connect;
 mod failure;
@@ -31,15 +36,21 @@ struct Cli {
 }
 
 const EXIT_STATUSES: &str = "Exit status: 0 done; 1 refused or wrong; 2 bad usage or input; \
-    3 not now, and nothing was sent; 4 sent, but the outcome is unknown.";
+    3 not now, and nothing was sent; 4 the outcome is unknown, or the output could not be written.";
 
 fn main() -> ExitCode {
+    output::survive_file_size_limit();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
             return Failure::input("usage", error.render().to_string().trim_end()).print(true);
         }
-        Err(error) => error.exit(),
+        Err(error) if error.use_stderr() => error.exit(),
+        Err(help) => {
+            return help
+                .print()
+                .map_or_else(|error| output::lost(error).print(false), |()| ExitCode::SUCCESS);
+        }
     };
     match cli.command.run(cli.json) {
         Ok(report) => report.print(cli.json),

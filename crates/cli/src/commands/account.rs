@@ -15,7 +15,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Order {
-    /// Open an empty account, and print its number
+    /// Open an empty account, and print its number. A key opens one account, and one more for each --name
     Open {
         /// The key that will sign its payments
         #[arg(long, value_name = "HEX", value_parser = values::public_key)]
@@ -79,7 +79,8 @@ impl OrderOptions {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let frozen = matches!(args.order, Order::Freeze(_));
     match args.order {
-        Order::Open { public_key, options } => {
+        Order::Open { public_key, mut options } => {
+            options.name.get_or_insert_with(|| format!("open-{:.48}", public_key.to_string()));
             options.give(MemberOrder::OpenAccount { key: public_key }, None).await
         }
         Order::Freeze(Target { account, options }) | Order::Unfreeze(Target { account, options }) => {

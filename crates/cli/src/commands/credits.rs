@@ -1,5 +1,4 @@
 use std::collections::HashMap;
-use std::io::Write;
 
 use serde_json::{Value, json};
 use switchyard_client::{Client, Error, Holder, Movement, Proofs};
@@ -7,8 +6,10 @@ use switchyard_types::*;
 
 use crate::failure::Failure;
 use crate::options::NetOptions;
+use crate::output::{print_with, reader_gone};
 use crate::report::Report;
 use crate::user::holder::HolderOptions;
+use crate::user::spool::Spool;
 use crate::user::table::{Table, Untrusted};
 use crate::user::values::show_time;
 
@@ -30,35 +31,54 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
+    tokio::select! {
+        biased;
+        followed = follow(args, json) => followed.map(|()| Report::printed()),
+        failure = reader_gone() => Err(failure),
+    }
+}
+
+async fn follow(args: Args, json: bool) -> Result<(), Failure> {
     let client = args.net.connect()?;
     let holder = args.holder.holder(&client.network().genesis)?;
     let mut payees = Payees { client: &client, holder, members: HashMap::new() };
     let mut follower = client.follow(args.from_height);
-    let mut gathered = Vec::new();
-    let mut reader_remains = json || print(&Table::new(&COLUMNS).into_text());
-    while reader_remains && args.until_height.is_none_or(|last| follower.next_height() <= last) {
-        let next_height = follower.next_height();
-        let resumable = |error| Failure::from(error).with("next_height", next_height);
-        let Block { header, entries } = follower.next().await.map_err(resumable)?.block;
+    let (mut gathered, mut separators) = (Spool::new(), std::iter::once("").chain(std::iter::repeat(",")));
+    if !json {
+        print(&Table::new(&COLUMNS).into_text())?;
+    }
+    while args.until_height.is_none_or(|last| follower.next_height() <= last) {
+        // Nothing that was gathered is printed beside an error.
+        let next_height =
+            if json && args.until_height.is_some() { args.from_height } else { follower.next_height() };
+        let resumable = |failure: Failure| failure.with("next_height", next_height);
+        let Block { header, entries } = follower.next().await.map_err(|error| resumable(error.into()))?.block;
         let movements = entries.iter().flat_map(|entry| Movement::all_in(entry, &header));
         let credits =
             payees.keep_credits(movements.filter(|movement| movement.outcome.is_success()).collect());
-        let credits = credits.await.map_err(resumable)?;
+        let credits = credits.await.map_err(|error| resumable(error.into()))?;
+        let objects = credits.iter().map(as_json);
         match (json, args.until_height) {
-            (false, _) => reader_remains = print(&as_csv(&credits)),
-            (true, None) => {
-                reader_remains =
-                    print(&credits.iter().map(|credit| format!("{}\n", as_json(credit))).collect::<String>())
+            (false, _) => print(&as_csv(&credits))?,
+            (true, None) => print(&objects.map(|credit| format!("{credit}\n")).collect::<String>())?,
+            (true, Some(_)) => {
+                let items = objects.zip(&mut separators).map(|(credit, comma)| format!("{comma}{credit}"));
+                gathered.push(&items.collect::<String>())?;
             }
-            (true, Some(_)) => gathered.extend(credits.iter().map(as_json)),
         }
     }
-    Ok(Report::new("", json!({"credits": gathered, "next_height": follower.next_height()})))
+    if !json {
+        return Ok(());
+    }
+    print_with(|out| {
+        write!(out, r#"{{"credits":["#)?;
+        gathered.copy_to(out)?;
+        writeln!(out, r#"],"next_height":{}}}"#, follower.next_height())
+    })
 }
 
-/// Whether anyone still reads the output.
-fn print(lines: &str) -> bool {
-    std::io::stdout().write_all(lines.as_bytes()).is_ok()
+fn print(lines: &str) -> Result<(), Failure> {
+    print_with(|out| out.write_all(lines.as_bytes()))
 }
 
 fn as_csv(credits: &[Movement]) -> String {

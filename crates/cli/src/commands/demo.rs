@@ -75,7 +75,7 @@ fn size() -> (usize, f64) {
 
 fn say(line: impl std::fmt::Display) {
     let (bold, plain) = if std::io::stderr().is_terminal() { ("\x1b[1m", "\x1b[0m") } else { ("", "") };
-    eprintln!("{bold}{line}{plain}");
+    note!("{bold}{line}{plain}");
 }
 
 impl Demo {
@@ -198,7 +198,7 @@ async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant) {
         let Progress { tally, cited } = &*progress.lock();
         // The run takes its results away when the last receipt is in.
         if let Some(rate) = tally.settled.checked_sub(before) {
-            eprintln!("  {second:>2} s {:>8} settled {rate:>7}/s   height {}", tally.settled, cited.newest());
+            note!("  {second:>2} s {:>8} settled {rate:>7}/s   height {}", tally.settled, cited.newest());
             before = tally.settled;
         }
     }

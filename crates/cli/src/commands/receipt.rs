@@ -6,7 +6,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::document::Destination;
+use crate::user::destination::Destination;
 use crate::user::receipts::Summary;
 use crate::user::values;
 
@@ -44,5 +44,5 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let lookup = args.id.map(Lookup::Id).or(by_name).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     let confirmation = client.receipt(scope, &lookup).await?;
-    Ok(Summary::of(&confirmation).saved(&client, &confirmation, destination).report())
+    Ok(Summary::of(&confirmation).saved(&client, &confirmation, destination))
 }

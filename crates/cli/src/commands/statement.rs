@@ -7,7 +7,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::document::Destination;
+use crate::user::destination::Destination;
 use crate::user::holder::{HolderOptions, account_count, accounts_of};
 use crate::user::table::{Table, Untrusted};
 use crate::user::values::{self, show_time};
@@ -71,7 +71,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 
     let complete = newest.time >= args.until;
     if !complete {
-        eprintln!("note: no block has reached --until yet, so this covers the chain as far as height {last}");
+        note!("note: no block has reached --until yet, so this covers the chain as far as height {last}");
     }
     let mut json = json!({
         "opening_balance": opening.total(), "opening_height": first,

@@ -12,7 +12,7 @@ use switchyard_types::*;
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::document::Destination;
+use crate::user::destination::Destination;
 use crate::user::job::{Job, Keys, Results, Verdict};
 use crate::user::payment_file::{self, Payments};
 use crate::user::signing::test_keys;
@@ -55,7 +55,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         .await?;
     check_name(&job, &label, validator).await?;
 
-    eprintln!("paying {} lines under the name {label}", lines.len());
+    note!("paying {} lines under the name {label}", lines.len());
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} lines").expect("a valid template");
     let progress = ProgressBar::new(lines.len() as u64).with_style(style);
@@ -191,14 +191,15 @@ fn report(
             exit
         }
     };
-    eprintln!("{message}");
+    note!("{message}");
     let lines: Vec<_> = lines.iter().zip(verdicts).map(|(line, verdict)| Line::new(*line, verdict)).collect();
     let table = table(transfers, &lines);
-    if destination.is_some_and(|destination| destination.write_or_warn(&table)) {
+    let saved = destination.map(|destination| destination.write(&table));
+    if matches!(saved, Some(Ok(()))) {
         return Report::new("", json).exit(exit);
     }
     json["lines"] = json!(lines);
-    Report::new(table, json).exit(exit)
+    Report::new(table, json).exit(exit).unless(saved.unwrap_or(Ok(())))
 }
 
 fn table(transfers: &[Transfer], lines: &[Line]) -> String {

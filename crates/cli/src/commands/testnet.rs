@@ -65,11 +65,11 @@ pub struct Args {
 
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     let network = if args.dir.join(Network::GENESIS_FILE).exists() {
-        eprintln!("using the network that {} holds", args.dir.display());
+        note!("using the network that {} holds", args.dir.display());
         Network::load(&args.dir)?
     } else {
         let spec = args.spec()?;
-        eprintln!("writing a test network to {}", args.dir.display());
+        note!("writing a test network to {}", args.dir.display());
         spec.write(&args.dir)?
     };
     let (genesis, folder) = (&network.genesis, args.dir.display());
@@ -117,10 +117,10 @@ async fn supervise(
     processes.start_all()?;
     processes.wait_ready(&client, READY_PATIENCE).await?;
     drop(client);
-    ready.print(json);
+    ready.write(json)?;
     loop {
         tokio::time::sleep(WATCH_INTERVAL).await;
-        processes.reap().iter().for_each(|exited| eprintln!("{exited}"));
+        processes.reap().iter().for_each(|exited| note!("{exited}"));
     }
 }
 

@@ -6,7 +6,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::document::Destination;
+use crate::user::destination::Destination;
 use crate::user::signing::{send, test_keys};
 use crate::user::values;
 
@@ -52,5 +52,5 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let reference = args.reference.unwrap_or_default();
     let transfer = Transfer { from: args.from, to: args.to, amount: args.amount, reference };
     let (confirmation, summary) = send(&client, &key, args.name, Action::Transfers(vec![transfer])).await?;
-    Ok(summary.saved(&client, &confirmation, destination).report())
+    Ok(summary.saved(&client, &confirmation, destination))
 }

@@ -10,7 +10,7 @@ use crate::report::Report;
 use crate::user::document::Document;
 use crate::user::receipts::{ReceiptFile, Summary};
 
-/// Check a receipt offline, and say what it proves
+/// Check a receipt offline, and say what it proves. The exit status is 0 only if all in it settled
 #[derive(clap::Args)]
 pub struct Args {
     /// The network's genesis.json, from a source that you trust
@@ -29,15 +29,16 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     })?;
     let Receipt { handoffs, finality, inclusion } = &receipt;
     let header = finality.header(inclusion.height).expect("the inclusion has been checked");
-    let Summary { text, mut json, .. } =
-        Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
+    let mut summary = Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
     let crash_epochs = crash_epochs(&genesis, handoffs, header.epoch);
+    summary.text = format!("valid\n{}{}", summary.text, backing(&genesis, &epoch, crash_epochs));
+    let json = &mut summary.json;
     json["valid"] = json!(true);
     json["protocol"] = json!(epoch.config.protocol);
     json["model"] = json!(epoch.config.model);
     json["crash_epochs"] = json!(crash_epochs);
     json["network"] = json!(genesis.id());
-    Ok(Report::new(format!("valid\n{text}{}", backing(&genesis, &epoch, crash_epochs)), json))
+    Ok(summary.report())
 }
 
 fn check(file: &ReceiptFile, genesis: &Genesis) -> Result<(Receipt, Epoch), Box<dyn std::error::Error>> {

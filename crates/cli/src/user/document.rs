@@ -1,15 +1,12 @@
 //! The JSON files that users pass to each other. Each says what it is and which version.
 
-use std::fs::Permissions;
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
 use crate::failure::Failure;
+use crate::user::destination::Destination;
 
 pub trait Document: Serialize + DeserializeOwned {
     const FORMAT: &str;
@@ -47,40 +44,4 @@ struct Envelope<T> {
     version: u32,
     #[serde(flatten)]
     body: T,
-}
-
-/// A file that appears whole or not at all. Reserving it before anything is sent finds a bad path while
-/// that is still harmless.
-pub struct Destination {
-    path: PathBuf,
-    draft: NamedTempFile,
-}
-
-impl Destination {
-    pub fn reserve(path: &Path) -> Result<Self, Failure> {
-        if path.metadata().is_ok_and(|existing| !existing.is_file()) {
-            return Err(Failure::file(path, "it is not a regular file"));
-        }
-        let draft = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(path.parent().unwrap_or(Path::new("")))
-            .map_err(|error| Failure::file(path, format!("it cannot be written: {}", error.kind())))?;
-        Ok(Self { path: path.into(), draft })
-    }
-
-    pub fn write(mut self, text: &str) -> Result<(), Failure> {
-        let written = self.draft.write_all(text.as_bytes()).and_then(|()| self.draft.as_file().sync_all());
-        let placed = written.and_then(|()| self.draft.persist(&self.path).map_err(|failed| failed.error));
-        placed.map(drop).map_err(|error| Failure::file(&self.path, error))
-    }
-
-    /// For a command that has moved money, whose exit status must go on saying so.
-    pub fn write_or_warn(self, text: &str) -> bool {
-        let path = self.path.clone();
-        let written = self.write(text).is_ok();
-        if !written {
-            eprintln!("warning: {} could not be written; the outcome stands", path.display());
-        }
-        written
-    }
 }

@@ -1,5 +1,6 @@
 //! What the commands for a network's users share.
 
+pub mod destination;
 pub mod document;
 pub mod holder;
 pub mod job;
@@ -7,5 +8,6 @@ pub mod motion_file;
 pub mod payment_file;
 pub mod receipts;
 pub mod signing;
+pub mod spool;
 pub mod table;
 pub mod values;

@@ -9,7 +9,8 @@ use switchyard_types::*;
 
 use crate::failure::Exit;
 use crate::report::Report;
-use crate::user::document::{Destination, Document};
+use crate::user::destination::Destination;
+use crate::user::document::Document;
 use crate::user::values::show_time;
 
 /// A summary lists no more transfers than this.
@@ -71,13 +72,12 @@ impl Summary {
     }
 
     /// Also writes the receipt, if there is a place for it.
-    #[must_use]
-    pub fn saved(mut self, client: &Client, confirmation: &Confirmation, to: Option<Destination>) -> Self {
-        if let Some(destination) = to {
-            let file = ReceiptFile { receipt: hex::encode(encode(&client.export(confirmation))) };
-            self.json["receipt_saved"] = json!(destination.write_or_warn(&file.to_text()));
-        }
-        self
+    pub fn saved(mut self, client: &Client, confirmation: &Confirmation, to: Option<Destination>) -> Report {
+        let Some(destination) = to else { return self.report() };
+        let file = ReceiptFile { receipt: hex::encode(encode(&client.export(confirmation))) };
+        let saved = destination.write(&file.to_text());
+        self.json["receipt_saved"] = json!(saved.is_ok());
+        self.report().unless(saved)
     }
 
     pub fn report(self) -> Report {

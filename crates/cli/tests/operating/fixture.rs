@@ -62,10 +62,14 @@ impl Folder {
     }
 
     /// `line` holds the arguments, between spaces.
-    pub fn spawn(&self, line: &str) -> Child {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(line.split_whitespace()).arg("--json").current_dir(self.path(""));
-        command.env("SWITCHYARD_NET", ".").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+        command.args(line.split_whitespace()).current_dir(self.path("")).env("SWITCHYARD_NET", ".");
+        command
+    }
+
+    pub fn spawn(&self, line: &str) -> Child {
+        self.command(line).arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
     }
 
     pub fn run(&self, line: &str) -> Ran {

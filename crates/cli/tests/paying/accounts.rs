@@ -41,3 +41,11 @@ fn a_validator_votes_under_its_new_key() {
     folder.run("transfer --from 1 --to 2 --amount 5 --receipt receipt.json").done();
     folder.run("verify --genesis genesis.json receipt.json").done();
 }
+
+#[test]
+fn a_key_opens_one_account_and_one_more_for_each_name() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let key = new_key(folder, "shop.key");
+    let open = |name| folder.run(&format!("account open --member 2 --public-key {key} {name}")).done();
+    assert_eq!(["", "", "--name second", ""].map(|name| open(name)["account"].clone()), [100, 100, 101, 100]);
+}

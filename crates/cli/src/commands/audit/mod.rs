@@ -154,7 +154,7 @@ async fn replay(
         let commit = check.await.expect("a check does not panic");
         commit.and_then(|commit| auditor.apply(commit)).map_err(Stop::Flaw)?;
         if shown.elapsed() > PROGRESS_INTERVAL {
-            eprintln!("block {} of {until}", auditor.newest().height);
+            note!("block {} of {until}", auditor.newest().height);
             shown = Instant::now();
         }
     }

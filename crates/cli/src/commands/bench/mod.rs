@@ -21,6 +21,7 @@ pub use self::args::Args;
 use self::args::{Action, ResultFiles, among, threads_for};
 use crate::failure::{Exit, Failure};
 use crate::report::Report;
+use crate::user::destination::check_replaceable;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -28,6 +29,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 pub fn run(args: Args) -> Result<Report, Failure> {
     let net = match (&args.action, &args.net) {
         (Some(Action::Merge { saved, files }), _) => {
+            files.paths().try_for_each(|path| check_replaceable(path))?;
             let tally = merge(saved)?;
             return write_results(&tally, files).map(|()| report(&tally));
         }
@@ -38,6 +40,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     // A path that cannot be written must not cost a whole run.
     for path in args.files.paths().chain(&args.spans).chain(&args.trace.outcomes).chain(&args.trace.balances)
     {
+        check_replaceable(path)?;
         std::fs::write(path, "").map_err(|error| Failure::file(path, error))?;
     }
     let tally = super::block_on_threads(args.threads.map_or(threads, usize::from), async {
@@ -86,10 +89,10 @@ async fn measure(
     plan: Plan,
     observe: impl Fn(&Answer) + Send + Sync + 'static,
 ) -> Result<Sent, Failure> {
-    eprintln!("reading the opening balances and signing ahead");
+    note!("reading the opening balances and signing ahead");
     let duration = plan.schedule.duration();
     let bench = Bench::prepare(client, plan).await?;
-    eprintln!("ready, {:.1?} before the start", bench.start.saturating_duration_since(Instant::now()));
+    note!("ready, {:.1?} before the start", bench.start.saturating_duration_since(Instant::now()));
     let progress = tokio::spawn(show_progress(bench.progress.clone(), bench.start, duration));
     let sent = bench.send(observe).await;
     progress.abort();
@@ -121,21 +124,18 @@ async fn measure_in_spans(client: &Client, plan: Plan, path: &Path, args: &Args)
 /// The results are written first too, so that a check that is slow or is interrupted loses none.
 async fn check(sent: Sent, files: &ResultFiles) -> Result<Tally, Failure> {
     write_results(&sent.tally, files)?;
-    eprintln!("checking every answer");
+    note!("checking every answer");
     let tally = sent.check().await;
     write_results(&tally, files).map(|()| tally)
 }
 
 async fn show_progress(progress: Arc<Mutex<Progress>>, start: Instant, duration: Duration) {
     tokio::time::sleep_until(start).await;
-    eprintln!("sending for {duration:.1?}");
+    note!("sending for {duration:.1?}");
     for elapsed in (1..).map(|step| PROGRESS_INTERVAL * step).take_while(|elapsed| *elapsed < duration) {
         tokio::time::sleep_until(start + elapsed).await;
         let Tally { settled, declined, refused, unanswered, .. } = progress.lock().tally;
-        eprintln!(
-            "{elapsed:>5?}: {} receipts, {refused} refused, {unanswered} unanswered",
-            settled + declined
-        );
+        note!("{elapsed:>5?}: {} receipts, {refused} refused, {unanswered} unanswered", settled + declined);
     }
 }
 

@@ -30,7 +30,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     client.network().genesis.test.ok_or(Error::NotTestNetwork)?;
     let switch = schedule(&client, &args.target).await?;
-    eprintln!("the switch to {} at height {} is ordered", switch.protocol, switch.height);
+    note!("the switch to {} at height {} is ordered", switch.protocol, switch.height);
     let Epoch { config, first_height, .. } = wait(&client, &switch, args.net.timeout).await?;
     let text = format!("epoch {} runs {} from height {first_height}", config.number, config.protocol);
     let json = json!({"height": first_height, "epoch": config.number, "protocol": config.protocol, "model": config.model});
@@ -78,7 +78,7 @@ async fn wait(client: &Client, switch: &Switch, patience: Duration) -> Result<Ep
         }
         if newest.height > height {
             (height, moved_at) = (newest.height, Instant::now());
-            eprintln!("at height {height}");
+            note!("at height {height}");
         }
     }
     let message = format!(

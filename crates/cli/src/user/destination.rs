@@ -1,0 +1,81 @@
+//! A file that a command writes: it appears whole or not at all, and never in place of one that is precious.
+
+use std::fs::{File, Permissions};
+use std::io::{self, BufWriter, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+use crate::failure::Failure;
+
+/// Enough of a file to tell what it is, even below a certificate's readable summary.
+const HEAD_BYTES: u64 = 16 << 10;
+/// What describes a network or a validator.
+const SETTINGS: [&str; 3] = [
+    switchyard_client::Network::GENESIS_FILE,
+    switchyard_client::Network::ADDRESS_FILE,
+    switchyard_node::CONFIG_FILE,
+];
+
+/// Reserving it before anything is sent finds a bad path while that is still harmless.
+pub struct Destination {
+    path: PathBuf,
+    draft: BufWriter<NamedTempFile>,
+}
+
+impl Destination {
+    pub fn reserve(path: &Path) -> Result<Self, Failure> {
+        if path.metadata().is_ok_and(|existing| !existing.is_file()) || path.to_string_lossy().ends_with('/')
+        {
+            return Err(Failure::file(path, "it is not a regular file"));
+        }
+        check_replaceable(path)?;
+        let draft = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(folder_of(path))
+            .map_err(|error| Failure::file(path, format!("it cannot be written: {}", error.kind())))?;
+        Ok(Self { path: path.into(), draft: BufWriter::new(draft) })
+    }
+
+    pub fn write(self, text: &str) -> Result<(), Failure> {
+        self.write_with(|file| file.write_all(text.as_bytes()))
+    }
+
+    pub fn write_with(mut self, write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<(), Failure> {
+        let place = || {
+            write(&mut self.draft)?;
+            let draft = self.draft.into_inner()?;
+            draft.as_file().sync_all()?;
+            draft.persist(&self.path)?;
+            File::open(folder_of(&self.path))?.sync_all()
+        };
+        place().map_err(|error| Failure::output_lost(self.path.display(), error))
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Refuses a path at which a key, a certificate, a validator's data or a network's settings would be lost.
+pub fn check_replaceable(path: &Path) -> Result<(), Failure> {
+    let Some(real) = path.canonicalize().ok().filter(|real| real.is_file()) else { return Ok(()) };
+    let mut head = Vec::new();
+    File::open(&real).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head)).map_err(|error| {
+        Failure::file(path, format!("it exists and cannot be read, so it is not replaced: {error}"))
+    })?;
+    let text = String::from_utf8_lossy(&head);
+    let holds = if hex::decode(text.trim()).is_ok_and(|seed| seed.len() == 32) {
+        "a key"
+    } else if text.lines().any(|line| line.starts_with("-----BEGIN ")) {
+        "a key or a certificate"
+    } else if text.starts_with("SWYDDISK") {
+        "a validator's data"
+    } else if SETTINGS.iter().any(|name| real.ends_with(name)) {
+        "a network's settings"
+    } else {
+        return Ok(());
+    };
+    Err(Failure::file(path, format!("it holds {holds}, so it is not replaced: name another file")))
+}
