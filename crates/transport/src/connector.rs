@@ -1,4 +1,5 @@
-//! Makes links. The lower-numbered validator of a pair dials, and dials again whenever the link ends.
+//! Makes links. The lower-numbered validator of a pair dials whenever they have none. The other dials too if that
+//! brings no link, so a validator that has moved still finds its peers, but its link never replaces one that is up.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -11,21 +12,23 @@ use socket2::SockRef;
 use switchyard_types::link::HANDSHAKE_BYTES_MAX;
 use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::congestion::Control;
 use crate::hello::{Greeting, Hello, LinkError, Refusal, check_key, handshake_bytes, metered};
 use crate::lobby::Lobby;
+use crate::route::{Resolver, Route, system_resolver};
+use crate::twins::Clashes;
 
 const BACKLOG: i32 = 1_024;
-/// Past the first resent SYN, a new attempt finds a healed route sooner than the kernel's backoff would.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// No peer's link comes up more often than this, whoever dials.
 const LINK_INTERVAL_MIN: Duration = Duration::from_millis(50);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(400);
+/// The higher-numbered validator waits this much longer before each dial.
+const DEFERENCE: Duration = Duration::from_secs(1);
 /// Bounds the processor time that strangers can take.
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
 /// Slows arrivals at a full lobby, so that an honest handshake ends before it is the oldest.
@@ -65,7 +68,10 @@ pub struct Connector {
 
 struct Shared {
     me: ValidatorId,
+    process: u64,
     committee: Committee,
+    addresses: Mutex<watch::Receiver<Vec<String>>>,
+    resolver: Resolver,
     client: TlsConnector,
     server: TlsAcceptor,
     epochs: Mutex<EpochChain>,
@@ -80,23 +86,37 @@ struct Peer {
     /// An accepted connection that waits for the other lane's.
     half: Option<(Hello, Connection)>,
     linked: Option<Instant>,
+    /// The peer's hello on the link that is up.
+    up: watch::Sender<Option<Hello>>,
     failure: Option<String>,
+    clashes: Clashes,
 }
 
 impl Connector {
     pub fn start(options: Options, on_link: impl Fn(Link) + Send + Sync + 'static) -> io::Result<Self> {
+        Self::start_with(options, system_resolver(), on_link)
+    }
+
+    pub fn start_with(
+        options: Options,
+        resolver: Resolver,
+        on_link: impl Fn(Link) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let Options { me, key_seed, epochs, listener, peers } = options;
         let committee = epochs.current().committee();
         assert_eq!(peers.len(), committee.size(), "each validator needs an address");
         let (client, server) = crate::tls::endpoints(&key_seed);
         let shared = Arc::new(Shared {
             me,
+            process: rand::random(),
             committee,
             client,
             server,
             epochs: Mutex::new(epochs),
             lobby: Mutex::new(Lobby::new(HANDSHAKE_BYTES_MAX / handshake_bytes(committee))),
             peers: peers.iter().map(|_| Mutex::default()).collect(),
+            addresses: Mutex::new(watch::channel(peers).1),
+            resolver,
             stranger_logged: Mutex::default(),
             on_link: Box::new(on_link),
         });
@@ -105,8 +125,8 @@ impl Connector {
         SockRef::from(&listener).listen(BACKLOG)?;
         listener.set_nonblocking(true)?;
         runtime.spawn(shared.clone().accept_all(TcpListener::from_std(listener)?));
-        for (peer, address) in committee.validators().zip(peers).filter(|(peer, _)| *peer > me) {
-            runtime.spawn(shared.clone().keep_dialling(peer, address));
+        for peer in committee.validators().filter(|peer| *peer != me) {
+            runtime.spawn(shared.clone().keep_dialling(peer));
         }
         drop(context);
         let (running, stopped) = oneshot::channel();
@@ -122,11 +142,21 @@ impl Connector {
         }
     }
 
+    /// From now on each dial uses the newest of these lists, which are like [`Options::peers`].
+    pub fn follow(&self, addresses: watch::Receiver<Vec<String>>) {
+        *self.shared.addresses.lock() = addresses;
+    }
+
+    /// Whether two running processes hold `peer`'s key.
+    pub fn is_cloned(&self, peer: ValidatorId) -> bool {
+        self.shared.peers[peer.index()].lock().clashes.show_twins(Instant::now())
+    }
+
     pub fn check_key(&self, peer: ValidatorId, key: PublicKey) -> Result<(), Refusal> {
         check_key(&self.shared.epochs.lock(), peer, Some(key)).map(drop)
     }
 
-    /// Why the last attempt to dial `peer` failed, if it did.
+    /// Why the last attempt to dial `peer` failed, if there has been no link since.
     pub fn failure(&self, peer: ValidatorId) -> Option<String> {
         self.shared.peers[peer.index()].lock().failure.clone()
     }
@@ -138,52 +168,92 @@ impl Connector {
 }
 
 impl Shared {
-    async fn keep_dialling(self: Arc<Self>, peer: ValidatorId, address: String) {
-        let mut pause = LINK_INTERVAL_MIN;
+    async fn keep_dialling(self: Arc<Self>, peer: ValidatorId) {
+        let address = || self.addresses.lock().borrow()[peer.index()].clone();
+        let mut route = Route::new(address(), self.resolver.clone());
+        let mut up = self.peers[peer.index()].lock().up.subscribe();
+        let (mut pause, deference) = (LINK_INTERVAL_MIN, DEFERENCE * u32::from(peer < self.me));
         loop {
-            let attempt = rand::random();
-            let lane = |bulk| self.dial(peer, &address, bulk, attempt);
-            match tokio::try_join!(lane(false), lane(true)) {
-                Ok(((votes, key), (bulk, _))) => {
-                    self.peers[peer.index()].lock().failure = None;
-                    let (lease, ended) = oneshot::channel();
-                    (self.on_link)(Link { peer, key, votes, bulk, lease });
-                    ended.await.ok();
-                    pause = LINK_INTERVAL_MIN;
+            up.wait_for(Option::is_none).await.ok();
+            sleep(deference).await;
+            if up.borrow().is_none() {
+                if route.name != address() {
+                    route = Route::new(address(), self.resolver.clone());
                 }
-                Err(error) => {
-                    self.note_failure(peer, &address, &error);
-                    pause = REDIAL_PAUSE_MAX.min(pause * 2);
-                }
+                pause = match self.dial(peer, &mut route).await {
+                    Ok(()) => LINK_INTERVAL_MIN,
+                    Err(error) => {
+                        self.note_failure(peer, &route.name, &error);
+                        REDIAL_PAUSE_MAX.min(pause * 2)
+                    }
+                };
             }
+            up.wait_for(Option::is_none).await.ok();
             sleep(LINK_INTERVAL_MIN + (pause - LINK_INTERVAL_MIN).mul_f64(rand::random())).await;
         }
     }
 
-    async fn dial(
+    async fn dial(&self, peer: ValidatorId, route: &mut Route) -> Result<(), LinkError> {
+        let ((address, [votes, bulk]), attempt) = (route.connect().await?, rand::random());
+        let both = async {
+            tokio::try_join!(self.open(peer, votes, false, attempt), self.open(peer, bulk, true, attempt))
+        };
+        let ((hello, key, votes), (_, _, bulk)) =
+            within(HANDSHAKE_TIMEOUT, both).await.inspect_err(|_| route.demote(address))?;
+        self.offer(&mut self.peers[peer.index()].lock(), self.me, hello, key, [votes, bulk]);
+        Ok(())
+    }
+
+    async fn open(
         &self,
         peer: ValidatorId,
-        address: &str,
+        mut socket: TcpStream,
         bulk: bool,
         attempt: u64,
-    ) -> Result<(Connection, PublicKey), LinkError> {
-        let mut socket = within(CONNECT_TIMEOUT, async { Ok(TcpStream::connect(address).await?) }).await?;
+    ) -> Result<(Hello, PublicKey, Connection), LinkError> {
         tune(&socket)?;
-        let (tls, key) = within(HANDSHAKE_TIMEOUT, async {
-            // An address as the name sends no server name: only the key identifies a peer.
-            let name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
-            let stream = self.client.connect(name, metered(&mut socket)).await?.into();
-            let mut greeting = Greeting { stream, me: self.me, epochs: &self.epochs };
-            let key = greeting.open(peer, bulk, attempt).await?;
-            Ok((session(greeting), key))
-        })
-        .await?;
-        Ok((Connection { socket: socket.into_std()?, tls }, key))
+        // An address as the name sends no server name: only the key identifies a peer.
+        let name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
+        let stream = self.client.connect(name, metered(&mut socket)).await?.into();
+        let mut greeting = Greeting { stream, me: self.me, process: self.process, epochs: &self.epochs };
+        let (hello, key) = greeting.open(peer, bulk, attempt).await?;
+        let tls = session(greeting);
+        Ok((hello, key, Connection { socket: socket.into_std()?, tls }))
+    }
+
+    /// When both have dialled at once, both keep the link of the lower-numbered.
+    fn offer(
+        &self,
+        peer: &mut Peer,
+        dialler: ValidatorId,
+        hello: Hello,
+        key: PublicKey,
+        lanes: [Connection; 2],
+    ) {
+        if let Some(incumbent) = *peer.up.borrow() {
+            if incumbent.process != hello.process {
+                peer.clashes.note(Instant::now());
+            }
+            if dialler == self.me.max(hello.from) {
+                return;
+            }
+        }
+        let ([votes, bulk], (lease, ended)) = (lanes, oneshot::channel());
+        peer.failure = None;
+        peer.up.send_replace(Some(hello));
+        let up = peer.up.clone();
+        tokio::spawn(async move {
+            ended.await.ok();
+            up.send_if_modified(|up| up.take_if(|up| *up == hello).is_some());
+        });
+        (self.on_link)(Link { peer: hello.from, key, votes, bulk, lease });
     }
 
     fn note_failure(&self, peer: ValidatorId, address: &str, error: &LinkError) {
         let failure = Some(error.to_string());
-        if std::mem::replace(&mut self.peers[peer.index()].lock().failure, failure.clone()) != failure {
+        let mut state = self.peers[peer.index()].lock();
+        let is_down = state.up.borrow().is_none();
+        if is_down && std::mem::replace(&mut state.failure, failure.clone()) != failure {
             tracing::warn!(%peer, address, %error, "cannot connect to a peer");
         }
     }
@@ -219,9 +289,9 @@ impl Shared {
     async fn answer(&self, mut socket: TcpStream) -> Result<(Hello, PublicKey, Connection), LinkError> {
         tune(&socket)?;
         let stream = self.server.accept(metered(&mut socket)).await?.into();
-        let mut greeting = Greeting { stream, me: self.me, epochs: &self.epochs };
+        let mut greeting = Greeting { stream, me: self.me, process: self.process, epochs: &self.epochs };
         let (hello, key) = greeting.answer().await?;
-        if hello.from >= self.me {
+        if hello.from == self.me {
             return Err(LinkError::OutOfTurn);
         }
         let tls = session(greeting);
@@ -237,8 +307,8 @@ impl Shared {
         };
         if peer.linked.is_none_or(|linked| linked.elapsed() >= LINK_INTERVAL_MIN) {
             peer.linked = Some(Instant::now());
-            let (votes, bulk) = if hello.bulk { (other, connection) } else { (connection, other) };
-            (self.on_link)(Link { peer: hello.from, key, votes, bulk, lease: oneshot::channel().0 });
+            let lanes = if hello.bulk { [other, connection] } else { [connection, other] };
+            self.offer(&mut peer, hello.from, hello, key, lanes);
         }
     }
 

@@ -52,6 +52,8 @@ pub(crate) struct Hello {
     pub bulk: bool,
     /// The same on both connections of one link.
     pub attempt: u64,
+    /// Random, and the same in all that one process sends.
+    pub process: u64,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -87,6 +89,10 @@ pub enum LinkError {
     Oversized { bytes: usize, bytes_max: usize },
     #[error("the peer broke the order of the handshake")]
     OutOfTurn,
+    #[error("this machine cannot look up {name}: {cause}")]
+    Lookup { name: String, cause: io::Error },
+    #[error("no address takes a connection: {0}")]
+    Unreachable(String),
     #[error("the peer did not answer in time")]
     Silent,
     #[error("the peer does not read what it is sent")]
@@ -104,16 +110,22 @@ pub enum LinkError {
 pub(crate) struct Greeting<'a> {
     pub stream: TlsStream<Metered<'a>>,
     pub me: ValidatorId,
+    pub process: u64,
     pub epochs: &'a Mutex<EpochChain>,
 }
 
 impl Greeting<'_> {
-    /// Returns the peer's key.
-    pub async fn open(&mut self, to: ValidatorId, bulk: bool, attempt: u64) -> Result<PublicKey, LinkError> {
+    /// Returns the peer's hello and its key.
+    pub async fn open(
+        &mut self,
+        to: ValidatorId,
+        bulk: bool,
+        attempt: u64,
+    ) -> Result<(Hello, PublicKey), LinkError> {
         let ours = self.hello(Hello { to, bulk, attempt, ..Hello::default() });
         self.write(&ours).await?;
         let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?)?;
-        self.settle(&ours, &theirs).await
+        Ok((theirs, self.settle(&ours, &theirs).await?))
     }
 
     /// Returns the peer's hello and its key.
@@ -129,7 +141,7 @@ impl Greeting<'_> {
     fn hello(&self, rest: Hello) -> Hello {
         let epochs = self.epochs.lock();
         let (network, epoch) = (epochs.network().0, epochs.current().config.number);
-        Hello { version: WIRE_VERSION, network, epoch, from: self.me, ..rest }
+        Hello { version: WIRE_VERSION, network, epoch, from: self.me, process: self.process, ..rest }
     }
 
     async fn settle(&mut self, ours: &Hello, theirs: &Hello) -> Result<PublicKey, LinkError> {
@@ -243,10 +255,25 @@ mod tests {
     #[test]
     fn version_2_keeps_its_layout() {
         let (from, to) = (ValidatorId(3), ValidatorId(4));
-        let hello =
-            Hello { version: 2, network: [7; 32], epoch: EpochNumber(2), from, to, bulk: true, attempt: 5 };
-        let bytes =
-            [&[2, 0][..], &[7; 32], &2u64.to_le_bytes(), &[3, 0, 4, 0, 1], &5u64.to_le_bytes()].concat();
+        let hello = Hello {
+            version: 2,
+            network: [7; 32],
+            epoch: EpochNumber(2),
+            from,
+            to,
+            bulk: true,
+            attempt: 5,
+            process: 6,
+        };
+        let bytes = [
+            &[2, 0][..],
+            &[7; 32],
+            &2u64.to_le_bytes(),
+            &[3, 0, 4, 0, 1],
+            &5u64.to_le_bytes(),
+            &6u64.to_le_bytes(),
+        ]
+        .concat();
         assert_eq!(decode_hello(&bytes).unwrap(), hello);
     }
 

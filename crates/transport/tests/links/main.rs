@@ -1,3 +1,4 @@
+mod dialling;
 mod fixture;
 mod mirror;
 
@@ -77,7 +78,9 @@ fn swapped_addresses_are_explained() {
     let network = Network::new(3);
     let mut options = network.options(0);
     options.peers.swap(1, 2);
-    let mut nodes = [Node::start(options), network.start(2)];
+    let mut its = network.options(2);
+    its.peers.swap(0, 1);
+    let mut nodes = [Node::start(options), Node::start(its)];
     run_until(&mut nodes, |[a, _]| a.fails_with(1, "given for validator 1 leads to validator 2"));
     assert!(nodes[0].links.is_empty());
 }
