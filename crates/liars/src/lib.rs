@@ -1,29 +1,27 @@
 //! Faulty validators for test networks. Each holds a member's key and speaks the real protocols.
 //!
-//! Most are a whole validator with one of the `lies` between its engine and its links. Those under `sockets`
+//! Most are a whole validator with the lies of `switchyard-lies` between its engine and its links. Those under `sockets`
 //! misuse the connections themselves, and `front` stands between a validator and its clients.
 
 mod front;
-mod kind;
-mod liar;
-mod lies;
-mod pen;
+mod relay;
 mod sockets;
 
 use std::path::PathBuf;
 
-pub use kind::Kind;
+pub use switchyard_lies::Kind;
+use switchyard_lies::{Cast, Dice, Liar};
 use switchyard_node::{Config, NodeError};
 use switchyard_types::*;
 
-use crate::kind::Conduct;
-use crate::liar::Liar;
-use crate::pen::Cast;
+use crate::relay::Lying;
+use crate::sockets::{Deaf, Hoard};
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[arg(long)]
-    pub kind: Kind,
+    /// Several kinds, joined by `+`, are told at once
+    #[arg(long = "kind", value_name = "KIND", value_delimiter = '+', required = true)]
+    pub kinds: Vec<Kind>,
     /// The config.toml of the validator that it stands in for
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
@@ -57,17 +55,37 @@ pub enum LiarError {
 pub fn run(args: Args) -> Result<(), LiarError> {
     let mut config = Config::load(&args.config)?;
     let genesis = switchyard_client::read_genesis(&config.genesis)?;
-    if genesis.test.is_none() {
+    let Some(keys) = genesis.test else {
         return Err(LiarError::NotTestNetwork { genesis: config.genesis });
-    }
-    let cast = Cast::new(&config, genesis.committee(), &args.accomplices)?;
-    let lie = match args.kind.conduct() {
-        Conduct::Sockets(misuse) => return sockets::run(misuse, &config, &genesis, cast),
-        Conduct::Frames(lie) => lie,
-        Conduct::Front => {
-            front::start(&mut config, args.from_height)?;
-            Box::new(lies::Truth)
-        }
     };
-    Ok(switchyard_node::run_with(config, false, &mut Liar::new(cast, lie, args.from_height))?)
+    let cast = cast(&config, &genesis, keys, &args.accomplices)?;
+    for kind in &args.kinds {
+        match kind {
+            Kind::Hoard => return sockets::run(Box::<Hoard>::default(), &config, &genesis, cast),
+            Kind::Deaf => return sockets::run(Box::new(Deaf), &config, &genesis, cast),
+            Kind::CheatClients => front::start(&mut config, args.from_height)?,
+            _ => {}
+        }
+    }
+    let liar = Liar::new(cast, &args.kinds, &EpochChain::new(&genesis), Dice::new(rand::random()));
+    Ok(switchyard_node::run_with(config, false, &mut Lying { liar, from_height: args.from_height })?)
+}
+
+fn cast(
+    config: &Config,
+    genesis: &Genesis,
+    keys: TestNetwork,
+    accomplices: &[ValidatorId],
+) -> Result<Cast, LiarError> {
+    let (me, committee) = (config.validator, genesis.committee());
+    if let Some(&validator) = accomplices.iter().chain([&me]).find(|liar| liar.index() >= committee.size()) {
+        return Err(LiarError::UnknownValidator { validator, members: committee.size() });
+    }
+    let honest: ValidatorSet =
+        committee.validators().filter(|&v| v != me && !accomplices.contains(&v)).collect();
+    if honest.is_empty() {
+        return Err(LiarError::NobodyHonest);
+    }
+    let key_seed = switchyard_client::key_file::read_seed(&config.key)?;
+    Ok(Cast { me, key_seed, committee, honest, keys, plot: genesis.time.0 })
 }

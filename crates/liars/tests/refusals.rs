@@ -20,8 +20,13 @@ fn refusal(genesis: &Genesis, kind: Kind, accomplices: &[u16]) -> LiarError {
     switchyard_node::set_up(folder.path(), &config, genesis).unwrap();
     let (config, accomplices) =
         (folder.path().join(CONFIG_FILE), accomplices.iter().copied().map(ValidatorId));
-    switchyard_liars::run(Args { kind, config, accomplices: accomplices.collect(), from_height: Height(0) })
-        .unwrap_err()
+    switchyard_liars::run(Args {
+        kinds: vec![kind],
+        config,
+        accomplices: accomplices.collect(),
+        from_height: Height(0),
+    })
+    .unwrap_err()
 }
 
 #[test]

@@ -4,7 +4,6 @@
 mod agenda;
 mod check;
 mod cluster;
-mod dice;
 pub mod liars;
 mod network;
 pub mod suite;
@@ -12,7 +11,7 @@ mod trace;
 
 pub use check::{Books, Chain, Violation, Witness};
 pub use cluster::*;
-pub use dice::Dice;
 use network::Network;
 pub use network::{Effect, Rule, RuleId, Topic, Weather};
+pub use switchyard_lies::{Dice, Kind};
 pub use trace::{Detail, Trace};

@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 pub use deaf::Deaf;
 pub use hoard::Hoard;
 use switchyard_engine::wire::{Heartbeat, Message, Position};
+use switchyard_lies::Cast;
 use switchyard_node::Config;
 use switchyard_transport::{Connection, Connector, Link, Options};
 use switchyard_types::*;
 
 use crate::LiarError;
-use crate::pen::Cast;
 
 const TURN: Duration = Duration::from_millis(100);
 

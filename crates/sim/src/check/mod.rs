@@ -2,6 +2,7 @@
 
 mod books;
 mod chain;
+mod memory;
 mod saved;
 mod violation;
 
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 
 pub use books::Books;
 pub use chain::Chain;
+pub(crate) use memory::check_buffers;
 pub(crate) use saved::Saved;
 use switchyard_engine::wire::Message;
 use switchyard_types::*;

@@ -32,8 +32,8 @@ pub enum Violation {
     WrongBalance { account: AccountId, height: Height, found: u64, expected: u64 },
     #[error("it answered a latest read from height {answered}, after block {acknowledged} was acknowledged")]
     StaleRead { answered: Height, acknowledged: Height },
-    #[error("it buffers {bytes} bytes, over the cap of {cap_bytes}")]
-    OverCap { bytes: usize, cap_bytes: usize },
+    #[error("it buffers {bytes} bytes for {owner:?}, over that owner's cap of {cap_bytes}")]
+    OverCap { owner: String, bytes: usize, cap_bytes: usize },
     #[error("it sent a frame of {bytes} bytes, which its lane does not carry")]
     OversizeFrame { bytes: usize },
     #[error("it blames validator {accused}, which is honest")]

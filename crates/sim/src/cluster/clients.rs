@@ -34,7 +34,7 @@ pub(super) struct Clients {
     /// Each with the time of its next try.
     retries: Vec<(Time, Submission)>,
     bytes_signed: usize,
-    refused: BTreeSet<BatchId>,
+    refused: BTreeSet<SubmissionId>,
     reads: u64,
     answers: BTreeMap<Read, Answer>,
 }
@@ -77,7 +77,6 @@ impl Cluster {
         let end = self.now() + limit;
         let transfers = 1 + self.dice.below(3);
         let payment = self.payment(transfers);
-        let batch = Batch::of(std::slice::from_ref(&payment)).expect("the payment fits a batch").id();
         let committed =
             |cluster: &Self| everywhere.iter().all(|&machine| cluster.has_committed(machine, &payment));
         loop {
@@ -85,13 +84,14 @@ impl Cluster {
                 cluster.takes_submissions(machine)
             });
             self.submit(machine, &payment);
-            let over = |cluster: &Self| committed(cluster) || cluster.clients.refused.contains(&batch);
+            let over =
+                |cluster: &Self| committed(cluster) || cluster.clients.refused.contains(&payment.content.id);
             self.expect(
                 &format!("{machine}'s payment is committed on {everywhere:?}"),
                 end - self.now(),
                 over,
             );
-            if !self.clients.refused.remove(&batch) {
+            if !self.take_refusal(&payment) {
                 return payment;
             }
         }
@@ -99,10 +99,13 @@ impl Cluster {
 
     pub(super) fn dropped(&mut self, machine: MachineId, batch: BatchId, reason: DropReason, sent: bool) {
         self.log(Detail::Events, format_args!("{machine} drops batch {}: {reason:?}", Brief(&batch.digest)));
-        self.process(machine).own_batches.remove(&batch);
-        if !sent {
-            self.clients.refused.insert(batch);
-        }
+        let submissions = self.process(machine).own_batches.remove(&batch).unwrap_or_default();
+        self.clients.refused.extend(submissions.into_iter().filter(|_| !sent));
+    }
+
+    /// Whether the submission has been refused at the door since this was last asked.
+    pub(super) fn take_refusal(&mut self, submission: &Submission) -> bool {
+        self.clients.refused.remove(&submission.content.id)
     }
 
     /// Signs transfers of which some overdraw, name no account or move nothing.
@@ -150,12 +153,6 @@ impl Cluster {
     pub fn rejoin_order(&mut self, machine: MachineId) -> Submission {
         let (validator, key) = (self.machines[machine].validator, self.machines[machine].key.clone());
         self.sign(&key, Action::Rejoin(Rejoin { validator, nonce: 0 }))
-    }
-
-    pub fn submit(&mut self, machine: MachineId, submission: &Submission) {
-        let batch = Batch::of(std::slice::from_ref(submission)).expect("the submission fits a batch");
-        self.log(Detail::Events, format_args!("{machine} is given batch {}", Brief(&batch.id().digest)));
-        self.give(machine, Input::Submit(batch.check(&self.network_id).expect("the signature is good")));
     }
 
     /// Submits to random machines until the submission is in a block or has expired.

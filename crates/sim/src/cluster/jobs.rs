@@ -4,13 +4,13 @@ use std::mem;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
-use switchyard_engine::budget::CAP_BYTES_DEFAULT;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{EngineStatus, Input, Output, Phase, Recipient};
 use switchyard_replica::DownloadInput;
 use switchyard_types::*;
 
 use super::{Cluster, Job, MachineId};
+use crate::check::check_buffers;
 use crate::trace::Brief;
 use crate::{Detail, Violation};
 
@@ -33,6 +33,7 @@ impl Cluster {
                 self.schedule(machine, self.now() + TICK, Job::Tick);
             }
             Job::Links => self.update_links(machine),
+            Job::Door => self.cut_batches(machine),
             Job::Ledger => self.run_ledger(machine),
             Job::Log => self.run_log(machine),
             Job::Chores => self.run_chores(machine),
@@ -70,9 +71,6 @@ impl Cluster {
         let (clock, mut outputs) = (process.clock(now), Vec::new());
         let stepped = panic::catch_unwind(AssertUnwindSafe(|| {
             for input in process.inbox.drain(..) {
-                if let Input::Submit(batch) = &input {
-                    process.own_batches.insert(batch.id());
-                }
                 process.engine.handle(clock, input);
             }
             process.engine.flush(clock, &mut outputs);
@@ -90,6 +88,7 @@ impl Cluster {
                 self.carry_out(machine, output);
             }
         }
+        self.run_schemer(machine);
     }
 
     fn carry_out(&mut self, machine: MachineId, output: Output) {
@@ -225,10 +224,7 @@ impl Cluster {
     pub fn inspect(&mut self, machine: MachineId) {
         let Some(status) = self.status(machine).filter(|_| self.is_honest(machine)) else { return };
         let EngineStatus { phase, buffered_bytes, peers, evidence, .. } = status;
-        let bytes = buffered_bytes.iter().map(|(_, bytes)| bytes).sum();
-        if bytes > CAP_BYTES_DEFAULT {
-            self.enforce(machine, Err(Violation::OverCap { bytes, cap_bytes: CAP_BYTES_DEFAULT }));
-        }
+        self.enforce(machine, check_buffers(&self.setup.budget(), self.setup.validators, &buffered_bytes));
         let offenders = peers.iter().filter(|peer| peer.offences > 0).map(|peer| peer.validator);
         let mut accused = offenders.chain(evidence.iter().map(|evidence| evidence.first.signer));
         if let Some(accused) = accused.find(|&accused| !self.witness.faulty.contains(accused)) {

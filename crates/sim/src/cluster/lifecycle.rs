@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
 use switchyard_engine::{Config, Engine};
 use switchyard_replica::{Disks, Replica, Settings};
 use switchyard_types::*;
@@ -35,6 +34,8 @@ impl Cluster {
         self.machines[machine].process = Some(Process {
             vouched: self.machines[machine].vouched,
             own_batches: Default::default(),
+            door: Default::default(),
+            schemer: None,
             engine: Engine::new(Time(0), self.config(machine), recovered),
             executor,
             writer,
@@ -53,6 +54,7 @@ impl Cluster {
             was_voting: false,
         });
         self.wake_by(machine, self.now());
+        self.start_scheming(machine);
         self.schedule(machine, self.now() + Duration::from_secs(1), Job::Tick);
         self.schedule(machine, self.now(), Job::Chores);
         self.links_changed();
@@ -145,8 +147,7 @@ impl Cluster {
             me: self.machines[machine].validator,
             key: self.machines[machine].key.clone(),
             protocols: switchyard_modules::all(),
-            budget: Budget::new(CAP_BYTES_DEFAULT, self.genesis.committee())
-                .expect("the default cap suffices"),
+            budget: self.setup.budget(),
             verifiers: 1 + self.dice.below(3),
             nonce: u128::from_le_bytes(self.dice.bytes()),
             secret: machine as u128,

@@ -1,6 +1,6 @@
 //! One machine, and the validator process that may be running on it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use switchyard_engine::wire::Request;
@@ -8,6 +8,8 @@ use switchyard_engine::{Engine, Input, LedgerJob};
 use switchyard_replica::{Chores, DownloadInput, Executor, MemoryDisk, Reader, Writer};
 use switchyard_types::*;
 
+use super::door::Door;
+use crate::Kind;
 use crate::check::Saved;
 use crate::liars::Liar;
 
@@ -48,6 +50,8 @@ pub struct Machine {
     /// Of the epoch that it was last seen in.
     pub(super) model: FaultModel,
     pub(super) liar: Option<Liar>,
+    /// The lies that each of its processes tells.
+    pub(super) schemes: Vec<Kind>,
 }
 
 pub(super) struct Process {
@@ -60,7 +64,9 @@ pub(super) struct Process {
     pub started: Time,
     pub vouched: bool,
     /// Submitted, and neither committed nor dropped yet.
-    pub own_batches: BTreeSet<BatchId>,
+    pub own_batches: BTreeMap<BatchId, Vec<SubmissionId>>,
+    pub door: Door,
+    pub schemer: Option<switchyard_lies::Liar>,
     pub paused_since: Option<Time>,
     pub inbox: Vec<Input>,
     /// The earliest [`Job::Wake`] on the agenda.
@@ -86,6 +92,8 @@ pub(super) enum Job {
     Tick,
     /// The transport finds out which links are up.
     Links,
+    /// The gateway may cut the next batch.
+    Door,
     Ledger,
     Log,
     Chores,
@@ -138,6 +146,7 @@ impl Machine {
             failing: false,
             model,
             liar: None,
+            schemes: Vec::new(),
         }
     }
 

@@ -2,10 +2,13 @@
 //! A broken promise is a panic that names the time and the machine.
 
 mod clients;
+mod door;
 mod faults;
 mod jobs;
 mod lifecycle;
 mod machine;
+mod progress;
+mod schemers;
 mod wires;
 
 use std::fmt;
@@ -16,6 +19,7 @@ pub use clients::{Answer, Read};
 pub use faults::Backup;
 use machine::{Job, Process};
 pub use machine::{Machine, MachineId};
+use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
 use switchyard_engine::{EngineStatus, Input, Phase};
 use switchyard_protocol::Protocol;
 use switchyard_types::*;
@@ -42,6 +46,8 @@ pub struct Setup {
     pub snapshot_every_transfers: u64,
     /// How long history is kept, if not for ever.
     pub retain: Option<Duration>,
+    /// Gives the validators the smallest cap on buffers that they accept, in place of the default.
+    pub is_cramped: bool,
 }
 
 impl Setup {
@@ -56,7 +62,15 @@ impl Setup {
             snapshot_period: Duration::from_secs(1),
             snapshot_every_transfers: 25,
             retain: None,
+            is_cramped: false,
         }
+    }
+
+    pub fn budget(&self) -> Budget {
+        let committee = Committee::new(self.validators);
+        let least = Budget::new(0, committee).expect_err("nothing fits in no room").needed_bytes;
+        let cap_bytes = if self.is_cramped { least } else { CAP_BYTES_DEFAULT };
+        Budget::new(cap_bytes, committee).expect("the cap suffices")
     }
 }
 
@@ -73,6 +87,8 @@ pub struct Cluster {
     pub witness: Witness,
     pub overheard: Overheard,
     pub dice: Dice,
+    /// The liars of [`Self::conspire`] tell the truth while this is set.
+    pub liars_rest: bool,
     network: Network,
     network_id: NetworkId,
     clients: clients::Clients,
@@ -99,6 +115,7 @@ impl Cluster {
             machines: committee.validators().map(machine).collect(),
             witness: Witness::new(&genesis, &accounts),
             overheard: Overheard::default(),
+            liars_rest: false,
             network: Network::new(dice.fork(), setup.validators + committee.liars_max(), setup.delay_max),
             network_id: genesis.id(),
             clients: clients::Clients::new(keys),
@@ -197,7 +214,10 @@ impl Cluster {
 
     /// Whether a batch submitted to the machine's running process is still neither committed nor dropped.
     pub fn owes_answer(&self, machine: MachineId) -> bool {
-        self.machines[machine].process.as_ref().is_some_and(|process| !process.own_batches.is_empty())
+        self.machines[machine]
+            .process
+            .as_ref()
+            .is_some_and(|process| !process.own_batches.is_empty() || !process.door.is_empty())
     }
 
     /// How far the machine's running process has committed.

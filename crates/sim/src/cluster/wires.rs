@@ -25,6 +25,9 @@ impl Cluster {
             self.enforce(machine, Err(Violation::OversizeFrame { bytes: frame.len() }));
         }
         self.overheard.saw_sent(self.agenda.now(), validator, &message);
+        if let Some(schemer) = self.lying_schemer(machine) {
+            return schemer.send(to, &frame);
+        }
         for peer in self.genesis.committee().validators() {
             let addressed = to == Recipient::One(peer) || to == Recipient::Others && peer != validator;
             if !addressed || self.process(machine).links[peer.index()] == 0 {
@@ -114,7 +117,9 @@ impl Cluster {
             let Some(heeded) = self.heed(to, message) else { return };
             frame = heeded.encode();
         }
-        self.give(to, Input::Frame { from, frame });
+        if let Some(frame) = self.scheme_on_receipt(to, from, frame) {
+            self.give(to, Input::Frame { from, frame });
+        }
     }
 
     /// Takes out what a liar would rather not know. A twin would never vote if it heard of the other's mark.

@@ -29,6 +29,7 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     cluster.set_load(Some(plan.load_gap));
     turmoil::run(&mut cluster, plan, &mut operators);
     cluster.set_load(None);
+    stand_still(&mut cluster, plan);
 
     let quorum = heal_quorum(&mut cluster, plan);
     demand_progress(&mut cluster, &quorum);
@@ -41,12 +42,33 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     cluster.everyone().into_iter().for_each(|machine| cluster.revive(machine));
     let honest = cluster.honest();
     demand_progress(&mut cluster, &honest);
+    if !plan.siege.is_zero() {
+        cluster.serve(&honest, plan.siege, PATIENCE);
+    }
     demand_rest(&mut cluster, &honest);
     if plan.setup.retain.is_none() {
         honest.iter().for_each(|&machine| cluster.expect_all_history(machine, MENDING));
     }
     cluster.audit();
     cluster
+}
+
+/// Leaves the network idle, or with work and too few validators for it. Waiting must use up nothing.
+fn stand_still(cluster: &mut Cluster, plan: &Plan) {
+    if plan.standstill.is_zero() {
+        return;
+    }
+    cluster.heal_network();
+    let left = cluster.dice.pick(&[plan.setup.validators, plan.quorum() - 1, plan.quorum() - 1]);
+    let inside = cluster.dice.sample(cluster.everyone(), left);
+    cluster.impose(Rule::between(&cluster.others(&inside), &cluster.others(&[]), Effect::Disconnect));
+    for machine in inside {
+        cluster.revive(machine);
+        cluster.pay(machine);
+    }
+    cluster.liars_rest = true;
+    cluster.run_for(plan.standstill);
+    cluster.liars_rest = false;
 }
 
 /// The other honest validators stay cut off. In half the runs the liars do not.
@@ -73,11 +95,11 @@ fn heal_quorum(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
     quorum
 }
 
-/// The machines all hold every acknowledged block, commit a new payment, and answer a latest read.
+/// The machines all hold every acknowledged block, commit a new payment of each, and answer a latest read.
 fn demand_progress(cluster: &mut Cluster, machines: &[MachineId]) {
     cluster.expect_voting(machines, PATIENCE);
-    let (payer, reader) = (cluster.dice.pick(machines), cluster.dice.pick(machines));
-    cluster.settle(payer, machines, PATIENCE);
+    cluster.serve(machines, Duration::ZERO, PATIENCE);
+    let reader = cluster.dice.pick(machines);
     let end = cluster.now() + PATIENCE;
     loop {
         let read = cluster.read(reader);

@@ -12,7 +12,23 @@ use crate::*;
 /// One seed in this many runs a network of the full size. It is prime, so those seeds cover every pair.
 const FULL_SIZE_EVERY: u64 = 499;
 const FULL_SIZE: usize = 49;
+const USUAL_SIZE_MAX: usize = 7;
 const GLUT_EVERY: usize = 200;
+const MINUTES_EVERY: usize = 50;
+/// Prime, like [`FULL_SIZE_EVERY`].
+const HOURS_EVERY: u64 = 997;
+/// The lies that break a rule or flood. They make a run slow, so a conspiracy has one at most.
+const UNLAWFUL: &[Kind] = &[
+    Kind::Equivocate,
+    Kind::Silent,
+    Kind::Mute,
+    Kind::Forge,
+    Kind::Boast,
+    Kind::Mislead,
+    Kind::FloodFuture,
+    Kind::FloodHashes,
+    Kind::FloodBytes,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
@@ -20,6 +36,7 @@ pub enum Lie {
     Equivocate,
     IgnoreLocks,
     Mutate { percent: u32 },
+    Conspire,
 }
 
 #[derive(Clone, Debug)]
@@ -28,6 +45,8 @@ pub struct Plan {
     /// The protocol of the next epoch, and when the operators ask for it.
     pub switch: Option<(&'static str, Duration)>,
     pub liars: Vec<(MachineId, Lie)>,
+    /// The lies that all the liars of [`Lie::Conspire`] tell together.
+    pub conspiracy: Vec<Kind>,
     pub faults: Vec<Fault>,
     /// The share of the rounds' steps that some machines never hear.
     pub muted_percent: u32,
@@ -38,6 +57,10 @@ pub struct Plan {
     /// The longest that one fault lasts.
     pub fault_span: Duration,
     pub load_gap: Duration,
+    /// How long nothing commits after the faults, for want of a quorum or of work.
+    pub standstill: Duration,
+    /// How long every honest member keeps paying among the liars, once all is healed.
+    pub siege: Duration,
 }
 
 impl Plan {
@@ -60,18 +83,30 @@ impl Plan {
             setup: Setup { seed, ..machines(&mut dice, Setup::new(first, validators)) },
             switch: second.map(|second| (second, dice.up_to(turmoil / 2))),
             liars: Vec::new(),
+            conspiracy: Vec::new(),
             faults: dice.sample(Fault::ALL, kinds),
             muted_percent,
             turmoil,
             fault_gap: millis(&mut dice, &[200, 600, 2_000]),
             fault_span: millis(&mut dice, &[500, 2_000, 5_000]),
             load_gap: turmoil / dice.pick(&[5, 20, 50]),
+            standstill: Duration::ZERO,
+            siege: Duration::ZERO,
         };
         if dice.below(GLUT_EVERY) == 0 {
             plan.faults.push(Fault::Glut);
         }
-        if plan.model() == FaultModel::Byzantine && dice.percent(60) {
+        if plan.model() == FaultModel::Byzantine && dice.percent(70) {
             plan.liars = liars(&mut dice, Committee::new(validators));
+        }
+        if plan.liars.iter().any(|(_, lie)| *lie == Lie::Conspire) {
+            plan.conspiracy = conspiracy(&mut dice);
+            plan.siege = millis(&mut dice, &[2_000, 6_000]);
+        }
+        if validators <= USUAL_SIZE_MAX && seed % HOURS_EVERY == HOURS_EVERY - 1 {
+            plan.standstill = Duration::from_hours(dice.pick(&[1, 2, 5]));
+        } else if validators <= USUAL_SIZE_MAX && dice.below(MINUTES_EVERY) == 0 {
+            plan.standstill = dice.up_to(Duration::from_mins(3));
         }
         plan
     }
@@ -104,7 +139,8 @@ impl fmt::Display for Plan {
             names.join(" then "),
             self.setup.validators,
             self.liars.len()
-        )
+        )?;
+        self.conspiracy.iter().try_for_each(|kind| write!(f, " {kind:?}"))
     }
 }
 
@@ -121,6 +157,7 @@ fn machines(dice: &mut Dice, setup: Setup) -> Setup {
         snapshot_period: millis(dice, &[200, 1_000]),
         snapshot_every_transfers: dice.pick(&[1, 25]),
         retain: dice.percent(40).then(|| millis(dice, &[0, 1_000])),
+        is_cramped: dice.percent(30),
         ..setup
     }
 }
@@ -137,5 +174,13 @@ fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
         Lie::Mutate { percent: 50 },
     ];
     let machines = dice.sample(0..among, committee.liars_max());
-    machines.into_iter().map(|machine| (machine, dice.pick(&lies))).collect()
+    let lies: &[_] = if dice.percent(50) { &[Lie::Conspire] } else { &lies };
+    machines.into_iter().map(|machine| (machine, dice.pick(lies))).collect()
+}
+
+fn conspiracy(dice: &mut Dice) -> Vec<Kind> {
+    let count = 1 + dice.below(5);
+    let mut kinds = dice.sample(Kind::LAWFUL.iter().copied(), count);
+    kinds.extend(dice.percent(30).then(|| dice.pick(UNLAWFUL)));
+    kinds
 }

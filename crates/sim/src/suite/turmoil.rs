@@ -87,7 +87,7 @@ fn strike(cluster: &mut Cluster, plan: &Plan) -> Sequels {
 fn corrupt(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
     let validators = cluster.genesis.committee().validators();
     let deceived = cluster.dice.sample(validators, plan.setup.validators / 2).into_iter().collect();
-    let mut twins = Vec::new();
+    let (mut twins, mut conspirators) = (Vec::new(), Vec::new());
     for &(machine, lie) in &plan.liars {
         cluster.witness.faulty.insert(cluster.machines[machine].validator);
         match lie {
@@ -97,8 +97,10 @@ fn corrupt(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
                 cluster.corrupt(machine, liars::equivocator(deceived, |rival| rival.time.0 += 1))
             }
             Lie::Mutate { percent } => cluster.corrupt(machine, liars::mutator(percent)),
+            Lie::Conspire => conspirators.push(machine),
         }
     }
+    cluster.conspire(&conspirators, &plan.conspiracy);
     twins
 }
 

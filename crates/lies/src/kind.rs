@@ -1,7 +1,6 @@
 //! The list of liars.
 
 use crate::lies::*;
-use crate::sockets::{Deaf, Hoard, Misuse};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Kind {
@@ -39,24 +38,57 @@ pub enum Kind {
     Boast,
     /// Alters and trickles the history and snapshots that it serves
     Mislead,
+    /// Leaves every honest member's batches out of its proposals
+    CensorAll,
+    /// Fills its proposals by naming one batch many times
+    Pad,
+    /// Ends one epoch after another by rejoining
+    Rejoin,
+    /// Ends epochs by changing its key and changing it back
+    Rekey,
+    /// Keeps well-signed transfers coming that move nothing
+    Junk,
+    /// Sends its heartbeats late, so that it seems far away
+    Late,
+    /// Tells each peer something else about itself and its batches
+    TwoFaced,
+    /// Builds true quorums from all that it overhears, and sends them by every route
+    Parrot,
+    /// Behaves in a crash epoch, and then shows a rival end of it to those who missed the switch
+    Turncoat,
+    /// Combines a few lawful moves, and picks others every few seconds
+    Scheme,
     /// Gives clients false refusals, false receipts and stale reads
     CheatClients,
 }
 
-pub(crate) enum Conduct {
-    Frames(Box<dyn Lie>),
-    Sockets(Box<dyn Misuse>),
-    Front,
-}
-
 impl Kind {
-    pub(crate) fn conduct(self) -> Conduct {
-        Conduct::Frames(match self {
+    /// The moves for which no rule convicts a validator.
+    pub const LAWFUL: &[Self] = &[
+        Self::Censor,
+        Self::CensorAll,
+        Self::Pad,
+        Self::Slow,
+        Self::Shy,
+        Self::Usurp,
+        Self::WithholdFromFollowers,
+        Self::WithholdFromLeader,
+        Self::Rejoin,
+        Self::Rekey,
+        Self::Junk,
+        Self::Late,
+        Self::TwoFaced,
+        Self::Parrot,
+    ];
+
+    /// None for the kinds that misuse sockets or clients, and tell no lie in frames.
+    pub(crate) fn lie(self) -> Option<Box<dyn Lie>> {
+        Some(match self {
             Self::Equivocate => Box::<Equivocate>::default(),
             Self::Silent => Box::new(Silent),
             Self::Mute => Box::new(Mute),
             Self::Shy => Box::new(Shy),
-            Self::Censor => Box::new(Censor),
+            Self::Censor => Box::new(Censor::FirstMember),
             Self::Slow => Box::new(Slow),
             Self::Usurp => Box::new(Usurp),
             Self::WithholdFromFollowers => Box::new(Withhold::FromFollowers),
@@ -67,9 +99,17 @@ impl Kind {
             Self::FloodBytes => Box::<FloodBytes>::default(),
             Self::Boast => Box::new(Boast),
             Self::Mislead => Box::new(Mislead),
-            Self::Hoard => return Conduct::Sockets(Box::<Hoard>::default()),
-            Self::Deaf => return Conduct::Sockets(Box::new(Deaf)),
-            Self::CheatClients => return Conduct::Front,
+            Self::CensorAll => Box::new(Censor::Everybody),
+            Self::Pad => Box::<Pad>::default(),
+            Self::Rejoin => Box::<Rejoining>::default(),
+            Self::Rekey => Box::<Rekeying>::default(),
+            Self::Junk => Box::<Junk>::default(),
+            Self::Late => Box::new(Late),
+            Self::TwoFaced => Box::<TwoFaced>::default(),
+            Self::Parrot => Box::<Parrot>::default(),
+            Self::Turncoat => Box::<Turncoat>::default(),
+            Self::Scheme => Box::<Scheme>::default(),
+            Self::Hoard | Self::Deaf | Self::CheatClients => return None,
         })
     }
 }

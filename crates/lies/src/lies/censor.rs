@@ -1,4 +1,4 @@
-//! Never proposes the batches of the first honest member, nor helps others to see them as overdue.
+//! Never proposes the batches of its victims, nor helps others to see them as overdue.
 
 use switchyard_engine::wire::Message;
 use switchyard_types::*;
@@ -6,13 +6,20 @@ use switchyard_types::*;
 use super::Lie;
 use crate::pen::Pen;
 
-pub struct Censor;
+pub enum Censor {
+    FirstMember,
+    Everybody,
+}
 
 impl Lie for Censor {
     /// An engine proposes only batches that their sender gave it, or that others have called overdue.
     fn hear(&mut self, pen: &mut Pen, from: ValidatorId, mut message: Message) -> Option<Message> {
+        let is_victim = match self {
+            Self::FirstMember => pen.cast.honest.iter().next() == Some(from),
+            Self::Everybody => pen.cast.honest.contains(from),
+        };
         match &mut message {
-            Message::Batch(_) if pen.cast.honest.iter().next() == Some(from) => return None,
+            Message::Batch(_) if is_victim => return None,
             Message::Heartbeat(heartbeat) => heartbeat.overdue.clear(),
             _ => {}
         }

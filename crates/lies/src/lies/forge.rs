@@ -10,7 +10,7 @@ use switchyard_engine::wire::{Lane, Message, WireNote};
 use switchyard_types::*;
 
 use super::Lie;
-use crate::pen::{Ballot, Letter, Pen, random_digest};
+use crate::pen::{Ballot, Letter, Pen};
 
 const OVERHEARD_KEPT: usize = 1024;
 
@@ -32,12 +32,12 @@ impl Forge {
         Some(Quorum { statement, signatures })
     }
 
-    fn false_certificate(&self, pen: &Pen, real: Certificate) -> Certificate {
+    fn false_certificate(&self, pen: &mut Pen, real: Certificate) -> Certificate {
         let Quorum { mut statement, mut signatures } = real;
-        statement.subject = random_digest();
-        statement.slot.sequence.0 += rand::random_range(0..64);
+        statement.subject = pen.random_digest();
+        statement.slot.sequence.0 += pen.dice.below(64) as u64;
         let own = (pen.cast.me, pen.sign(statement).signature);
-        match rand::random_range(0..5) {
+        match pen.dice.below(5) {
             0 => signatures = vec![own; pen.epoch.quorum()],
             1 => signatures = vec![own],
             2 => signatures = pen.cast.committee.validators().map(|signer| (signer, own.1)).collect(),
@@ -47,7 +47,7 @@ impl Forge {
         Quorum { statement, signatures }
     }
 
-    fn forgery(&self, pen: &Pen, Ballot { mark, .. }: Ballot) -> Option<Message> {
+    fn forgery(&self, pen: &mut Pen, Ballot { mark, .. }: Ballot) -> Option<Message> {
         let (epoch, real) = (pen.epoch.config.number, self.true_certificate()?);
         let (_, statement, signature) = *self.overheard.back()?;
         let certified = |certificate| Message::Proposals { epoch, proposals: Vec::new(), certificate };
@@ -93,7 +93,7 @@ impl Lie for Forge {
         let Some(forgery) = pen.ballot.and_then(|ballot| self.forgery(pen, ballot)) else { return };
         let mut frame = forgery.encode();
         if self.turn.is_multiple_of(25) {
-            frame.truncate(rand::random_range(1..frame.len()));
+            frame.truncate(1 + pen.dice.below(frame.len() - 1));
         }
         pen.post(Duration::ZERO, Letter { to: pen.honest(), lane: Lane::Votes, frame });
     }

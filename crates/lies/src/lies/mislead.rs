@@ -26,10 +26,10 @@ impl Lie for Mislead {
                 heartbeat.position.height.0 += LEAD;
             }
             Message::Proposals { .. } | Message::Fetched(_) | Message::Snapshot(_) => {
-                match rand::random_range(0..4) {
+                match pen.dice.below(4) {
                     0 => return pen.send_after(TRICKLE, to, &message),
                     1 => message = Message::Pruned,
-                    _ => alter(&mut message),
+                    _ => alter(pen, &mut message),
                 }
             }
             _ => {}
@@ -39,11 +39,11 @@ impl Lie for Mislead {
 }
 
 /// A true certificate stays, in front of proposals that it does not cover.
-fn alter(message: &mut Message) {
+fn alter(pen: &mut Pen, message: &mut Message) {
     let flip = |bytes: &mut [u8]| bytes.get_mut(bytes.len() / 2).into_iter().for_each(|byte| *byte ^= 1);
     match message {
         Message::Proposals { proposals, .. } if !proposals.is_empty() => {
-            let place = rand::random_range(0..proposals.len());
+            let place = pen.dice.below(proposals.len());
             let (truth, batches) = (&proposals[place], Vec::new());
             proposals[place] =
                 Proposal::new(ProposalContent { time: truth.time.next(), batches, ..(**truth).clone() });

@@ -5,7 +5,7 @@ use switchyard_engine::wire::{Message, WireNote};
 use switchyard_types::*;
 
 use super::Lie;
-use crate::pen::{Ballot, Pen, random_digest};
+use crate::pen::{Ballot, Pen};
 
 pub struct FloodFuture;
 
@@ -13,13 +13,11 @@ impl Lie for FloodFuture {
     fn tick(&mut self, pen: &mut Pen) {
         let Some(ballot) = pen.ballot else { return };
         let (honest, Slot { round, sequence, .. }) = (pen.honest(), ballot.statement.slot);
-        let ahead = |pen: &Pen, sequences: u64| {
-            let round = Round(rand::random_range(round.0 + 1_000_000..=u64::MAX));
+        let ahead = |pen: &mut Pen, sequences: u64| {
+            let round = Round(pen.dice.number().max(round.0 + 1_000_000));
+            let subject = pen.random_digest();
             let slot = Slot { round, sequence: Sequence(sequence.0.saturating_add(sequences)), kind: SEAL };
-            pen.vote(Ballot {
-                statement: Statement { slot, subject: random_digest(), ..ballot.statement },
-                ..ballot
-            })
+            pen.vote(Ballot { statement: Statement { slot, subject, ..ballot.statement }, ..ballot })
         };
         let near = [1, 2, 64, 1000, 4000].map(|sequences| ahead(pen, sequences));
         let far = [1_000_000, u64::MAX].map(|sequences| ahead(pen, sequences));

@@ -4,7 +4,7 @@
 use switchyard_types::Statement;
 
 use super::Lie;
-use crate::pen::{Ballot, Pen, random_digest};
+use crate::pen::{Ballot, Pen};
 
 const VOTES_PER_TICK: usize = 10;
 
@@ -15,7 +15,7 @@ impl Lie for FloodHashes {
         let Some(ballot) = pen.ballot else { return };
         let honest = pen.honest();
         for _ in 0..VOTES_PER_TICK {
-            let statement = Statement { subject: random_digest(), ..ballot.statement };
+            let statement = Statement { subject: pen.random_digest(), ..ballot.statement };
             pen.send(&honest, &pen.vote(Ballot { statement, ..ballot }));
         }
     }

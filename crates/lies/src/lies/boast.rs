@@ -7,7 +7,7 @@ use switchyard_engine::wire::{Heartbeat, Message, Position};
 use switchyard_types::*;
 
 use super::Lie;
-use crate::pen::{Pen, random_digest};
+use crate::pen::Pen;
 
 const FAR: u64 = 1_000_000_000;
 const HOUR_US: u64 = 3_600_000_000;
@@ -21,7 +21,7 @@ impl Lie for Boast {
             match &mut message {
                 Message::Heartbeat(heartbeat) => inflate_heartbeat(pen, heartbeat),
                 Message::Report(report) => inflate(&mut report.position),
-                Message::Sealed { height, .. } => *height = Height(rand::random_range(0..=1) * FAR),
+                Message::Sealed { height, .. } => *height = Height(pen.dice.pick(&[0, FAR])),
                 _ => {}
             }
         }
@@ -33,12 +33,12 @@ fn inflate(position: &mut Position) {
     (position.sequence, position.height) = (Sequence(FAR), Height(FAR));
 }
 
-fn inflate_heartbeat(pen: &Pen, heartbeat: &mut Heartbeat) {
+fn inflate_heartbeat(pen: &mut Pen, heartbeat: &mut Heartbeat) {
     inflate(&mut heartbeat.position);
     // All liars swing together, every ten seconds.
     let clock = &mut heartbeat.wall_clock.0;
     *clock = if (*clock / 10_000_000).is_multiple_of(2) { *clock + HOUR_US } else { *clock - HOUR_US };
     heartbeat.echo = heartbeat.echo.map(|echo| echo + Duration::from_millis(1).max(pen.round_trip / 4));
     heartbeat.withholders = pen.cast.honest;
-    heartbeat.overdue.extend((0..FALSE_CLAIMS).map(|_| BatchId { digest: random_digest(), bytes: 1000 }));
+    heartbeat.overdue.extend((0..FALSE_CLAIMS).map(|_| BatchId { digest: pen.random_digest(), bytes: 1000 }));
 }

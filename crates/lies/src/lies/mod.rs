@@ -2,16 +2,25 @@
 
 mod boast;
 mod censor;
+mod epochs;
 mod equivocate;
 mod flood_bytes;
 mod flood_future;
 mod flood_hashes;
 mod forge;
+mod junk;
+mod late;
+mod medley;
 mod mislead;
 mod mute;
+mod pad;
+mod parrot;
+mod rivals;
 mod shy;
 mod silent;
 mod slow;
+mod turncoat;
+mod two_faced;
 mod usurp;
 mod withhold;
 
@@ -19,18 +28,26 @@ use std::time::Duration;
 
 pub use boast::Boast;
 pub use censor::Censor;
+pub use epochs::{Rejoining, Rekeying};
 pub use equivocate::Equivocate;
 pub use flood_bytes::FloodBytes;
 pub use flood_future::FloodFuture;
 pub use flood_hashes::FloodHashes;
 pub use forge::Forge;
+pub use junk::Junk;
+pub use late::Late;
+pub use medley::{Medley, Scheme};
 pub use mislead::Mislead;
 pub use mute::Mute;
+pub use pad::Pad;
+pub use parrot::Parrot;
 pub use shy::Shy;
 pub use silent::Silent;
 pub use slow::Slow;
 use switchyard_engine::wire::Message;
-use switchyard_types::ValidatorId;
+use switchyard_types::{Time, ValidatorId};
+pub use turncoat::Turncoat;
+pub use two_faced::TwoFaced;
 pub use usurp::Usurp;
 pub use withhold::Withhold;
 
@@ -41,6 +58,9 @@ pub const TICK: Duration = Duration::from_millis(20);
 
 /// By default each method tells the truth.
 pub trait Lie: Send {
+    /// Sees each peer's message, even before the lies begin.
+    fn watch(&mut self, _pen: &Pen, _from: ValidatorId, _message: &Message) {}
+
     /// What the liar's own engine gets of a peer's message.
     fn hear(&mut self, _pen: &mut Pen, _from: ValidatorId, message: Message) -> Option<Message> {
         Some(message)
@@ -54,6 +74,16 @@ pub trait Lie: Send {
     fn tick(&mut self, _pen: &mut Pen) {}
 }
 
-pub struct Truth;
+/// Spaces out a lie that is told less often than every tick.
+#[derive(Default)]
+struct Metronome(Time);
 
-impl Lie for Truth {}
+impl Metronome {
+    fn beats(&mut self, now: Time, gap: Duration) -> bool {
+        let is_due = now >= self.0 || now + gap < self.0;
+        if is_due {
+            self.0 = now + gap;
+        }
+        is_due
+    }
+}

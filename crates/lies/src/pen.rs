@@ -5,37 +5,29 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use switchyard_engine::wire::{Lane, Message, SignedMark};
-use switchyard_node::Config;
+use switchyard_types::limits::REFERENCE_BYTES_MAX;
 use switchyard_types::*;
 
-use crate::LiarError;
+use crate::Dice;
 
 /// Who is who.
+#[derive(Clone)]
 pub struct Cast {
     pub me: ValidatorId,
     pub key_seed: [u8; 32],
     pub committee: Committee,
     /// Never empty.
     pub honest: ValidatorSet,
+    /// A liar takes from these only its own member's keys.
+    pub keys: TestNetwork,
+    /// A seed that all the liars share, for the choices that they make together.
+    pub plot: u64,
 }
 
-impl Cast {
-    pub fn new(
-        config: &Config,
-        committee: Committee,
-        accomplices: &[ValidatorId],
-    ) -> Result<Self, LiarError> {
-        let (me, members) = (config.validator, committee.size());
-        if let Some(&validator) = accomplices.iter().chain([&me]).find(|liar| liar.index() >= members) {
-            return Err(LiarError::UnknownValidator { validator, members });
-        }
-        let honest: ValidatorSet =
-            committee.validators().filter(|&v| v != me && !accomplices.contains(&v)).collect();
-        if honest.is_empty() {
-            return Err(LiarError::NobodyHonest);
-        }
-        Ok(Self { me, key_seed: switchyard_client::key_file::read_seed(&config.key)?, committee, honest })
-    }
+pub struct Draft {
+    pub delay: Duration,
+    pub to: Vec<ValidatorId>,
+    pub message: Message,
 }
 
 pub struct Letter {
@@ -54,24 +46,31 @@ pub struct Ballot {
 pub struct Pen {
     pub cast: Cast,
     pub key: SecretKey,
+    pub dice: Dice,
     pub now: Time,
+    pub network_time: Timestamp,
     pub network: NetworkId,
     pub epoch: Epoch,
     pub leader: Option<ValidatorId>,
     /// Within which a quorum answers.
     pub round_trip: Duration,
     pub ballot: Option<Ballot>,
+    /// Written, and still open to change by the next lie of a medley.
+    pub drafts: Vec<Draft>,
     /// By when they leave, and then in the order written.
     letters: BTreeMap<(Time, u64), Letter>,
     written: u64,
 }
 
 impl Pen {
-    pub fn new(cast: Cast, epochs: &EpochChain) -> Self {
+    pub fn new(cast: Cast, epochs: &EpochChain, dice: Dice) -> Self {
         Self {
             key: SecretKey::from_seed(&cast.key_seed),
             cast,
+            dice,
             now: Time(0),
+            network_time: Timestamp(0),
+            drafts: Vec::new(),
             network: *epochs.network(),
             epoch: epochs.current().clone(),
             leader: None,
@@ -84,6 +83,39 @@ impl Pen {
 
     pub fn honest(&self) -> Vec<ValidatorId> {
         self.cast.honest.iter().collect()
+    }
+
+    pub fn others(&self) -> Vec<ValidatorId> {
+        self.cast.committee.validators().filter(|&peer| peer != self.cast.me).collect()
+    }
+
+    pub fn accomplices(&self) -> Vec<ValidatorId> {
+        self.others().into_iter().filter(|&peer| !self.cast.honest.contains(peer)).collect()
+    }
+
+    pub fn random_digest(&mut self) -> Digest {
+        Digest(self.dice.bytes())
+    }
+
+    /// A batch of one truly signed submission.
+    pub fn batch(&mut self, key: &SecretKey, action: Action) -> Batch {
+        let id = SubmissionId::new(self.network_time, &self.dice.bytes());
+        let submission = Submission::sign(&self.network, key, Content { id, name: None, action });
+        Batch::of(&[submission]).expect("a batch holds the largest submission")
+    }
+
+    /// Transfers that move nothing: the liar's own account sends zero, or a key that owns nothing signs.
+    pub fn junk(&mut self, transfers: usize) -> Batch {
+        let (from, reference) = (AccountId(self.cast.me.0.into()), "x".repeat(REFERENCE_BYTES_MAX));
+        let key =
+            if self.dice.percent(50) { self.key.clone() } else { self.cast.keys.key(TestKey::Account(from)) };
+        let transfer = Transfer { from, to: AccountId(1), amount: 0, reference };
+        self.batch(&key, Action::Transfers(vec![transfer; transfers]))
+    }
+
+    /// Offers a batch as the liar's own.
+    pub fn offer(&mut self, to: &[ValidatorId], batch: Batch) {
+        self.send(to, &Message::Batch(batch));
     }
 
     pub fn sign(&self, statement: Statement) -> Vote {
@@ -101,7 +133,7 @@ impl Pen {
     }
 
     pub fn send_after(&mut self, delay: Duration, to: &[ValidatorId], message: &Message) {
-        self.post(delay, Letter { to: to.to_vec(), lane: message.lane(), frame: message.encode() });
+        self.drafts.push(Draft { delay, to: to.to_vec(), message: message.clone() });
     }
 
     pub fn post(&mut self, delay: Duration, letter: Letter) {
@@ -114,10 +146,9 @@ impl Pen {
     }
 
     pub fn take_due(&mut self) -> Option<Letter> {
+        for Draft { delay, to, message } in std::mem::take(&mut self.drafts) {
+            self.post(delay, Letter { to, lane: message.lane(), frame: message.encode() });
+        }
         self.letters.first_entry().filter(|first| first.key().0 <= self.now).map(|first| first.remove())
     }
-}
-
-pub fn random_digest() -> Digest {
-    Digest(rand::random())
 }

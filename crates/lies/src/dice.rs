@@ -1,4 +1,4 @@
-//! The only source of randomness in a run.
+//! The only source of randomness in a simulated run, and in a liar.
 
 use std::time::Duration;
 

@@ -1,0 +1,38 @@
+//! Connects a [`Liar`] to a running validator.
+
+use bytes::Bytes;
+use switchyard_engine::wire::Lane;
+use switchyard_engine::{Engine, Recipient};
+use switchyard_lies::{Letter, Liar};
+use switchyard_node::Relay;
+use switchyard_transport::Transport;
+use switchyard_types::*;
+
+pub struct Lying {
+    pub liar: Liar,
+    pub from_height: Height,
+}
+
+impl Relay for Lying {
+    fn receive(&mut self, from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
+        self.liar.receive(from, frame)
+    }
+
+    fn send(&mut self, transport: &mut Transport, to: Recipient, lane: Lane, frame: &Bytes) {
+        if self.liar.is_lying { self.liar.send(to, frame) } else { transport.send(to, lane, frame) }
+    }
+
+    /// Nobody lies in a crash epoch, which promises nothing against it.
+    fn turn(&mut self, now: Time, engine: &Engine, transport: &mut Transport) {
+        self.liar.is_lying = engine.epochs().current().config.model == FaultModel::Byzantine
+            && (self.liar.is_lying || engine.status(now).height >= self.from_height);
+        self.liar.turn(now, engine);
+        while let Some(Letter { to, lane, frame }) = self.liar.take_due() {
+            to.into_iter().for_each(|peer| transport.send(Recipient::One(peer), lane, &frame));
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        self.liar.deadline()
+    }
+}

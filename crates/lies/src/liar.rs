@@ -1,0 +1,97 @@
+//! Puts lies between a true engine and its links.
+//!
+//! Whatever its lies, a liar also wants to lead: it claims to be next to everybody, and keeps its own engine
+//! from hearing that anybody else is closer.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_engine::wire::Message;
+use switchyard_engine::{Engine, Recipient};
+use switchyard_types::*;
+
+use crate::lies::{Lie, Medley, TICK};
+use crate::pen::{Ballot, Cast, Letter, Pen};
+use crate::{Dice, Kind};
+
+pub struct Liar {
+    lie: Medley,
+    pen: Pen,
+    /// While this is false, the liar only listens and remembers.
+    pub is_lying: bool,
+    next_tick: Time,
+}
+
+impl Liar {
+    /// It tells all these kinds of lie at once.
+    pub fn new(cast: Cast, kinds: &[Kind], epochs: &EpochChain, dice: Dice) -> Self {
+        Self {
+            lie: Medley::of(kinds),
+            pen: Pen::new(cast, epochs, dice),
+            is_lying: false,
+            next_tick: Time(0),
+        }
+    }
+
+    /// What the engine gets of a peer's frame.
+    pub fn receive(&mut self, from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
+        let mut message = Message::decode(frame).ok()?;
+        self.lie.watch(&self.pen, from, &message);
+        if !self.is_lying {
+            return Some(Bytes::copy_from_slice(frame));
+        }
+        if let Message::Heartbeat(heartbeat) = &mut message {
+            heartbeat.reach_us = u32::MAX;
+        }
+        self.lie.hear(&mut self.pen, from, message).map(|message| message.encode())
+    }
+
+    /// Takes a frame of the engine's. What is sent in its place comes from [`Self::take_due`].
+    pub fn send(&mut self, to: Recipient, frame: &[u8]) {
+        let pen = &mut self.pen;
+        let mut message = Message::decode(frame).expect("the engine encoded it");
+        match &mut message {
+            Message::Heartbeat(heartbeat) => heartbeat.reach_us = 0,
+            Message::Vote { statement, mark, .. } => {
+                pen.ballot = Some(Ballot { statement: *statement, mark: *mark })
+            }
+            _ => {}
+        }
+        let to = match to {
+            Recipient::One(peer) => vec![peer],
+            Recipient::Others => pen.others(),
+        };
+        self.lie.say(pen, &to, message);
+    }
+
+    /// Call it after each flush of the engine, with the engine's clock, and by [`Self::deadline`].
+    pub fn turn(&mut self, now: Time, engine: &Engine) {
+        self.pen.now = now;
+        if self.pen.epoch.id != engine.epochs().current().id {
+            self.pen.epoch = engine.epochs().current().clone();
+        }
+        // A new engine, as after a snapshot, starts a new clock.
+        if self.is_lying && (now >= self.next_tick || now + TICK < self.next_tick) {
+            self.next_tick = now + TICK;
+            self.tick(now, engine);
+        }
+    }
+
+    pub fn take_due(&mut self) -> Option<Letter> {
+        self.pen.take_due()
+    }
+
+    pub fn deadline(&self) -> Time {
+        let tick = if self.is_lying { self.next_tick } else { Time(u64::MAX) };
+        self.pen.next_due().map_or(tick, |due| due.min(tick))
+    }
+
+    fn tick(&mut self, now: Time, engine: &Engine) {
+        let (pen, status) = (&mut self.pen, engine.status(now));
+        let mut round_trips: Vec<_> = status.peers.iter().map(|peer| peer.round_trip_us).collect();
+        round_trips.sort_by_key(|round_trip| round_trip.unwrap_or(u64::MAX));
+        pen.round_trip = Duration::from_micros(round_trips[status.quorum - 1].unwrap_or_default());
+        (pen.leader, pen.network_time) = (status.leader, status.network_time);
+        self.lie.tick(pen);
+    }
+}

@@ -1,0 +1,26 @@
+//! Holds what an engine buffers against its budget. Each owner is held to its own term, since the whole cap is
+//! far more than any short run could fill.
+
+use switchyard_engine::budget::*;
+
+use super::Violation;
+
+pub fn check_buffers(
+    budget: &Budget,
+    validators: usize,
+    buffered: &[(String, usize)],
+) -> Result<(), Violation> {
+    for (owner, bytes) in buffered {
+        let cap_bytes = match owner.as_str() {
+            "pool" => validators * budget.pool_bytes_per_peer,
+            "pinned" => PINNED_OR_UNWRITTEN_BYTES_MAX,
+            "proposals" => PROPOSALS_BYTES_MAX,
+            "serving" => SERVING_BYTES_MAX,
+            _ => validators * PEER_STATE_BYTES_MAX,
+        };
+        if *bytes > cap_bytes {
+            return Err(Violation::OverCap { owner: owner.clone(), bytes: *bytes, cap_bytes });
+        }
+    }
+    Ok(())
+}

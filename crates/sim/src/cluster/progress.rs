@@ -1,0 +1,59 @@
+//! What counts as progress: every honest member's submissions settle. A rising height is not enough, since
+//! liars can fill blocks with their own.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use super::{Cluster, MachineId};
+
+const POLL: Duration = Duration::from_millis(10);
+/// Between the payments of one member.
+const PAYMENT_GAP: Duration = Duration::from_millis(500);
+
+struct Bill {
+    payer: MachineId,
+    payment: Submission,
+    since: Time,
+    is_taken: bool,
+}
+
+impl Cluster {
+    /// Has each of the `payers` pay twice a second for `span`, and at least once. Expects each payment to be
+    /// committed on all of them within `limit`. A payment is offered again only while it is refused at the door,
+    /// so whatever is lost after that must be repaired by the validators. Returns the longest wait.
+    #[track_caller]
+    pub fn serve(&mut self, payers: &[MachineId], span: Duration, limit: Duration) -> Duration {
+        let (began, mut open, mut longest) = (self.now(), Vec::new(), Duration::ZERO);
+        let count = payers.len() * (1 + span.div_duration_f64(PAYMENT_GAP) as usize);
+        let due = |turn: usize| began + PAYMENT_GAP * turn as u32 / payers.len() as u32;
+        let mut turns = (0..count).peekable();
+        while turns.peek().is_some() || !open.is_empty() {
+            while let Some(turn) = turns.next_if(|&turn| due(turn) <= self.now()) {
+                let payment = self.payment(1 + turn % 3);
+                open.push(Bill {
+                    payer: payers[turn % payers.len()],
+                    payment,
+                    since: self.now(),
+                    is_taken: false,
+                });
+            }
+            open.retain(|bill| !payers.iter().all(|&machine| self.has_committed(machine, &bill.payment)));
+            for Bill { payer, payment, since, is_taken } in &mut open {
+                longest = longest.max(self.now() - *since);
+                assert!(
+                    longest <= limit,
+                    "stalled: expected that {payer}'s payment is committed on {payers:?} within {limit:?}\n{self}"
+                );
+                if (self.take_refusal(payment) || !*is_taken) && !self.is_final(payment) {
+                    *is_taken = self.takes_submissions(*payer);
+                    if *is_taken {
+                        self.submit(*payer, payment);
+                    }
+                }
+            }
+            self.run_for(POLL);
+        }
+        longest
+    }
+}
