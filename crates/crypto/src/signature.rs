@@ -28,6 +28,8 @@ pub enum Purpose {
     Mark = 4,
     Genesis = 5,
     Possession = 6,
+    OperatorChange = 7,
+    Decision = 8,
 }
 
 /// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of

@@ -157,7 +157,7 @@ impl<'a> Cutter<'a> {
 
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Outcome {
         let State { accounts, governance, .. } = self.state;
-        let OpenBlock { stamp, unapproved, .. } = &mut self.block;
+        let stamp = self.block.stamp;
         match *order {
             MemberOrder::OpenAccount { key } => accounts.open(member, key),
             MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
@@ -166,12 +166,8 @@ impl<'a> Cutter<'a> {
                 Arc::make_mut(governance).rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
-                if unapproved.iter().filter(|sender| **sender == member).count() == UNAPPROVED_MOTIONS_MAX {
-                    return Outcome::TooSoon;
-                }
-                if approved.check(&self.state.charter.network, self.state.operators()).is_err() {
-                    unapproved.push(member);
-                    return Outcome::NotApproved;
+                if let Err(refusal) = self.check_approvals(member, approved) {
+                    return refusal;
                 }
                 Arc::make_mut(&mut self.state.governance).carry(
                     &approved.motion,
@@ -179,26 +175,45 @@ impl<'a> Cutter<'a> {
                     &self.state.charter.protocols,
                 )
             }
+            MemberOrder::ChangeOperator(ref approved) => {
+                match governance.weigh_operator_change(&approved.motion) {
+                    Outcome::Settled => self.check_approvals(member, approved).err().unwrap_or_else(|| {
+                        Arc::make_mut(&mut self.state.governance).change_operator(&approved.motion);
+                        Outcome::Settled
+                    }),
+                    refusal => refusal,
+                }
+            }
         }
+    }
+
+    fn check_approvals(
+        &mut self,
+        sender: ValidatorId,
+        approved: &Approved<impl Approvable>,
+    ) -> Result<(), Outcome> {
+        let unapproved = &mut self.block.unapproved;
+        if unapproved.iter().filter(|earlier| **earlier == sender).count() == UNAPPROVED_MOTIONS_MAX {
+            return Err(Outcome::TooSoon);
+        }
+        approved.check(&self.state.charter.network, self.state.operators()).map_err(|_| {
+            unapproved.push(sender);
+            Outcome::NotApproved
+        })
     }
 
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
         let epoch = self.state.governance.epoch.number;
         let parent = newest(self.versions).hash();
-        let ends_epoch =
-            self.state.governance.ends_with(stamp, last_of_proposal) || self.upgrading && last_of_proposal;
+        let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
+            || last_of_proposal && (self.upgrading || self.proposal.round.is_decided());
         if ends_epoch {
             let ended = self.state.governance.epoch.clone();
             if self.upgrading {
                 self.state.upgrade();
             }
-            Arc::make_mut(&mut self.state.governance).begin_epoch(
-                &ended,
-                stamp,
-                &parent,
-                self.proposal.proposer,
-            );
+            Arc::make_mut(&mut self.state.governance).begin_epoch(&ended, stamp, &parent, self.proposal);
         }
         let undo = Arc::new(self.state.close_block());
         let outline = self.state.outline();

@@ -1,9 +1,11 @@
-//! Switches, rejoins and new validator keys: all that ends an epoch.
+//! Switches, rejoins and new keys: all that ends an epoch.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_types::limits::PROTOCOL_NAME_BYTES_MAX;
 use switchyard_types::*;
 
 use crate::register::Stamp;
@@ -12,9 +14,20 @@ use crate::seats::Seat;
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
 
+/// The protocols whose fault models version 2 fixes.
+const MODELS: [(&str, FaultModel); 4] = [
+    ("raft", FaultModel::Crash),
+    ("pbft", FaultModel::Byzantine),
+    ("panel", FaultModel::Byzantine),
+    ("hotstuff", FaultModel::Byzantine),
+];
+
 /// The part of the governance that version 2 added. It has its default value throughout version 1.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Additions {}
+pub struct Additions {
+    /// The operator keys that hold from the next epoch on.
+    operators_waiting: BTreeMap<ValidatorId, PublicKey>,
+}
 
 #[derive(Clone, Debug)]
 pub struct Governance {
@@ -81,8 +94,7 @@ impl Governance {
         if *number != self.motions {
             return Outcome::Lapsed;
         }
-        let known = protocols.iter().any(|(name, model)| *name == switch.protocol && *model == switch.model)
-            && self.epoch.version.admits(&switch.protocol);
+        let known = self.may_run(switch, protocols);
         self.pending_switch = match (cancel, &self.pending_switch) {
             (true, Some(pending)) if pending == switch => None,
             (true, _) => return Outcome::NoSuchSwitch,
@@ -95,9 +107,43 @@ impl Governance {
         Outcome::Settled
     }
 
+    /// From version 2 on the answer does not depend on the `protocols` that this build has, or a validator
+    /// that lacks one would compute another block than its peers.
+    fn may_run(&self, Switch { protocol, model, .. }: &Switch, protocols: &[(String, FaultModel)]) -> bool {
+        match self.epoch.version {
+            version @ FormatVersion::V1 => {
+                version.admits(protocol) && protocols.contains(&(protocol.clone(), *model))
+            }
+            _ => {
+                (1..=PROTOCOL_NAME_BYTES_MAX).contains(&protocol.len())
+                    && MODELS.iter().all(|(name, its)| name != protocol || its == model)
+            }
+        }
+    }
+
+    /// The outcome that the motion would have with enough approvals.
+    pub fn weigh_operator_change(&self, change: &OperatorChange) -> Outcome {
+        let keys = [&self.epoch.operators, &self.epoch.validators].into_iter().flatten();
+        let is_taken = keys.chain(self.added.operators_waiting.values()).any(|key| *key == change.key);
+        match () {
+            // Version 1 lists no operators, so nobody can approve a change there.
+            _ if change.member.index() >= self.epoch.operators.len() => Outcome::NotApproved,
+            _ if change.number != self.motions => Outcome::Lapsed,
+            _ if is_taken || change.key.is_weak() => Outcome::WeakKey,
+            _ => Outcome::Settled,
+        }
+    }
+
+    /// Applies a motion that a quorum has approved, and that [`Self::weigh_operator_change`] has passed.
+    pub fn change_operator(&mut self, change: &OperatorChange) {
+        self.added.operators_waiting.insert(change.member, change.key);
+        self.motions += 1;
+    }
+
     /// Whether a rejoin or a new key waits for the epoch to end.
     pub fn is_ending(&self) -> bool {
-        self.seats.iter().any(|seat| seat.rejoin.waiting.is_some() || seat.key.waiting.is_some())
+        !self.added.operators_waiting.is_empty()
+            || self.seats.iter().any(|seat| seat.rejoin.waiting.is_some() || seat.key.waiting.is_some())
     }
 
     /// A switch may cut a proposal short. Rejoins and new keys can wait for its last block.
@@ -111,12 +157,13 @@ impl Governance {
     }
 
     /// `parent` is that of the last block. The new epoch begins an era unless it has the signers of `ended`.
+    /// So it does after a decision, since lost disks may have signed under the epoch numbers that follow.
     pub fn begin_epoch(
         &mut self,
         ended: &EpochConfig,
         last_block: Stamp,
         parent: &Digest,
-        proposer: ValidatorId,
+        proposal: &Proposal,
     ) {
         if self.switches_after(last_block.height)
             && let Some(switch) = self.pending_switch.take()
@@ -127,7 +174,7 @@ impl Governance {
         let committee = Committee::new(self.seats.len());
         self.epoch.number = self.epoch.number.next();
         // The proposer is the proposal's own word, which a liar can make anything.
-        self.epoch.first_leader = ValidatorId(proposer.0 % committee.size() as u16);
+        self.epoch.first_leader = ValidatorId(proposal.proposer.0 % committee.size() as u16);
         self.epoch.rejoined.clear();
         self.epoch_began = last_block.time;
         for (validator, seat) in committee.validators().zip(&mut self.seats) {
@@ -137,7 +184,10 @@ impl Governance {
                 self.epoch.validators[validator.index()] = key;
             }
         }
-        if !self.epoch.has_signers_of(ended) {
+        for (member, key) in std::mem::take(&mut self.added.operators_waiting) {
+            self.epoch.operators[member.index()] = key;
+        }
+        if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
             self.epoch.begin_era(parent);
         }
     }

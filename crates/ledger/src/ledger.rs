@@ -87,7 +87,8 @@ impl Ledger {
         self.go_back_to(proposal.parent);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
-        let execution = if epoch_ended || batches.is_empty() && !self.newest().header.wants_successor() {
+        let wants_block = self.newest().header.wants_successor() || proposal.round.is_decided();
+        let execution = if epoch_ended || batches.is_empty() && !wants_block {
             execution_without_blocks(proposal)
         } else {
             Cutter::new(&mut self.state, &mut self.versions, proposal).run(batches)

@@ -30,10 +30,10 @@ pub struct Header {
     pub transfers: u32,
     pub entries_root: Digest,
     pub state_root: Digest,
-    /// Rises whenever a switch is scheduled, is cancelled or takes effect.
+    /// Rises whenever a motion is carried or a switch takes effect.
     pub motions: u64,
     pub pending_switch: Option<Switch>,
-    /// A rejoin or a new validator key is waiting for the epoch to end.
+    /// A rejoin or a new key is waiting for the epoch to end.
     pub epoch_ending: bool,
     /// Present in an epoch's last header only.
     pub next_epoch: Option<Box<EpochConfig>>,

@@ -1,9 +1,11 @@
 //! What Switchyard signs, sends and stores, and the checks on it. Binary encodings are Borsh.
 //! Only this crate can make a [`Verified`] value.
 
+mod approval;
 mod batch;
 mod block;
 mod commit;
+mod decision;
 mod epoch;
 mod epoch_config;
 mod genesis;
@@ -21,9 +23,11 @@ mod switch;
 mod verified;
 mod version;
 
+pub use approval::*;
 pub use batch::*;
 pub use block::*;
 pub use commit::*;
+pub use decision::*;
 pub use epoch::*;
 pub use epoch_config::EpochConfig;
 pub use genesis::*;

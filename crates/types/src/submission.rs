@@ -75,6 +75,8 @@ pub enum MemberOrder {
     },
     /// Any member may submit it: its authority is in the approvals.
     Switch(Box<ApprovedMotion>),
+    /// Any member may submit this too.
+    ChangeOperator(Box<Approved<OperatorChange>>),
 }
 
 impl MemberOrder {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use switchyard_crypto::{Context, Purpose};
+use switchyard_crypto::Purpose;
 
 use crate::*;
 
@@ -23,29 +23,8 @@ pub struct Motion {
     pub cancel: bool,
 }
 
-/// A motion with operator keys' signatures, by strictly ascending member.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct ApprovedMotion {
-    pub motion: Motion,
-    pub approvals: Vec<(ValidatorId, Signature)>,
-}
+pub type ApprovedMotion = Approved<Motion>;
 
-impl Motion {
-    pub fn approve(&self, network: &NetworkId, operator: &SecretKey) -> Signature {
-        operator.sign(&Context::new(Purpose::Approval, network), &encode(self))
-    }
-
-    #[must_use]
-    pub fn is_approved_by(&self, network: &NetworkId, operator: &PublicKey, approval: &Signature) -> bool {
-        operator.verifies(&Context::new(Purpose::Approval, network), &encode(self), approval)
-    }
-}
-
-impl ApprovedMotion {
-    /// Checks for a Byzantine quorum of approvals, whichever protocol runs.
-    pub fn check(&self, network: &NetworkId, operators: &[PublicKey]) -> Result<(), ProofError> {
-        let needed = Committee::new(operators.len()).quorum(FaultModel::Byzantine);
-        let context = Context::new(Purpose::Approval, network);
-        statement::check_signatures(context, &encode(&self.motion), &self.approvals, operators, needed)
-    }
+impl Approvable for Motion {
+    const PURPOSE: Purpose = Purpose::Approval;
 }

@@ -140,7 +140,7 @@ def _read_action(reader: Reader) -> tuple[Transfer, ...] | bytes:
 
 
 def _skip_order(reader: Reader) -> None:
-    match reader.variant(5):
+    match reader.variant(6):
         case 0:
             reader.take(32)
         case 1:
@@ -150,8 +150,15 @@ def _skip_order(reader: Reader) -> None:
             reader.take(4 + 32)
         case 3:
             reader.take(32 + 64)
-        case _:
+        case 4:
             reader.uint(8)
             read_switch(reader)
             reader.flag()
-            reader.listed(lambda approval: approval.take(2 + 64))
+            _skip_approvals(reader)
+        case _:
+            reader.take(8 + 2 + 32)
+            _skip_approvals(reader)
+
+
+def _skip_approvals(reader: Reader) -> None:
+    reader.listed(lambda approval: approval.take(2 + 64))

@@ -121,6 +121,9 @@ fn describe_order(order: &MemberOrder) -> String {
         MemberOrder::Switch(approved) => {
             format!("submits the motion to {}", describe_motion(&approved.motion))
         }
+        MemberOrder::ChangeOperator(approved) => {
+            format!("submits the motion to {}", describe_operator_change(&approved.motion))
+        }
     }
 }
 
@@ -128,6 +131,10 @@ pub fn describe_motion(motion: &Motion) -> String {
     let Switch { protocol, model, height } = &motion.switch;
     let verb = if motion.cancel { "cancel the switch" } else { "switch" };
     format!("{verb} to {} ({}) at height {height}", protocol.escape_debug(), describe_model(*model))
+}
+
+pub fn describe_operator_change(OperatorChange { member, key, .. }: &OperatorChange) -> String {
+    format!("give member {member} the operator key {key}")
 }
 
 pub fn describe_model(model: FaultModel) -> &'static str {

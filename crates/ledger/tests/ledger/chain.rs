@@ -111,10 +111,15 @@ impl Chain {
         self.submission(key, Action::Rejoin(Rejoin { validator: ValidatorId(validator), nonce }))
     }
 
-    pub fn motion(&mut self, motion: Motion, approvers: u16) -> Submission {
+    /// By the founding keys of the first so many members.
+    pub fn approved<M: Approvable>(&self, motion: M, approvers: u16) -> Box<Approved<M>> {
         let approve = |member| (member, motion.approve(&self.network, &TEST.key(TestKey::Operator(member))));
         let approvals = (0..approvers).map(ValidatorId).map(approve).collect();
-        self.order(0, MemberOrder::Switch(Box::new(ApprovedMotion { motion, approvals })))
+        Box::new(Approved { motion, approvals })
+    }
+
+    pub fn motion(&mut self, motion: Motion, approvers: u16) -> Submission {
+        self.order(0, MemberOrder::Switch(self.approved(motion, approvers)))
     }
 
     pub fn execute(&mut self, batches: &[&[Submission]]) -> Step {

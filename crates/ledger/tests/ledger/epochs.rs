@@ -61,7 +61,7 @@ fn an_invalid_switch_is_refused_with_its_cause() {
     let batch = [
         chain.motion(Motion { number: 0, switch: switch("raft", 9), cancel: false }, 2),
         schedule(&mut chain, 1, switch("raft", 9)),
-        schedule(&mut chain, 0, switch("paxos", 9)),
+        schedule(&mut chain, 0, switch(&"p".repeat(33), 9)),
         schedule(&mut chain, 0, switch("pbft", 9)),
         schedule(&mut chain, 0, Switch { model: FaultModel::Byzantine, ..switch("raft", 9) }),
         schedule(&mut chain, 0, switch("raft", 1)),

@@ -3,6 +3,7 @@
 mod chain;
 mod epochs;
 mod founding;
+mod members;
 mod model;
 mod payments;
 mod random_runs;

@@ -132,7 +132,7 @@ impl Workload {
     }
 
     fn motion(&mut self, chain: &mut Chain, model: &Model) -> Submission {
-        let protocol = *["pbft", "raft", "hotstuff", "paxos"].choose(&mut self.random).unwrap();
+        let protocol = *["pbft", "raft", "hotstuff", ""].choose(&mut self.random).unwrap();
         let fresh = switch(protocol, model.header.height.0 + self.random.random_range(0..8));
         let cancel = self.one_in(4);
         let switch = model.header.pending_switch.clone().filter(|_| cancel).unwrap_or(fresh);

@@ -1,0 +1,85 @@
+//! New operator keys, and the end of an epoch by the members' decision.
+
+use switchyard_ledger::EPOCH_SPAN_MIN;
+use switchyard_types::*;
+
+use crate::chain::*;
+
+fn change(chain: &mut Chain, number: u64, member: u16, key: PublicKey, approvers: u16) -> Submission {
+    let approved = chain.approved(OperatorChange { number, member: ValidatorId(member), key }, approvers);
+    chain.order(0, MemberOrder::ChangeOperator(approved))
+}
+
+#[test]
+fn a_quorum_replaces_an_operator_key_without_its_holder() {
+    let mut chain = Chain::new(4);
+    chain.wait(EPOCH_SPAN_MIN);
+    let motion = change(&mut chain, 0, 3, key(9), 3);
+    let closing = chain.settle(&[motion]);
+    assert_eq!(closing.headers[0].next_epoch.as_ref().unwrap().operators[3], key(9));
+    let order = chain.order(3, MemberOrder::FreezeAccount { account: AccountId(3), frozen: true });
+    assert_eq!(chain.fate(&order), Fate::Unauthorised);
+    assert_eq!(chain.outcome(&Submission { key: key(9), ..order }), Outcome::Settled);
+}
+
+#[test]
+fn a_replaced_operator_key_approves_nothing() {
+    let mut chain = Chain::new(4);
+    chain.wait(EPOCH_SPAN_MIN);
+    let first = change(&mut chain, 0, 2, key(9), 3);
+    assert_eq!(chain.outcome(&first), Outcome::Settled);
+    let second = change(&mut chain, 1, 2, key(10), 3);
+    assert_eq!(chain.outcome(&second), Outcome::NotApproved);
+}
+
+#[test]
+fn an_invalid_change_of_operator_is_refused_with_its_cause() {
+    let mut chain = Chain::new(4);
+    let Member { operator_key, validator_key, .. } = chain.genesis.members[1];
+    let batch = [
+        change(&mut chain, 0, 3, key(9), 2),
+        change(&mut chain, 0, 4, key(9), 3),
+        change(&mut chain, 0, 3, WEAK_KEY, 3),
+        change(&mut chain, 0, 3, operator_key, 3),
+        change(&mut chain, 0, 3, validator_key, 3),
+        change(&mut chain, 0, 3, key(9), 3),
+        change(&mut chain, 0, 3, key(9), 3),
+        change(&mut chain, 1, 2, key(9), 3),
+    ];
+    use Outcome::*;
+    assert_eq!(
+        chain.settle(&batch).outcomes,
+        [NotApproved, NotApproved, WeakKey, WeakKey, WeakKey, Settled, Lapsed, WeakKey]
+    );
+}
+
+#[test]
+fn only_version_1_refuses_a_switch_to_a_protocol_that_this_build_lacks() {
+    for (version, outcome) in
+        [(FormatVersion::V1, Outcome::UnsuitableProtocol), (FormatVersion::V2, Outcome::Settled)]
+    {
+        let mut chain = Chain::in_version(version, 4);
+        let motion = chain.motion(Motion { number: 0, switch: switch("paxos", 9), cancel: false }, 3);
+        assert_eq!(chain.outcome(&motion), outcome);
+    }
+}
+
+#[test]
+fn the_proposal_of_a_decision_makes_one_block_and_ends_the_epoch() {
+    for version in [FormatVersion::V1, FormatVersion::V2] {
+        let mut chain = Chain::in_version(version, 4);
+        let payment = chain.pay(0, 1, 5);
+        chain.settle(&[payment]);
+        let (Tip { header, anchor }, first) = (chain.tip(), chain.genesis.header().next_epoch.unwrap());
+        let (sequence, height, block) = (anchor.sequence, header.height, header.hash());
+        let base = Frontier { round: Round(0), sequence, proposal: anchor.id, height, block };
+        let decision = Decision { epoch: header.epoch, base, time: chain.now, starts: Vec::new() };
+        let [closing] = &chain.ledger.execute(&decision.proposal(), &[]).headers[..] else {
+            panic!("one block")
+        };
+        let next = closing.next_epoch.as_ref().unwrap();
+        assert_eq!((closing.parent, closing.time, next.number), (block, header.time, EpochNumber(2)));
+        assert_eq!(next.validators, first.validators);
+        assert_eq!(next.era != first.era, version == FormatVersion::V2);
+    }
+}

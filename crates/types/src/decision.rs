@@ -1,0 +1,76 @@
+//! The members' decision to go on in a new epoch, when too many validators have forgotten their votes for
+//! the protocol to readmit them.
+//!
+//! A decision stands for one empty proposal, which ends the epoch. Validators seal that proposal, whether or
+//! not they may vote, so the epoch ends in an ordinary handoff, and checkers of receipts need know no more.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use switchyard_crypto::{HashDomain, Purpose};
+
+use crate::*;
+
+const DECISION: HashDomain = HashDomain::new("switchyard 2 decision");
+const START: HashDomain = HashDomain::new("switchyard 2 start");
+/// Decisions have the rounds from here on, which no protocol reaches.
+const DECIDED_ROUND_MIN: u64 = 1 << 63;
+
+/// The furthest that a validator has come: its highest seal that may yet be certified, or else its newest
+/// certified proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Frontier {
+    /// That of the seal, or 0 for a certified proposal.
+    pub round: Round,
+    pub sequence: Sequence,
+    pub proposal: ProposalId,
+    /// The newest block once the proposal is executed, and its hash.
+    pub height: Height,
+    pub block: Digest,
+}
+
+/// Stands for one start of one validator's process.
+pub type StartId = Digest;
+
+pub fn start_id(nonce: u128) -> StartId {
+    START.hash_value(&nonce)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Decision {
+    /// The epoch that it ends.
+    pub epoch: EpochNumber,
+    /// The chain keeps this and all before it.
+    pub base: Frontier,
+    /// When it was drafted. A later decision outranks an earlier one.
+    pub time: Timestamp,
+    /// These processes vote in the new epoch. They were running before it began, so none has voted in it.
+    pub starts: Vec<(ValidatorId, StartId)>,
+}
+
+impl Approvable for Decision {
+    const PURPOSE: Purpose = Purpose::Decision;
+}
+
+impl Decision {
+    /// The proposal that ends the epoch. Its block has its parent's time, so no clock is trusted.
+    pub fn proposal(&self) -> Proposal {
+        Proposal::new(ProposalContent {
+            parent: self.base.proposal,
+            sequence: self.base.sequence.next(),
+            round: Round(DECIDED_ROUND_MIN | self.time.0),
+            proposer: ValidatorId(0),
+            time: Timestamp(0),
+            memo: DECISION.hash_value(self).0.into(),
+            batches: Vec::new(),
+        })
+    }
+}
+
+impl Round {
+    /// Whether it is the round of a [`Decision`], whose proposal makes one block and ends the epoch.
+    pub fn is_decided(self) -> bool {
+        self.0 >= DECIDED_ROUND_MIN
+    }
+}
