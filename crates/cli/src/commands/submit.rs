@@ -14,7 +14,7 @@ use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::job::{Job, Keys, Results, Verdict};
-use crate::user::payment_file::{self, Payments};
+use crate::user::payment_file::{self, Payments, Reading};
 use crate::user::signing::test_keys;
 use crate::user::table::{Table, Untrusted};
 use crate::user::values;
@@ -35,12 +35,18 @@ pub struct Args {
     /// Write each line's result here, as CSV, instead of printing it
     #[arg(long, value_name = "FILE")]
     results: Option<PathBuf>,
+    /// Check the file, the keys and the name, print the count and the total, and send nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    reading: Reading,
     #[command(flatten)]
     net: NetOptions,
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let Payments { transfers, lines } = read(&args.file)?;
+    let payments = read(&args.file, &args.reading)?;
+    let (total, Payments { transfers, lines }) = (payments.total(), payments);
     let client = args.net.connect()?;
     let label = match args.name {
         Some(label) => label,
@@ -55,7 +61,13 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         .await?;
     check_name(&job, &label, validator).await?;
 
-    note!("paying {} lines under the name {label}", lines.len());
+    let (count, plan) =
+        (lines.len(), format!("{} lines, {total} in all, under the name {label}", lines.len()));
+    if args.dry_run {
+        let json = json!({"name": label, "count": count, "total": values::wide(total), "dry_run": true});
+        return Ok(Report::new(format!("{plan}; nothing was sent"), json));
+    }
+    note!("paying {plan}");
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} lines").expect("a valid template");
     let progress = ProgressBar::new(lines.len() as u64).with_style(style);
@@ -64,9 +76,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     Ok(report(&label, job.transfers(), &lines, results, destination))
 }
 
-fn read(path: &Path) -> Result<Payments, Failure> {
+fn read(path: &Path, reading: &Reading) -> Result<Payments, Failure> {
     let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
-    payment_file::parse(&bytes).map_err(|problems| {
+    payment_file::parse(&bytes, reading).map_err(|problems| {
         let shown = &problems[..problems.len().min(PROBLEMS_SHOWN_MAX)];
         let list: String =
             shown.iter().map(|problem| format!("\n  line {}: {}", problem.line, problem.cause)).collect();
@@ -158,18 +170,25 @@ fn report(
 ) -> Report {
     let Results { verdicts, stopped_by } = results;
     let count = |wanted: fn(&Verdict) -> bool| verdicts.iter().filter(|verdict| wanted(verdict)).count();
-    let settled = count(|verdict| matches!(verdict, Verdict::Final { outcome: Outcome::Settled, .. }));
+    let is_settled = |verdict: &Verdict| matches!(verdict, Verdict::Final { outcome: Outcome::Settled, .. });
+    let settled = count(is_settled);
     let repeats = count(|verdict| matches!(verdict, Verdict::Final { repeat: true, .. }));
     let (unknown, not_sent) = (
         count(|verdict| matches!(verdict, Verdict::Unknown)),
         count(|verdict| matches!(verdict, Verdict::NotSent)),
     );
     let refused = verdicts.len() - settled - unknown - not_sent;
-    let mut message = format!("{settled} settled, {refused} refused");
+    let amounts = transfers.iter().map(|transfer| u128::from(transfer.amount));
+    let paid = amounts.clone().zip(&verdicts).filter(|(_, verdict)| is_settled(verdict));
+    let (total, paid): (u128, u128) = (amounts.sum(), paid.map(|(amount, _)| amount).sum());
+    let mut message = format!("{settled} settled, {refused} refused; {paid} of {total} is paid");
     if repeats > 0 {
-        message += &format!("; {repeats} of these were final from an earlier run");
+        message += &format!("; {repeats} lines were final from an earlier run");
     }
-    let mut json = json!({"name": label, "settled": settled, "refused": refused, "unknown": unknown, "not_sent": not_sent, "repeats": repeats});
+    let mut json = json!({
+        "name": label, "count": verdicts.len(), "total": values::wide(total), "settled_total": values::wide(paid),
+        "settled": settled, "refused": refused, "unknown": unknown, "not_sent": not_sent, "repeats": repeats,
+    });
     let exit = match stopped_by {
         None if refused == 0 => Exit::Done,
         None => Exit::Refused,

@@ -7,10 +7,20 @@ use serde::{Serialize, Serializer};
 /// Text that another party chose. In CSV, an apostrophe keeps it from being run as a formula.
 pub struct Untrusted<'a>(pub &'a str);
 
+/// A spreadsheet set to another locale also starts a cell after a semicolon, so each such piece is judged.
+fn is_live(piece: &str) -> bool {
+    piece.trim_start().starts_with(['=', '+', '-', '@', '\'', '"'])
+}
+
+/// The text that an [`Untrusted`] cell stands for.
+pub fn undefused(cell: &str) -> String {
+    let pieces =
+        cell.split(';').map(|piece| piece.strip_prefix('\'').filter(|rest| is_live(rest)).unwrap_or(piece));
+    pieces.collect::<Vec<_>>().join(";")
+}
+
 impl Untrusted<'_> {
     fn defused(&self) -> Cow<'_, str> {
-        // A spreadsheet set to another locale also starts a cell after a semicolon.
-        let is_live = |cell: &str| cell.trim_start().starts_with(['=', '+', '-', '@', '\'', '"']);
         if !self.0.contains(char::is_control) && !self.0.split(';').any(is_live) {
             return self.0.into();
         }
@@ -62,6 +72,7 @@ mod tests {
             ("a\r\n=1", "a  =1"),
         ] {
             assert_eq!(Untrusted(reference).defused(), cell);
+            assert_eq!(undefused(cell), reference.replace(char::is_control, " "));
         }
     }
 }

@@ -20,6 +20,11 @@ pub fn amount(text: &str) -> Result<u64, String> {
     }
 }
 
+/// A sum of amounts for JSON, as text if it is too large for a whole number there.
+pub fn wide(sum: u128) -> serde_json::Value {
+    u64::try_from(sum).map_or_else(|_| sum.to_string().into(), Into::into)
+}
+
 pub fn account(text: &str) -> Result<AccountId, String> {
     let account = text.parse().ok().filter(|_| is_digits(text));
     account.ok_or_else(|| {

@@ -69,3 +69,49 @@ fn a_bad_line_or_a_missing_key_stops_the_whole_file() {
     assert_eq!(balance(folder, 2), OPENING);
     assert_eq!(folder.run("submit pay.csv --key 1.key --key 3.key").done()["settled"], 2);
 }
+
+#[test]
+fn a_file_that_can_be_read_in_two_ways_sends_nothing() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    for (file, words) in [
+        ("from,to,amount,note\n1,2,1,\"Acme\n1,2,2,x\n1,2,3,\"Bolt\n1,2,4,x\n", "line 2: a quotation mark"),
+        ("from,to,amount,note\n1,2,1,Acme\n1,2,2,\"\n1,2,3,\"\n", "line 3: quotation marks join"),
+        ("from,to,amount,reference\n1,2,5,x\n0,2,250,000\n", "line 3: the amount may be 250 or 250,000"),
+        ("from,to,amount,reference\n7,2,10,50\n", "line 2: the amount may be 10 or 10,50"),
+        ("from,to,amount,reference\n1,2,5,x\n0,2,31", "line 3: the file may have been cut short"),
+        ("from,to,amount,reference\n\"1\",\"2\",\"30", "line 2: a quotation mark"),
+        ("from,to,amount,currency\n1,2,5,JPY\n", "--ignore-column \"currency\""),
+    ] {
+        folder.write("pay.csv", file);
+        folder.run("submit pay.csv").fails(2, words);
+    }
+    assert_eq!(balance(folder, 2), OPENING);
+    assert_eq!(folder.run("submit pay.csv --ignore-column currency").done()["settled_total"], 5);
+}
+
+#[test]
+fn a_dry_run_or_a_wrong_expectation_sends_nothing() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write("pay.csv", "from,to,amount,reference\n1,2,250,4711\n3,2,10,4712\n");
+    folder.write("results.csv", "earlier");
+    let plan = folder.run("submit pay.csv --dry-run --results results.csv").done();
+    assert_eq!((number(&plan["count"]), number(&plan["total"])), (2, 260));
+    folder.run("submit pay.csv --expect-count 3").fails(2, "there are 2 payments");
+    folder.run("submit pay.csv --expect-total 261").fails(2, "add up to 260");
+    assert_eq!((balance(folder, 2), folder.read("results.csv")), (OPENING, "earlier".into()));
+    folder.run("submit pay.csv --expect-count 2 --expect-total 260").done();
+    assert_eq!(balance(folder, 2), OPENING + 260);
+}
+
+#[test]
+fn a_mended_results_file_pays_only_its_refused_lines() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write("pay.csv", "from,to,amount,reference\n1,2,10,a\n1,777777,20,=b\n");
+    assert_eq!(folder.run("submit pay.csv --name first --results results.csv").exit, 1);
+    folder.write("results.csv", &folder.read("results.csv").replace(",777777,", ",2,"));
+    folder.run("submit results.csv --name second").fails(2, "--only-refused");
+    folder.run("submit results.csv --name first --only-refused").fails(1, "other contents");
+    folder.run("submit results.csv --name second --only-refused").done();
+    assert_eq!(folder.run("receipt --from 1 --name second").done()["transfers"][0]["reference"], "=b");
+    assert_eq!(balance(folder, 2), OPENING + 30);
+}

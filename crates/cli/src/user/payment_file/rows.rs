@@ -1,0 +1,96 @@
+//! Cuts a file's text into rows, and finds the lines that a stray quotation mark would hide.
+
+use csv::StringRecord;
+
+pub struct Row<'a> {
+    /// Where it starts, from 1.
+    pub line: usize,
+    pub cells: StringRecord,
+    /// As it stands in the file.
+    text: &'a str,
+    delimiter: char,
+}
+
+/// Counts LF, CRLF and a lone CR alike.
+pub fn line_breaks(text: &str) -> usize {
+    let bytes = text.as_bytes();
+    let ends_line = |place: &usize| {
+        bytes[*place] == b'\n' || (bytes[*place] == b'\r' && bytes.get(place + 1) != Some(&b'\n'))
+    };
+    (0..bytes.len()).filter(ends_line).count()
+}
+
+/// The rows that are not blank. `text` ends with a line break, so a quotation that is never closed holds one.
+pub fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row<'_>> {
+    let mut reader = csv::ReaderBuilder::new()
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(text.as_bytes());
+    let (mut line, mut counted_to, mut read_to) = (1, 0, 0);
+    let next = move || {
+        let mut cells = StringRecord::new();
+        reader.read_record(&mut cells).expect("the text is in memory and is UTF-8").then_some(())?;
+        let end = reader.position().byte() as usize;
+        let row = text[read_to..end].trim_start_matches(['\r', '\n']);
+        let start = end - row.len();
+        line += line_breaks(&text[counted_to..start]);
+        (counted_to, read_to) = (start, end);
+        Some(Row { line, cells, text: row, delimiter: delimiter.into() })
+    };
+    std::iter::from_fn(next).filter(|row| row.cells.iter().any(|cell| !cell.trim().is_empty()))
+}
+
+/// Whether `cell` is a number, however it is written.
+fn is_numeric(cell: &str) -> bool {
+    cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
+}
+
+impl Row<'_> {
+    pub fn cell(&self, column: usize) -> &str {
+        self.cells.get(column).unwrap_or_default().trim()
+    }
+
+    /// Whether only a comma, with no space or quotation mark, parts this cell from the next.
+    pub fn runs_into_next(&self, column: usize) -> bool {
+        // Quoted cells keep their text in order, so the cells before tell how many commas come first.
+        let commas: usize = self.cells.iter().take(column).map(|cell| 1 + cell.matches(',').count()).sum();
+        let mut pieces = self.text.split(',').skip(commas);
+        self.delimiter == ','
+            && pieces.next().is_some_and(|own| own.ends_with(|c: char| c.is_ascii_digit()))
+            && pieces.next().is_some_and(|next| next.starts_with(|c: char| c.is_ascii_digit()))
+    }
+
+    /// A row above the header is passed over, unless it looks like a payment.
+    pub fn check_title(&self) -> Result<(), String> {
+        self.check_quotations()?;
+        let numbers = self.cells.iter().filter(|cell| cell.trim().parse::<f64>().is_ok()).count();
+        if numbers < 3 { Ok(()) } else { Err("a payment stands above the header".into()) }
+    }
+
+    /// A cell may run over several lines only if it is quoted properly and hides no payment.
+    pub fn check_quotations(&self) -> Result<(), String> {
+        let remedy =
+            "to keep a quotation mark as text, write it twice inside a quoted cell, as in \"\"\"Acme\"";
+        for cell in self.cells.iter().filter(|cell| cell.contains(['\r', '\n'])) {
+            let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
+            let after = self.text.split_once(&quoted).map(|(_, after)| after);
+            let edges = [self.delimiter, '\r', '\n'];
+            if !after.is_some_and(|after| after.starts_with(edges)) {
+                return Err(format!("a quotation mark is not closed at the end of its cell: {remedy}"));
+            }
+            // A hidden payment leaves its two accounts and its amount inside the cell.
+            let numbers = cell.split(edges).filter(|piece| is_numeric(piece)).count();
+            let is_ditto =
+                cell.trim_start_matches(' ').starts_with(edges) && cell.matches(self.delimiter).count() >= 2;
+            if numbers >= 3 || is_ditto {
+                let last = self.line + line_breaks(self.text.trim_end_matches(['\r', '\n']));
+                return Err(format!(
+                    "quotation marks join this line and what looks like another payment, as far as line \
+                     {last}: put each payment on one line, and {remedy}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+use switchyard_types::AccountId;
+
+use super::*;
+
+const HEADER: &str = "from,to,amount,reference\n";
+const RESULTS: &str = "line,from,to,amount,reference,status,height,index,id\n";
+
+fn transfer(from: u32, to: u32, amount: u64, reference: &str) -> Transfer {
+    Transfer { from: AccountId(from), to: AccountId(to), amount, reference: reference.into() }
+}
+
+#[track_caller]
+fn amounts(file: &str, reading: &Reading) -> Vec<u64> {
+    let payments = parse(file.as_bytes(), reading).unwrap_or_else(|problems| panic!("{file}: {problems:?}"));
+    payments.transfers.iter().map(|transfer| transfer.amount).collect()
+}
+
+#[track_caller]
+fn assert_refused(file: impl AsRef<[u8]>, reading: &Reading, line: usize, cause: &str) {
+    let (parsed, file) = (parse(file.as_ref(), reading), String::from_utf8_lossy(file.as_ref()));
+    let is_expected = |problems: &Vec<Problem>| problems[0].line == line && problems[0].cause.contains(cause);
+    assert!(parsed.as_ref().is_err_and(is_expected), "{file}: {parsed:?}");
+}
+
+#[test]
+fn files_as_spreadsheets_save_them_read_alike() {
+    let utf16: Vec<u8> = "\u{feff}from\tto\tamount\treference\n1\t2\t30\tré, nt\n4\t5\t6\t\n"
+        .encode_utf16()
+        .flat_map(u16::to_le_bytes)
+        .collect();
+    for (file, lines) in [
+        ("from,to,amount,reference\n1,2,30,\"ré, nt\"\n4,5,6\n".as_bytes(), [2, 3]),
+        ("from,to,amount,reference\n1,2,30,\"ré, nt\"\n4,5,6,".as_bytes(), [2, 3]),
+        ("\u{feff}From , TO,Amount,Reference\r\n\r\n 1, 2 ,30,\"ré, nt\"\r\n,,,\r\n4,5,6,\r\n".as_bytes(), [3, 5]),
+        ("Payroll;;\n\nnote;amount;to;from;reference\n\"a\nb\";30;2;1;ré, nt\n;6;5;4;\n".as_bytes(), [4, 6]),
+        ("from,to,amount,reference\r1,2,30,\"ré, nt\",\r4,5,6,,\r".as_bytes(), [2, 3]),
+        (",from,to,amount,reference,Payee name,currency\n0,1,2,30,\"ré, nt\",Al,\n1,4,5,6,,Bo,\n".as_bytes(), [2, 3]),
+        ("from,to,amount,reference,notes\n1,2,30,\"ré, nt\",\"Flat 1,\n12, \"\"Mill\"\" Lane\"\n4,5,6,,5\" pipe\n".as_bytes(), [2, 4]),
+        (&utf16, [2, 3]),
+    ] {
+        let transfers = vec![transfer(1, 2, 30, "ré, nt"), transfer(4, 5, 6, "")];
+        assert_eq!(parse(file, &Reading::default()), Ok(Payments { transfers, lines: lines.into() }));
+    }
+}
+
+#[test]
+fn a_malformed_file_is_refused_with_its_line_and_cause() {
+    for (file, line, cause) in [
+        (&b"from,to,amount\n1,2,3\n1,2,10.50\n"[..], 3, "whole minor units"),
+        (b"from,to,amount\n1,2,1,000\n", 2, "4 cells"),
+        (b"from,to,amount,reference\n1,2,1,000,\n", 2, "may be 1 or 1,000"),
+        (b"from,to,amount,\n1,2,10,50\n", 2, "may be 10 or 10,50"),
+        (b"from,to,amount,Amount\n1,2,3,4\n", 1, "more than one column"),
+        (b"7,8,9\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
+        (b"1,2,3\n", 1, "no header"),
+        (b"from,to,amount\n", 1, "no payments"),
+        (b"from,to,amount\n1,2\n", 2, "amount:"),
+        (b"from,to,amount,reference\n\n1,2,3,r\xe9\n", 3, "not UTF-8"),
+    ] {
+        assert_refused(file, &Reading::default(), line, cause);
+    }
+}
+
+#[test]
+fn no_quotation_marks_in_any_column_hide_a_line() {
+    let notes = ["x", "\"", "\"Acme", "Acme\"", "\"a\" b", "\"\""];
+    for (delimiter, column) in
+        [",", ";", "\t"].into_iter().flat_map(|d| (0..4).map(move |column| (d, column)))
+    {
+        let row = |mut cells: Vec<&'static str>, note| {
+            cells.insert(column, note);
+            cells.join(delimiter) + "\n"
+        };
+        for choice in 0..notes.len().pow(4) {
+            let note = |line: u32| notes[choice / notes.len().pow(line) % notes.len()];
+            let rows: String = (0..4).map(|line| row(vec!["1", "2", "3000"], note(line))).collect();
+            let file = row(vec!["from", "to", "amount"], "note") + &rows;
+            let paid = parse(file.as_bytes(), &Reading::default()).map(|payments| payments.lines);
+            assert!(paid.is_err() || paid == Ok(vec![2, 3, 4, 5]), "{file}");
+        }
+    }
+    assert_refused("from,to,amount,\"note\n1,2,3,x\"\n4,5,6,y\n", &Reading::default(), 1, "another payment");
+}
+
+#[test]
+fn an_amount_that_a_comma_may_have_cut_is_refused() {
+    for (rows, line) in [
+        ("0,1,250,000\n", 2),
+        ("7,1,10,50\n", 2),
+        ("7,1,10,5\n", 2),
+        ("7,1,1,250.00\n", 2),
+        ("7,1,10,50 €\n", 2),
+        ("0,1,5,rent\n0,1,250,500\n", 3),
+        ("0,1,10,25\n0,2,1200,50\n0,3,7,75\n", 2),
+        ("0,1,5000,1001\n0,1,10,50\n0,1,5000,1003\n", 3),
+        ("0,1,5000,101\n0,1,250,000\n", 3),
+    ] {
+        assert_refused(format!("{HEADER}{rows}"), &Reading::default(), line, "the amount may be");
+    }
+    for file in ["amount,from,to,note\n250,000,1,2\n", "note,from,to,amount,memo\n\"a,b\",0,1,250,000\n"] {
+        assert_refused(file, &Reading::default(), 2, "may be 250 or 250,000");
+    }
+}
+
+#[test]
+fn references_that_are_numbers_pay() {
+    for rows in [
+        "0,1,250,4711\n0,2,10,20270017\n",
+        "0,1,250,17\n0,2,10,18\n",
+        "0,1,250,001\n0,2,10,002\n",
+        "0,1,250,\"117\"\n0,2,10, 50\n",
+        "0,1,250,12 March\n0,2,10,2027-01\n",
+        "0,1,250\n0,2,10\n",
+        "0,1,250\n0,2,10",
+    ] {
+        assert_eq!(amounts(&format!("{HEADER}{rows}"), &Reading::default()), [250, 10]);
+    }
+    for file in [
+        "from,to,amount,reference\n0,1,250,734\n0,2,1000,118\n",
+        "from,to,amount,reference\n0,1,1,11\n0,1,1,14\n0,1,1,22\n0,1,1,37\n0,1,1246,60\n",
+        "from;to;amount;reference\n0;1;250;000\n0;2;1000;50\n",
+        "amount,from,to,reference\n250,10,1,4711\n1000,10,2,58\n",
+    ] {
+        assert_eq!(amounts(file, &Reading::default()).iter().sum::<u64>(), 1250);
+    }
+}
+
+#[test]
+fn an_expected_total_settles_a_doubt_and_catches_the_rest() {
+    let file = format!("{HEADER}7,1,10,50\n");
+    let expecting =
+        |count, total| Reading { expect_count: Some(count), expect_total: Some(total), ..Reading::default() };
+    assert_eq!(amounts(&file, &expecting(1, 10)), [10]);
+    assert_refused(&file, &expecting(1, 1050), 2, "the amount may be");
+    assert_refused(&file, &expecting(2, 10), 1, "--expect-count is 2");
+    assert_refused(format!("{HEADER}7,1,10,x\n"), &expecting(1, 11), 1, "add up to 10");
+}
+
+#[test]
+fn a_last_row_that_was_cut_short_is_refused() {
+    for (rows, line, cause) in [
+        ("0,1,250,rent\n0,2,31", 3, "cut short"),
+        ("0,2,31", 2, "cut short"),
+        ("0,1,250,\n0,2,31", 3, "cut short"),
+        ("\"1\",\"3\",\"30", 2, "not closed"),
+        ("1,3,30,\"re", 2, "not closed"),
+    ] {
+        assert_refused(format!("{HEADER}{rows}"), &Reading::default(), line, cause);
+    }
+}
+
+#[test]
+fn a_column_that_may_change_what_is_paid_must_be_ignored_by_name() {
+    for name in
+        ["currency", "value_date", "status", "Payment Reference", "refrence", "Währung", "To account", ""]
+    {
+        let file = format!("from,to,amount,note,{name}\n1,2,30,x,\n1,2,40,x,y\n");
+        assert_refused(&file, &Reading::default(), 1, "--ignore-column");
+        let ignored = vec![if name.is_empty() { "5".into() } else { name.to_uppercase() }];
+        assert_eq!(amounts(&file, &Reading { ignored, ..Reading::default() }), [30, 40]);
+    }
+}
+
+#[test]
+fn of_a_jobs_results_only_lines_refused_for_good_are_read() {
+    let only_refused = Reading { only_refused: true, ..Reading::default() };
+    let file = format!("{RESULTS}2,1,2,30,,settled,5,0,x\n3,1,2,40,'=17,frozen,5,1,x\n");
+    let payments = Payments { transfers: vec![transfer(1, 2, 40, "=17")], lines: vec![3] };
+    assert_eq!(parse(file.as_bytes(), &only_refused), Ok(payments));
+    assert_refused(
+        &file,
+        &Reading { ignored: vec!["status".into()], ..Reading::default() },
+        1,
+        "--only-refused",
+    );
+    for status in ["unknown", "not_sent", "expired", "conflict", ""] {
+        assert_refused(format!("{file}4,1,2,50,,{status},,,\n"), &only_refused, 4, "finish its job");
+    }
+}
