@@ -1,38 +1,70 @@
 #!/usr/bin/env bash
-# Plants each bug of scripts/planted-bugs/ in a temporary copy of the source, and fails unless the simulator
-# catches it. Arguments name the bugs to plant, in place of all. RUNS and THREADS set the search.
+# Plants each bug of scripts/planted-bugs/ in a temporary copy of the source, and fails unless it is caught.
+#
+#   scripts/planted-bugs.sh [NAME...]   these, or else all
+#   scripts/planted-bugs.sh --sample    a quick few, after checking that every patch applies
+#
+# The seeded runs must catch a bug, unless its patch has a line "Caught by: ARGUMENTS" for `cargo test`.
+# RUNS and THREADS set the search.
 set -euo pipefail
-root=$(cd "$(dirname "$0")/.." && pwd)
-copy=$(mktemp -d)
-trap 'rm -rf "$copy"' EXIT
-cp -r "$root"/{Cargo.toml,Cargo.lock,wan5.toml,crates} "$copy"
-cd "$copy"
-export CARGO_TARGET_DIR=$root/target/planted-bugs
+sample=(guard-signs-anything no-fsync no-pool-limit pbft-no-lock)
 
-build() {
-  cargo build --quiet --profile sim --package switchyard-sim 2>build.log || { cat build.log; exit 2; }
+root=$(cd "$(dirname "$0")/.." && pwd)
+patches=$root/scripts/planted-bugs
+# A fixed path lets cargo build only what a patch changes.
+export CARGO_TARGET_DIR=$root/target/planted-bugs CARGO_INCREMENTAL=1 CARGO_PROFILE_SIM_DEBUG=false
+copy=$CARGO_TARGET_DIR/source
+rm -rf "$copy"
+mkdir -p "$copy"
+cp -r "$root"/{Cargo.lock,*.toml,crates} "$copy"
+cd "$copy"
+
+apply() { patch --quiet --strip 1 --fuzz 0 --no-backup-if-mismatch --force "$@"; }
+quietly() { "$@" >build.log 2>&1 || { cat build.log >&2; exit 2; }; }
+
+build_simulator() {
+  quietly cargo build --profile sim --package switchyard-sim
   cp "$CARGO_TARGET_DIR/sim/switchyard-sim" "$1"
 }
 
-bugs=("$@")
-[ $# -gt 0 ] || mapfile -t bugs < <(basename -s .patch "$root"/scripts/planted-bugs/*.patch)
-missed=0
-build sound
-for bug in "${bugs[@]}"; do
-  patch=$root/scripts/planted-bugs/$bug.patch
-  git apply --unidiff-zero "$patch"
-  build planted
-  git apply --unidiff-zero --reverse "$patch"
+# Each of these two prints what caught the bug, and fails if nothing did.
+by_seeds() {
+  build_simulator planted
   ./planted --runs "${RUNS:-20000}" --threads "${THREADS:-$(nproc)}" --failures-max 1 >run.log 2>/dev/null || true
+  local seed
   seed=$(awk '/^seed / { print $2; exit }' run.log)
-  if [ -z "$seed" ]; then
-    echo "MISSED $bug: $(tail -1 run.log)"
-    missed=1
-  elif ! ./sound --seed "$seed" >/dev/null; then
-    echo "UNPROVED $bug: seed $seed fails without it too"
-    missed=1
+  [ "$seed" ] || { tail -1 run.log; return 1; }
+  ./sound --seed "$seed" >/dev/null || { echo "seed $seed fails without it too"; return 1; }
+  head -2 run.log | paste -sd ' ' | sed 's/ panicked at [^ ]*/:/' | cut -c1-200
+}
+
+# The ordinary test run shows that the same tests pass without the bug.
+by_tests() {
+  quietly cargo test --profile sim --no-run "$@"
+  cargo test --profile sim "$@" >run.log 2>&1 || true
+  sed -n 's/^test \(.*\) \.\.\. FAILED$/\1/p' run.log | paste -sd ' ' | grep . || { echo "$* passes"; return 1; }
+}
+
+bugs=("$@")
+if [ "${1:-}" = --sample ]; then
+  for patch in "$patches"/*.patch; do
+    apply --dry-run <"$patch" || { echo "$patch no longer applies"; exit 1; }
+  done
+  bugs=("${sample[@]}")
+fi
+[ ${#bugs[@]} -gt 0 ] || mapfile -t bugs < <(basename -s .patch "$patches"/*.patch)
+
+missed=0
+build_simulator sound
+for bug in "${bugs[@]}"; do
+  read -ra tests <<<"$(sed -n 's/^Caught by: //p' "$patches/$bug.patch")"
+  apply <"$patches/$bug.patch"
+  if how=$(if [ ${#tests[@]} -gt 0 ]; then by_tests "${tests[@]}"; else by_seeds; fi); then
+    echo "caught $bug: $how"
   else
-    echo "caught $bug: $(head -2 run.log | paste -sd ' ' | sed 's/ panicked at [^ ]*/:/' | cut -c1-200)"
+    echo "MISSED $bug: $how"
+    missed=1
   fi
+  apply --reverse <"$patches/$bug.patch"
 done
 exit $missed

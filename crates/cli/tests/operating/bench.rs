@@ -1,3 +1,5 @@
+use std::time::Instant;
+
 use serde_json::json;
 use switchyard_types::ValidatorId;
 
@@ -45,13 +47,21 @@ fn spans_hold_every_transfer_of_the_measured_time() {
 
 #[test]
 fn the_results_of_two_machines_merge() {
-    let net = Net::start(1 << 40);
-    let start_at = switchyard_client::now().0 / 1000 + 5000;
-    let share = |members| {
-        let options = format!("--start-at {start_at} --members {members} --save {members}.json");
-        net.folder.spawn(&format!("bench --rate 400 --seconds 1 {options}"))
+    let run_together = |lead_ms: u64| {
+        let net = Net::start(1 << 40);
+        let start_at = switchyard_client::now().0 / 1000 + lead_ms;
+        let share = |members| {
+            let options = format!("--start-at {start_at} --members {members} --save {members}.json");
+            net.folder.spawn(&format!("bench --rate 400 --seconds 1 {options}"))
+        };
+        ([share("0,3"), share("1-2")].map(Ran::of), net)
     };
-    let sent = [share("0,3"), share("1-2")].map(|bench| number(&Ran::of(bench).done()["sent"]));
+    // A machine that is too slow to start in time is given longer. Any other failure counts.
+    let was_late =
+        |ran: &Ran| ran.json["message"].as_str().is_some_and(|text| text.contains("--start-at passed"));
+    let mut runs = [3_000, 30_000, 120_000].into_iter().map(run_together);
+    let (both, net) = runs.find(|(both, _)| !both.iter().any(was_late)).unwrap();
+    let sent = both.map(|ran| number(&ran.done()["sent"]));
     let merged = net.folder.run("bench merge 0,3.json 1-2.json --tails tails.csv").done();
     assert_eq!((number(&merged["settled"]), &merged["members"]), (sent[0] + sent[1], &json!(4)));
     assert!(merged["p99_ms_by_member"]["3"].is_number() && merged["p99_ms_by_second"][1].is_number());
@@ -68,7 +78,9 @@ fn the_record_is_saved_although_the_check_reaches_nobody() {
     let mut bench = folder.spawn("bench --rate 300 --seconds 3 --timeout 1 --save run.json");
     folder.await_status(|status| number(&status["height"]) > 5);
     (0..4).for_each(|validator| processes.kill(ValidatorId(validator)));
+    let deadline = Instant::now() + PATIENCE;
     while !folder.read("run.json").ends_with("}}") {
+        assert!(bench.try_wait().unwrap().is_none() && Instant::now() < deadline, "the record was not saved");
         std::thread::sleep(std::time::Duration::from_millis(50));
     }
     assert!(bench.try_wait().unwrap().is_none(), "the check still tries");

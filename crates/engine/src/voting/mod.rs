@@ -2,5 +2,7 @@
 
 pub mod attendance;
 pub mod guard;
+#[cfg(test)]
+mod guard_tests;
 pub mod outbox;
 pub mod tally;

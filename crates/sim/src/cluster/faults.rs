@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use switchyard_engine::Engine;
 use switchyard_replica::MemoryDisk;
 
 use super::{Cluster, Machine, MachineId};
@@ -61,6 +62,12 @@ impl Cluster {
             self.log(Detail::Events, format_args!("{machine} is killed"));
             self.links_changed();
         }
+    }
+
+    /// Kills the machine, and hands over its engine as it was.
+    pub fn take_engine(&mut self, machine: MachineId) -> Engine {
+        self.links_changed();
+        self.machines[machine].process.take().expect("the process is running").engine
     }
 
     /// The process dies, and writes without a sync are lost or torn.

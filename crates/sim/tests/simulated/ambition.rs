@@ -79,10 +79,10 @@ fn claims_to_be_next_to_everybody_depose_no_honest_leader() {
 #[test]
 fn a_leader_that_is_late_with_everything_but_never_times_out_is_replaced() {
     evenly_spaced(4, |cluster| {
+        keep_paying(cluster, 5);
+        assert_eq!((cluster.leader(), view(cluster, 1)), (Some(0), Round(0)), "it stays while it is on time");
         cluster.impose(Rule::one_way(&[0], &[1, 2, 3], Effect::Delay(millis(300))).only(&[Topic::Proposal]));
-        keep_paying(cluster, 1);
-        assert_eq!(cluster.leader(), Some(0));
-        keep_paying(cluster, 1);
+        keep_paying(cluster, 2);
         assert_ne!(cluster.leader(), Some(0));
     });
 }

@@ -13,15 +13,8 @@ const VOTE: u8 = 1;
 /// How far beyond its tip a follower takes offers.
 const WINDOW: usize = 128;
 
-fn newest_seal(cluster: &Cluster) -> Statement {
-    match cluster.overheard.about(Topic::Seal).next_back() {
-        Some(&Message::Vote { statement, .. }) => statement,
-        _ => panic!("a payment has settled"),
-    }
-}
-
 /// A chain on the subject of `base` and in its round, with one proposal for each memo and list of batches.
-fn fork(
+pub fn fork(
     base: Statement,
     liar: MachineId,
     parts: impl Iterator<Item = (Vec<u8>, Vec<BatchRef>)>,
@@ -51,7 +44,7 @@ fn fill_with_offers(cluster: &mut Cluster, liar: MachineId, victim: MachineId) {
     let named = BatchRef { id: ballast.id(), source: id(liar) };
     let most = PROPOSAL_BYTES_MAX / ballast.bytes().len();
     let counts = std::iter::repeat_n(most, PINNED_BYTES_MAX / PROPOSAL_BYTES_MAX - 1).chain([1; 64]);
-    for proposal in fork(newest_seal(cluster), liar, counts.map(|count| (Vec::new(), vec![named; count]))) {
+    for proposal in fork(last_seal(cluster), liar, counts.map(|count| (Vec::new(), vec![named; count]))) {
         offer(cluster, victim, &proposal);
     }
     cluster.run_for(millis(20));
@@ -61,8 +54,8 @@ fn fill_with_offers(cluster: &mut Cluster, liar: MachineId, victim: MachineId) {
 
 /// Shows rival forks of so many full proposals, each with a quorum in a later round than the one before. Only
 /// `victim` sees any but the last. The votes are signed here, in place of the rounds that would gather them.
-fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: MachineId, lengths: &[usize]) {
-    let (mut base, epoch) = (newest_seal(cluster), EpochNumber(1));
+pub fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: MachineId, lengths: &[usize]) {
+    let (mut base, epoch) = (last_seal(cluster), EpochNumber(1));
     let ballast = batch_of(&cluster.largest_payment());
     let named = BatchRef { id: ballast.id(), source: id(liar) };
     let part = (Vec::new(), vec![named; PROPOSAL_BYTES_MAX / ballast.bytes().len()]);
@@ -73,7 +66,7 @@ fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: MachineId, 
         // The liar's next turn, among four.
         base.slot.round.0 += 4;
         let proposals = fork(base, liar, std::iter::repeat_n(part.clone(), length));
-        let last = proposals.last().unwrap();
+        let Some(last) = proposals.last() else { continue };
         let slot = Slot { kind: VOTE, round: last.round, sequence: last.sequence };
         let statement = Statement { slot, subject: last.id(), claim: Claim::None };
         let shown = if index + 1 < lengths.len() { vec![victim] } else { cluster.everyone() };
@@ -103,7 +96,7 @@ fn a_leader_cannot_fill_the_tree_with_the_ancestors_of_its_offers() {
         // The short memos come last, to take up the last few bytes.
         let memo = |length| vec![length as u8; if length > 24 { MEMO_BYTES_MAX } else { 0 }];
         let parts = |length| std::iter::repeat_n((memo(length), Vec::new()), length);
-        let base = newest_seal(cluster);
+        let base = last_seal(cluster);
         let forks: Vec<_> = (2..=WINDOW).rev().map(|length| fork(base, liar, parts(length))).collect();
         assert!(
             forks.iter().flatten().map(|proposal| encode(proposal).len()).sum::<usize>()

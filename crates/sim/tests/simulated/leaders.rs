@@ -95,6 +95,7 @@ fn a_leader_that_serves_only_its_own_clients_is_replaced() {
         let rest = cluster.others(&[leader]);
         cluster.impose(Rule::one_way(&rest, &[leader], Effect::Lose).only(&[Topic::Batch]));
         cluster.set_load(Some(millis(50)));
+        cluster.expect("another leads", SOON, |cluster| cluster.leader() != Some(leader));
         all_settle(cluster, &rest);
     });
 }

@@ -30,20 +30,6 @@ fn a_network_of_the_full_size_passes() {
     sample(0..1, Some(49));
 }
 
-/// In turn: a batch that a lost fork names too, twice; forks that fill a laggard's room, twice; and a
-/// report from a peer that then lost its certificate.
-#[test]
-fn seeds_in_which_a_validator_once_never_caught_up_pass() {
-    for seed in [14_274, 106_977, 69_557, 72_381, 86_947, 3_510, 3_515] {
-        sample(seed..seed + 1, None);
-    }
-}
-
-#[test]
-fn the_seed_in_which_a_leader_once_kept_a_stale_time_passes() {
-    sample(259_319..259_320, None);
-}
-
 #[test]
 fn the_seeds_cover_every_protocol_and_every_ordered_pair() {
     let names = |seed| Plan::new(seed, None).protocols().map(|protocol| protocol.name).collect::<Vec<_>>();

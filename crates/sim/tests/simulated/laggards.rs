@@ -1,0 +1,116 @@
+//! Situations in which a validator that is behind could stay behind. Each has a planted bug that it catches.
+
+use std::time::Duration;
+
+use switchyard_engine::wire::Message;
+
+use crate::fixture::*;
+use crate::forks::{fork, show_backed_forks};
+
+/// Peers find a committed batch only by the place of its final proposal.
+#[test]
+fn a_laggard_obtains_a_batch_that_a_lost_fork_names_too() {
+    run(Setup::new("pbft", 4), |cluster| {
+        cluster.run_for(seconds(1));
+        let liar = cluster.leader().unwrap();
+        let laggard = cluster.others(&[liar])[0];
+        let (rest, payment) = (cluster.others(&[laggard]), cluster.payment(1));
+        let named = BatchRef { id: batch_of(&payment).id(), source: id(rest[1]) };
+        let lost = fork(last_seal(cluster), liar, std::iter::once((Vec::new(), vec![named]))).remove(0);
+        // The final proposals must not displace the fork before the batch is asked for.
+        let first = cluster.payment(1);
+        cluster.inject(liar, id(laggard), &offer(EpochNumber(1), &lost));
+        let cut = cluster.isolate(&[laggard]);
+        for submission in [&first, &payment] {
+            cluster.submit(rest[1], submission);
+            cluster.expect("it settles", SOON, |cluster| cluster.has_committed(rest[1], submission));
+        }
+        cluster.lift(cut);
+        cluster.expect("it catches up", seconds(2), |cluster| cluster.has_committed(laggard, &payment));
+    });
+}
+
+#[test]
+fn a_laggard_whose_room_is_full_of_forks_asks_for_what_it_has_missed() {
+    on_byzantine_protocols(4, |cluster| {
+        cluster.run_for(seconds(1));
+        let liar = cluster.leader().unwrap();
+        let laggard = cluster.others(&[liar])[0];
+        let rest = cluster.others(&[laggard]);
+        let muffled = cluster.impose(Rule::one_way(&[laggard], &rest, Effect::Lose));
+        show_backed_forks(cluster, liar, laggard, &[7, 7, 0]);
+        let cut = cluster.isolate(&[laggard]);
+        let payment = cluster.settle(rest[1], &rest, SOON);
+        cluster.run_for(seconds(1));
+        [muffled, cut].into_iter().for_each(|rule| cluster.lift(rule));
+        cluster.expect("it catches up", SOON, |cluster| cluster.has_committed(laggard, &payment));
+    });
+}
+
+/// A certificate is not synced, so the only validator that held it may lose it after reporting it.
+#[test]
+fn a_restart_does_not_wait_for_a_block_that_its_reporter_has_since_lost() {
+    run(Setup::new("pbft", 4), |cluster| {
+        cluster.kill(3);
+        let seals = cluster.impose(Rule::one_way(&[0, 1, 2], &[0, 1], Effect::Lose).only(&[Topic::Seal]));
+        // The reporter is cut short before it can pass the certificate on.
+        cluster.corrupt(
+            2,
+            Box::new(|_, _, message| match message {
+                Message::Proposals { .. } | Message::Quorum { .. } => Vec::new(),
+                _ => vec![message],
+            }),
+        );
+        let (height, payment) = (cluster.newest().height, cluster.pay(2));
+        assert!(cluster.run_until(SOON, |cluster| cluster.has_committed(2, &payment)));
+        cluster.kill(1);
+        cluster.restart(3);
+        cluster.run_for(millis(400));
+        // The reporter forgets the certificate, as if it had been in the system's cache alone.
+        cluster.cut_power(2);
+        cluster.restart(2);
+        assert_eq!((cluster.height(2), cluster.is_voting(3)), (Some(height), false));
+        cluster.expect("both vote", SOON, |cluster| cluster.is_voting(2) && cluster.is_voting(3));
+        cluster.lift(seals);
+        all_settle(cluster, &[0, 2, 3]);
+    });
+}
+
+/// It must hear from more peers than can lie that they have pruned, whichever of them is next door.
+#[test]
+fn a_laggard_with_one_near_peer_learns_that_it_needs_a_snapshot() {
+    for near in 0..6 {
+        let setup = Setup {
+            retain: Some(Duration::ZERO),
+            segment_bytes: 4 << 10,
+            delay_max: millis(1),
+            ..Setup::new("pbft", 7)
+        };
+        run(setup, |cluster| {
+            cluster.kill(6);
+            cluster.impose(Rule::between(&[6], &cluster.others(&[6, near]), Effect::Delay(millis(50))));
+            cluster.set_load(Some(millis(20)));
+            cluster.run_for(seconds(4));
+            cluster.restart(6);
+            cluster.expect_voting(&[6], seconds(15));
+            assert!(cluster.machines[6].downloads > 0);
+        });
+    }
+}
+
+/// The first heartbeats after a start cannot be told from late ones.
+#[test]
+fn a_fresh_heartbeat_corrects_at_once_a_time_that_was_taken_from_late_ones() {
+    run(Setup::new("pbft", 4), |cluster| {
+        let late = cluster
+            .impose(Rule::one_way(&[1, 2, 3], &[0], Effect::Delay(seconds(5))).only(&[Topic::Heartbeat]));
+        cluster.run_for(seconds(6));
+        cluster.kill(0);
+        cluster.restart(0);
+        let lag = |cluster: &Cluster| cluster.true_wall_clock() - cluster.status(0).unwrap().network_time;
+        cluster.expect("it takes the late time", SOON, |cluster| lag(cluster) > seconds(4));
+        cluster.lift(late);
+        cluster.set_load(Some(millis(20)));
+        cluster.expect("it has the right time", millis(300), |cluster| lag(cluster) < seconds(1));
+    });
+}
