@@ -18,6 +18,8 @@ pub const PINNED_BYTES_MAX: usize = 16 << 20;
 pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 3 * PINNED_BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
+/// A leader's newest proposals, kept for those whose relays have failed them.
+pub const PARCELS_KEPT_BYTES_MAX: usize = 2 << 20;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Clients' submissions, with room for their answers.
@@ -30,6 +32,7 @@ pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
 
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PROPOSALS_BYTES_MAX
+    + PARCELS_KEPT_BYTES_MAX
     + SERVING_BYTES_MAX
     + HANDSHAKE_BYTES_MAX
     + CLIENT_BYTES_MAX;

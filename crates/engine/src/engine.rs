@@ -22,6 +22,15 @@ impl Engine {
         Self { epoch: core.epoch_number(), core, module: None }
     }
 
+    /// As [`Input::Frame`], with no need to copy the frame first.
+    pub fn receive(&mut self, now: Time, from: ValidatorId, frame: &[u8]) {
+        if !self.core.halted {
+            self.core.now = self.core.now.max(now);
+            self.core.on_frame(from, frame);
+            self.deliver_events();
+        }
+    }
+
     pub fn handle(&mut self, now: Time, input: Input) {
         let core = &mut self.core;
         if core.halted {
@@ -91,8 +100,7 @@ impl Engine {
 
     /// The least time to leave between two batches that are not full.
     pub fn batch_interval(&self) -> std::time::Duration {
-        let to_leader = self.core.leader.map(|leader| self.core.peers.distance(leader));
-        self.core.pace.batch(to_leader.unwrap_or_default(), &self.core.cadence)
+        self.core.pace.batch(self.core.carrier().is_some(), &self.core.cadence)
     }
 
     fn timer(&self) -> Option<Time> {
@@ -130,7 +138,11 @@ impl Engine {
             if let (Err(misbehaviour), Some(sender)) = (module.step(core.now, event, core), sender) {
                 core.peers.convict(core.now, sender, &misbehaviour);
             }
+            let last_leader = core.leader;
             core.observe_leader(module.status().leader);
+            if core.leader != last_leader {
+                core.route_own_batches();
+            }
         }
     }
 }

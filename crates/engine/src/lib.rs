@@ -11,6 +11,7 @@ mod io;
 mod mempool;
 mod pace;
 mod peers;
+mod relay;
 mod status;
 mod sync;
 mod tuning;

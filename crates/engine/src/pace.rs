@@ -1,14 +1,16 @@
-//! How often things are sent. Packets cost more than bytes, and a round of votes costs a packet for each
-//! pair of validators, so the intervals grow with the network. They also grow when messages queue, since
-//! fewer and larger rounds are then the quicker ones. After a quiet spell nothing waits.
+//! How often things are sent. A proposal costs each validator signature checks for every other, and packets for
+//! every relay, so the intervals grow with both. They also grow when messages queue, since fewer and larger rounds
+//! are then the quicker ones. After a quiet spell nothing waits.
 
 use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
-const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(280);
-/// Beyond this size the interval grows with the square, since each peer's packets cost more among many.
-const SIZE_LINEAR_MAX: u32 = 72;
+/// These two keep a proposal's fixed cost near a tenth of a core.
+const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(100);
+const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(180);
+/// Beyond so many relays their part grows with the square, since each peer's packets cost more among many.
+const RELAYS_LINEAR_MAX: u32 = 72;
 /// Queueing up to this much is noise.
 const QUEUEING_IGNORED: Duration = crate::ms(3);
 const QUEUEING_WEIGHT: u32 = 8;
@@ -16,7 +18,8 @@ const SLOWDOWN_MAX: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
-    quickest: Duration,
+    /// What `proposal` would be with no relays and no queueing.
+    direct: Duration,
     /// Between one leader's proposals.
     pub proposal: Duration,
     /// Between a leader's signature checks, which delay its next proposal.
@@ -25,30 +28,36 @@ pub struct Pace {
     pub follower_check: Duration,
     /// Between probes for reads of the latest state.
     pub probe: Duration,
+    /// Votes that are further apart than this can go directly to everybody.
+    pub quiet: Duration,
 }
 
 impl Pace {
-    /// `queueing` is how much longer a typical round trip takes than its distance explains.
-    pub fn new(committee: Committee, queueing: Duration) -> Self {
-        let size = committee.size() as u32;
-        let quickest = PROPOSAL_PER_VALIDATOR * size;
-        let unhindered = quickest * size.max(SIZE_LINEAR_MAX) / SIZE_LINEAR_MAX;
+    /// A vote goes to `fan_out` relays. `queueing` is how much longer a typical round trip takes than its distance.
+    pub fn new(committee: Committee, fan_out: usize, queueing: Duration) -> Self {
+        let (size, relays) = (committee.size() as u32, fan_out as u32);
+        let direct = (PROPOSAL_PER_VALIDATOR + PROPOSAL_PER_RELAY) * size;
+        let unhindered = PROPOSAL_PER_VALIDATOR * size
+            + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         let proposal = (unhindered + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
-            .min(quickest * SLOWDOWN_MAX);
-        Self { quickest, proposal, leader_check: proposal / 8, follower_check: proposal, probe: quickest * 4 }
+            .min(direct * SLOWDOWN_MAX);
+        Self {
+            direct,
+            proposal,
+            leader_check: proposal / 8,
+            follower_check: proposal,
+            probe: direct * 4,
+            quiet: (direct + proposal) * 4,
+        }
     }
 
-    /// How long a small batch may wait for a vote's packet, however soon the peer needs it.
-    pub fn rider(&self) -> Duration {
-        self.quickest
-    }
-
-    /// Between one validator's batches, unless they are full. Those far from the leader have the slowest
-    /// transfers, so they get the most packets. Slow rounds gain nothing from many small batches.
-    pub fn batch(&self, to_leader: Duration, cadence: &Cadence) -> Duration {
-        // A slow machine in a quick network must not make its own clients wait longer still.
-        let pace = self.proposal.min(cadence.mean_gap.max(self.quickest));
-        (pace * 5 / 4).saturating_sub(to_leader / 6).max(pace.max(cadence.mean_gap) / 4)
+    /// Between one validator's batches, unless they are full. One that a leader carries costs a packet, and any
+    /// other a packet for each peer. Slow rounds gain nothing from many small batches.
+    pub fn batch(&self, is_carried: bool, cadence: &Cadence) -> Duration {
+        match is_carried {
+            true => self.proposal,
+            false => (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4),
+        }
     }
 }
 

@@ -42,6 +42,8 @@ pub struct Counters {
     pub batches_fetched: u64,
     /// Quorums that a relay brought before the votes did.
     pub quorums_relayed: u64,
+    /// Proposals that neither relay brought in time.
+    pub parcels_missed: u64,
     /// Frames dropped for want of room in their sender's share, or for being too far ahead.
     pub frames_dropped: u64,
 }

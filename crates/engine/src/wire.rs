@@ -1,7 +1,10 @@
 //! The messages between validators. A frame is one Borsh-encoded [`Message`].
 
+mod parcel;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+pub use parcel::*;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 pub use switchyard_types::link::{Lane, WIRE_VERSION};
 use switchyard_types::*;
@@ -70,6 +73,12 @@ pub enum Message {
         epoch: EpochNumber,
         quorum: Quorum,
     },
+    /// From its author or a relay.
+    Parcel(Box<Parcel>),
+    /// Asks the leader for the parcel with its proposal at `sequence`.
+    Missed {
+        sequence: Sequence,
+    },
     /// Answers a heartbeat's [`Ping`] at once.
     Pong {
         nonce: u64,
@@ -122,6 +131,10 @@ pub struct Heartbeat {
     /// The receiver's last `sent`, plus how long the sender has held it: the rest is the round trip.
     pub echo: Option<Time>,
     pub ping: Option<Ping>,
+    /// The neighbours through which the sender is willing to be served.
+    pub circle: ValidatorSet,
+    /// Whether the sender, if it leads, sends small batches on with its proposals.
+    pub carries: bool,
     /// The round trip within which the sender reaches nearly all its peers, in microseconds.
     pub reach_us: u32,
     /// Batches that the sender holds and has not seen proposed in good time.
@@ -163,6 +176,7 @@ impl Message {
             Self::Batch(_) | Self::Fetched(_) | Self::Proposals { .. } | Self::Pruned | Self::Snapshot(_) => {
                 Lane::Bulk
             }
+            Self::Parcel(parcel) => parcel.label.lane(),
             _ => Lane::Votes,
         }
     }

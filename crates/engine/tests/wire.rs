@@ -26,6 +26,8 @@ fn samples() -> Vec<Message> {
     };
     let (version, protocols) = ("1".into(), vec!["p".into()]);
     let report = Report { nonce, intact: true, position, your_mark: Some(mark), version, protocols };
+    let (author, has_them) = (signer, Some(signer));
+    let label = Label { author, start: nonce, serial: 26, epoch, height, sequence: Some(sequence), has_them };
     vec![
         Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
         Message::Note { epoch, note, mark: Some(mark) },
@@ -49,6 +51,8 @@ fn samples() -> Vec<Message> {
             second: Vote { statement: sealed, ..vote },
         })),
         Message::Quorum { epoch, quorum },
+        Message::Parcel(Box::new(Parcel { label, signature, contents: vec![25].into() })),
+        Message::Missed { sequence },
         Message::Pong { nonce: 22 },
     ]
 }
@@ -61,6 +65,8 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         wall_clock: Timestamp(17),
         sent: Time(18),
         echo: Some(Time(19)),
+        circle: [ValidatorId(24)].into_iter().collect(),
+        carries: true,
         ping: Some(Ping { nonce: 22, distances: vec![Some(23), None] }),
         reach_us: 20,
         overdue: vec![overdue],

@@ -1,5 +1,7 @@
 //! Connects a [`Liar`] to a running validator.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{Engine, Recipient};
@@ -14,8 +16,8 @@ pub struct Lying {
 }
 
 impl Relay for Lying {
-    fn receive(&mut self, from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
-        self.liar.receive(from, frame)
+    fn receive<'a>(&mut self, from: ValidatorId, frame: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        self.liar.receive(from, frame).map(|heeded| Vec::from(heeded).into())
     }
 
     fn send(&mut self, transport: &mut Transport, to: Recipient, lane: Lane, frame: &Bytes) {

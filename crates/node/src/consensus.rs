@@ -81,15 +81,13 @@ impl<R: Relay> Consensus<'_, R> {
         }
         let latest = self.clock.time(self.recorder.deadline()).min(self.relay.deadline());
         let deadline = self.clock.instant(self.engine.deadline().min(latest));
-        Ok(self.transport.poll(deadline, |event| {
-            let input = match event {
-                Event::Frame { from, frame } => match self.relay.receive(from, frame) {
-                    Some(frame) => Input::Frame { from, frame },
-                    None => return,
-                },
-                Event::Link { peer, up } => Input::Link { peer, up },
-            };
-            self.engine.handle(self.clock.now(), input);
+        Ok(self.transport.poll(deadline, |event| match event {
+            Event::Frame { from, frame } => {
+                if let Some(frame) = self.relay.receive(from, frame) {
+                    self.engine.receive(self.clock.now(), from, &frame);
+                }
+            }
+            Event::Link { peer, up } => self.engine.handle(self.clock.now(), Input::Link { peer, up }),
         })?)
     }
 

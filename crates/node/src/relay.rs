@@ -1,5 +1,7 @@
 //! Where a program that embeds a validator can see its frames, or stand between it and its peers.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{Engine, Recipient};
@@ -9,8 +11,8 @@ use switchyard_types::{Time, ValidatorId};
 /// Runs on the consensus thread. By default it passes every frame on unchanged.
 pub trait Relay: Send {
     /// What the engine gets of a peer's frame.
-    fn receive(&mut self, _from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
-        Some(Bytes::copy_from_slice(frame))
+    fn receive<'a>(&mut self, _from: ValidatorId, frame: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        Some(frame.into())
     }
 
     fn send(&mut self, transport: &mut Transport, to: Recipient, lane: Lane, frame: &Bytes) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_engine::wire::{Lane, Message};
-use switchyard_types::{EpochNumber, Round, SEAL, Time};
+use switchyard_types::{EpochNumber, Quorum, Round, SEAL, Time};
 
 use crate::{Dice, MachineId};
 
@@ -29,7 +29,10 @@ impl Topic {
     pub fn of(message: &Message) -> Self {
         match message {
             Message::Vote { statement, .. } if statement.slot.kind == SEAL => Self::Seal,
-            Message::Vote { .. } => Self::Vote,
+            Message::Quorum { quorum, .. } if quorum.statement.slot.kind == SEAL => Self::Seal,
+            Message::Vote { .. } | Message::Quorum { .. } => Self::Vote,
+            Message::Parcel(parcel) if parcel.label.sequence.is_some() => Self::Proposal,
+            Message::Parcel(_) => Self::Batch,
             Message::Note { note, .. } if !note.proposals.is_empty() => Self::Proposal,
             Message::Note { .. } => Self::Note,
             Message::Batch(_) | Message::Fetched(_) => Self::Batch,
@@ -57,6 +60,10 @@ impl Label {
             Message::Note { epoch, note, .. } => {
                 note.proposals.first().map(|proposal| (*epoch, proposal.round, None))
             }
+            Message::Quorum { epoch, quorum: Quorum { statement, .. } } => {
+                Some((*epoch, statement.slot.round, Some(statement.slot.kind)))
+            }
+            Message::Parcel(parcel) => parcel.messages().last().and_then(|inner| Self::of(&inner).step),
             _ => None,
         };
         Self { lane: message.lane(), topic: Topic::of(message), step }

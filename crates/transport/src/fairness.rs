@@ -1,6 +1,6 @@
 //! Whose turn it is, and how much of the processor each peer's frames may take.
 //!
-//! On each lane, a third of a core is shared evenly between the peers. One that has used up its share is served after all
+//! On each lane, every peer has an equal share, and as many as can lie have a quarter of a core between them. One that has used up its share is served after all
 //! the others, from a reserve that such peers have in common. So a flood costs a bounded part of a core
 //! and is never ahead of an honest vote, while a busy honest peer is rarely held up.
 
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
-const SHARED_DILUTION: u32 = 3;
+const LIARS_DILUTION: u32 = 4;
 const RESERVE_DILUTION: u32 = 5;
 const SAVINGS_MAX: Duration = Duration::from_millis(10);
 /// An empty reserve waits for this much, so that it is not spent in tiny wake-ups.
@@ -26,7 +26,7 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub fn of_peer(now: Instant, committee: Committee) -> Self {
-        Self::full(now, SHARED_DILUTION * (committee.size() as u32 - 1).max(1))
+        Self::full(now, LIARS_DILUTION * committee.liars_max().max(2) as u32)
     }
 
     pub fn reserve(now: Instant) -> Self {
@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn a_flood_gets_its_savings_and_then_only_its_share() {
         let start = Instant::now();
-        let mut allowance = Allowance::of_peer(start, Committee::new(11));
+        let mut allowance = Allowance::of_peer(start, Committee::new(31));
         let (step, mut used) = (Duration::from_micros(100), Duration::ZERO);
         for now in (0..100_000).map(|steps| start + step * steps) {
             if !allowance.is_spent(now) {
@@ -127,6 +127,6 @@ mod tests {
                 used += step;
             }
         }
-        assert_eq!(used.as_millis(), 10 + 10_000 / 30);
+        assert_eq!(used.as_millis(), 10 + 10_000 / 40);
     }
 }

@@ -154,7 +154,12 @@ impl ValidatorSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = ValidatorId> {
-        (0..crate::limits::VALIDATORS_MAX as u16).map(ValidatorId).filter(move |&v| self.contains(v))
+        self.0.into_iter().zip((0..).step_by(64)).flat_map(|(word, first)| {
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests
+                .take_while(|rest| *rest != 0)
+                .map(move |rest| ValidatorId(first + rest.trailing_zeros() as u16))
+        })
     }
 }
 

@@ -69,7 +69,7 @@ impl Host for Core {
             batches: if self.may_be_jammed(parent, round) { Vec::new() } else { self.select_batches(parent) },
         });
         // The second term keeps a long round trip from filling the pipeline's depth.
-        self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 16);
+        self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 24);
         self.pool.rotate_turns();
         self.counters.proposals_made += 1;
         self.work_stirred = true;

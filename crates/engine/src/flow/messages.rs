@@ -20,16 +20,24 @@ impl Core {
             Err(error) => return self.peers.convict(self.now, from, &error),
         };
         self.peers.hear(self.now, from);
+        match message {
+            Message::Parcel(parcel) => self.on_parcel(from, &parcel, frame),
+            message => self.on_decoded(from, message, frame.len()),
+        }
+    }
+
+    /// `from` has sent the message itself, or signed the parcel that held it.
+    pub(super) fn on_decoded(&mut self, from: ValidatorId, message: Message, bytes: usize) {
         match &message {
             Message::Vote { mark, .. } => self.peers.take_mark(from, Some(*mark)),
             Message::Note { mark, .. } => self.peers.take_mark(from, *mark),
             _ => {}
         }
         match &message {
-            Message::Vote { epoch, .. } | Message::Note { epoch, .. }
+            Message::Vote { epoch, .. } | Message::Note { epoch, .. } | Message::Quorum { epoch, .. }
                 if *epoch == self.epoch_number().next() =>
             {
-                self.keep_early(from, message, frame.len());
+                self.keep_early(from, message, bytes);
             }
             _ => self.on_message(from, message),
         }
@@ -57,13 +65,18 @@ impl Core {
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
             Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
+            Message::Parcel(_) => unreachable!("a parcel is opened as it arrives, and holds no other"),
+            Message::Missed { sequence } => self.on_missed(from, sequence),
             Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
             Message::Request(request) => self.on_ask(from, Ask::Request(request)),
             Message::FetchProposal { proposal, after } => {
                 self.on_ask(from, Ask::Proposal { proposal, after })
             }
             Message::Pruned => self.catch_up.take_pruned(from),
-            Message::Hello { nonce } => self.on_hello(from, nonce),
+            Message::Hello { nonce } => {
+                self.parcels.note_start(from, nonce);
+                self.on_hello(from, nonce);
+            }
             Message::Report(report) => self.on_report(from, *report),
             Message::Probe { nonce } => self.on_probe(from, nonce),
             Message::Sealed { nonce, height } => self.reads.take_claim(from, nonce, height),
@@ -93,6 +106,9 @@ impl Core {
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
         self.peers.take_heartbeat(self.now, from, heartbeat, self.chain.position());
         self.peers.take_mark(from, heartbeat.mark);
+        if self.peers[from].linked_since.is_some() {
+            self.circles.set(from, heartbeat.circle);
+        }
         if let Some(ping) = &heartbeat.ping {
             self.peers.distances.take_row(from, &ping.distances);
             self.outbox.send_to(from, &Message::Pong { nonce: ping.nonce });
@@ -114,7 +130,9 @@ impl Core {
             self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
             self.send_own_batches(peer);
             self.repeat_votes(Recipient::One(peer));
-        } else if self.leader == Some(peer) {
+        } else {
+            // It may have been the leader, or a relay.
+            self.circles.forget(peer);
             self.schedule.tick = self.now;
         }
     }

@@ -6,6 +6,7 @@ mod host;
 mod messages;
 mod own;
 mod proposing;
+mod relaying;
 mod restart;
 mod serving;
 mod status;
@@ -26,6 +27,9 @@ use crate::mempool::pool::Pool;
 use crate::mempool::watchdog::Watchdog;
 use crate::pace::{Cadence, Pace};
 use crate::peers::Peers;
+use crate::relay::circles::Circles;
+use crate::relay::neighbours::Neighbours;
+use crate::relay::parcels::Parcels;
 use crate::sync::catch_up::CatchUp;
 use crate::sync::fetcher::Fetcher;
 use crate::sync::reads::Reads;
@@ -44,6 +48,8 @@ pub struct EpochState {
     attendance: Attendance,
     /// This validator's uncertified votes, to send again.
     own_votes: VecDeque<Vote>,
+    /// By kind: when its newest vote left, and that vote if only relays have been sent it.
+    newest_votes: [Option<(Time, Option<Vote>)>; KINDS_MAX as usize],
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
     pub events: VecDeque<Event>,
@@ -55,6 +61,7 @@ impl EpochState {
             tally: Tally::new(committee),
             attendance: Attendance::new(committee),
             own_votes: VecDeque::new(),
+            newest_votes: Default::default(),
             saved_module: None,
             events: VecDeque::new(),
         }
@@ -69,6 +76,8 @@ struct Schedule {
     sweep: Time,
     proposal: Time,
     vote_repeat: Time,
+    /// Until when this validator carries small batches with its proposals.
+    carrying: Time,
     rejoin: Time,
 }
 
@@ -81,6 +90,9 @@ pub struct Core {
     pub epoch: EpochState,
     pub outbox: Outbox,
     pub peers: Peers,
+    circles: Circles,
+    neighbours: Neighbours,
+    parcels: Parcels,
     guard: Guard,
     /// That of the newest checkpoint, durable or not.
     mark: Mark,

@@ -5,6 +5,8 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::tuning::ENTRUSTED_SLACK;
+use crate::wire::CARRIED_BYTES_MAX;
 
 const RESEND_FIRST: Duration = ms(1000);
 const RESEND_MAX: Duration = ms(4000);
@@ -17,6 +19,18 @@ struct Own {
     batch: Batch,
     submitted: Time,
     resend: Time,
+    reach: Reach,
+}
+
+/// Who has been sent a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    Nobody,
+    /// This leader alone.
+    Entrusted(ValidatorId),
+    /// This leader directly, and the others through relays.
+    Spread(ValidatorId),
+    Everybody,
 }
 
 /// This validator's uncommitted batches, which it sends until they are ordered.
@@ -36,7 +50,10 @@ impl OwnBatches {
             self.last_number += 1;
             self.bytes += batch.bytes().len();
             self.numbers.insert(batch.id(), self.last_number);
-            self.by_age.insert(self.last_number, Own { batch, submitted: now, resend: now + RESEND_FIRST });
+            self.by_age.insert(
+                self.last_number,
+                Own { batch, submitted: now, resend: now + RESEND_FIRST, reach: Reach::Nobody },
+            );
         }
     }
 
@@ -77,9 +94,51 @@ impl Core {
             }
             _ => {
                 self.own_batches.add(self.now, (*batch).clone());
-                self.broadcast_batch(batch);
+                self.add_checked(batch, Some(self.me()));
+                self.route_own_batches();
             }
         }
+    }
+
+    /// The leader to which batches can go alone, if there is one.
+    pub fn carrier(&self) -> Option<ValidatorId> {
+        let carries = |leader: &ValidatorId| match *leader == self.me() {
+            true => self.now < self.schedule.carrying,
+            false => self.peers[*leader].carries && self.peers[*leader].linked_since.is_some(),
+        };
+        self.leader.filter(|_| self.has_steady_leader()).filter(carries)
+    }
+
+    /// Sends each unproposed batch where it has yet to go. The leader gets them all directly, and so in order.
+    /// The others get those that are large or overdue.
+    pub fn route_own_batches(&mut self) {
+        let (now, me, carrier) = (self.now, self.me(), self.carrier());
+        let patience = self.peers.distance(carrier.unwrap_or(me)) + ENTRUSTED_SLACK;
+        let mut spread = VecDeque::new();
+        for own in self.own_batches.by_age.values_mut().filter(|own| own.reach != Reach::Everybody) {
+            if own.reach != Reach::Nobody && self.pool.is_pinned(own.batch.id()) {
+                continue;
+            }
+            let message = || Message::Batch(own.batch.clone());
+            let Some(leader) = carrier else {
+                self.outbox.send(Recipient::Others, &message());
+                own.reach = Reach::Everybody;
+                continue;
+            };
+            if leader != me && ![Reach::Entrusted(leader), Reach::Spread(leader)].contains(&own.reach) {
+                self.outbox.send_to(leader, &message());
+            }
+            let is_small = own.batch.id().bytes <= CARRIED_BYTES_MAX;
+            own.reach = match own.reach {
+                Reach::Spread(_) => Reach::Spread(leader),
+                _ if is_small && now - own.submitted <= patience => Reach::Entrusted(leader),
+                _ => {
+                    spread.push_back(own.batch.clone());
+                    Reach::Spread(leader)
+                }
+            };
+        }
+        self.spread_batches(spread, carrier);
     }
 
     pub(super) fn broadcast_batch(&mut self, batch: Verified<Batch>) {

@@ -46,7 +46,7 @@ impl Core {
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
         let amnesia = amnesia.or(saved.amnesia);
-        let pace = Pace::new(committee, ms(0));
+        let pace = Pace::new(committee, committee.size(), ms(0));
         let mut core = Self {
             now,
             pace,
@@ -54,6 +54,9 @@ impl Core {
             epoch: EpochState { saved_module: saved.module, ..EpochState::new(committee) },
             outbox: Outbox::default(),
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
+            circles: Circles::new(me, committee),
+            neighbours: Neighbours::new(committee),
+            parcels: Parcels::new(committee),
             guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
             mark,
             pool: Pool::new(me, committee, config.budget.pool_bytes_per_peer),

@@ -14,6 +14,7 @@ impl Core {
             ("proposals", tree.proposal_bytes()),
             ("votes", self.epoch.tally.bytes()),
             ("next_epoch", self.early.iter().map(|(_, bytes)| bytes).sum()),
+            ("parcels", self.parcels.bytes()),
             ("serving", self.server.bytes()),
         ];
         let mut peers: Vec<_> =

@@ -16,13 +16,12 @@ impl Core {
     pub fn run_timers(&mut self) {
         let now = self.now;
         self.finish_recovery();
-        if now >= self.schedule.heartbeat {
-            self.schedule.heartbeat = self.peers.next_heartbeat(now);
-            self.send_heartbeats();
-        }
+        self.ask_for_missed();
         if now >= self.schedule.tick {
             self.schedule.tick = now + TICK;
             self.work_stirred = true;
+            self.tend_circle();
+            self.route_own_batches();
             let (certified, quorum) = (self.chain.tree.anchor.sequence, self.chain.epochs.current().quorum());
             self.epoch.attendance.review(now, certified, quorum, self.peers.round_trip());
             self.watch_senders();
@@ -32,6 +31,11 @@ impl Core {
                 self.repeat_votes(Recipient::Others);
                 self.postpone_vote_repeat();
             }
+        }
+        if now >= self.schedule.heartbeat {
+            self.schedule.heartbeat = self.peers.next_heartbeat(now);
+            self.send_heartbeats();
+            self.send_newest_votes();
         }
         if now >= self.schedule.sweep {
             self.schedule.sweep = now + SWEEP;
@@ -86,6 +90,7 @@ impl Core {
         let work = self.work_stirred.then_some(proposal);
         let others = [
             work,
+            self.parcels.due(),
             self.checker.due(self.check_spacing()),
             self.server.due(),
             self.reads.due(),
@@ -98,7 +103,8 @@ impl Core {
         let now = self.now;
         let voting = self.may_sign() && !self.outbox.is_disk_hung(now);
         self.peers.refresh(now, voting);
-        self.pace = Pace::new(self.peers.committee(), self.peers.queueing(now));
+        let fan_out = if self.uses_relays() { self.circles.fan_out() } else { self.peers.committee().size() };
+        self.pace = Pace::new(self.peers.committee(), fan_out, self.peers.queueing(now));
         self.watchdog.refresh(now, &self.peers, &self.pool);
         let watching = self.may_sign() && !self.is_behind();
         let overdue =
@@ -112,6 +118,8 @@ impl Core {
             sent: now,
             echo: None,
             ping: None,
+            circle: self.neighbours.circle(),
+            carries: self.offers_to_carry(),
             reach_us: self.peers.own_reach_us(),
             overdue,
             withholders: self.watchdog.withholders(now),

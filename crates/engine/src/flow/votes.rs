@@ -103,6 +103,9 @@ impl Core {
     /// It needs no allowance: each slot is checked once, and the sender of a false quorum is no longer heard.
     pub(super) fn on_relayed_quorum(&mut self, from: ValidatorId, quorum: Quorum) {
         let slot = quorum.statement.slot;
+        if slot.kind != SEAL {
+            self.neighbours.take_quorum(from, slot.sequence);
+        }
         if !self.is_tallied(&quorum.statement) {
             return self.peers.convict(self.now, from, &"it relayed a quorum of a kind that is not tallied");
         }
@@ -122,6 +125,11 @@ impl Core {
     }
 
     fn on_quorum(&mut self, quorum: Verified<Quorum>) {
+        let served = self.circles.duty(quorum.statement.slot.sequence.0).served();
+        if self.uses_relays() && !served.is_empty() {
+            let message = Message::Quorum { epoch: self.epoch_number(), quorum: (*quorum).clone() };
+            self.outbox.send_frame(served, message.lane(), &message.encode());
+        }
         match quorum.statement.slot.kind {
             SEAL => self.on_certificate(quorum),
             _ => self.epoch.events.push_back(Event::Quorum(quorum)),
@@ -203,6 +211,11 @@ impl Core {
         if !within_limits {
             return self.peers.convict(self.now, from, &"its note exceeds a limit");
         }
+        if let Some(proposal) =
+            note.proposals.first().filter(|_| self.leader == Some(from) && self.uses_relays())
+        {
+            self.parcels.hear(self.now, (self.epoch_number(), proposal.round, proposal.sequence));
+        }
         if !self.may_sign() {
             return self.on_proposals(from, note.proposals, None);
         }
@@ -252,7 +265,7 @@ impl Core {
     pub(super) fn release(&mut self, held: Held) {
         match held {
             Held::Vote(vote) => {
-                self.send_vote(Recipient::Others, vote);
+                self.send_fresh_vote(vote);
                 if self.epoch.own_votes.is_empty() {
                     self.postpone_vote_repeat();
                 }
@@ -268,6 +281,7 @@ impl Core {
             Held::Note(Recipient::One(to), note) if to == self.me() => {
                 self.epoch.events.push_back(Event::Note(to, note))
             }
+            Held::Note(Recipient::Others, note) => self.broadcast_note(to_wire(note)),
             Held::Note(to, note) => {
                 let (epoch, mark) = (self.epoch_number(), self.outbox.mark);
                 self.outbox.send(to, &Message::Note { epoch, note: to_wire(note), mark });
@@ -275,10 +289,41 @@ impl Core {
         }
     }
 
+    /// Relays get it, unless it ends a quiet spell: then packets are plenty, and no next quorum may follow.
+    fn send_fresh_vote(&mut self, vote: Vote) {
+        let Slot { kind, sequence, .. } = vote.statement.slot;
+        let last = self.epoch.newest_votes[usize::from(kind)];
+        let is_relayed =
+            self.uses_relays() && last.is_some_and(|(sent, _)| self.now - sent < self.pace.quiet);
+        self.epoch.newest_votes[usize::from(kind)] = Some((self.now, is_relayed.then_some(vote)));
+        if is_relayed {
+            let message = self.vote_message(vote);
+            self.outbox.send_frame(
+                self.circles.duty(sequence.0).first_relays(),
+                message.lane(),
+                &message.encode(),
+            );
+        } else {
+            self.send_vote(Recipient::Others, vote);
+        }
+    }
+
+    /// They share the heartbeats' packets. They show everybody who votes, and end a run whose last relay failed.
+    pub(super) fn send_newest_votes(&mut self) {
+        for kind in 0..self.epoch.newest_votes.len() {
+            if let Some(vote) = self.epoch.newest_votes[kind].as_mut().and_then(|(_, vote)| vote.take()) {
+                self.send_vote(Recipient::Others, vote);
+            }
+        }
+    }
+
     fn send_vote(&mut self, to: Recipient, vote: Vote) {
+        self.outbox.send(to, &self.vote_message(vote));
+    }
+
+    fn vote_message(&self, Vote { statement, signature, .. }: Vote) -> Message {
         let mark = self.outbox.mark.expect("a vote leaves only after a checkpoint");
-        let Vote { statement, signature, .. } = vote;
-        self.outbox.send(to, &Message::Vote { epoch: self.epoch_number(), statement, signature, mark });
+        Message::Vote { epoch: self.epoch_number(), statement, signature, mark }
     }
 
     pub(super) fn postpone_vote_repeat(&mut self) {

@@ -36,6 +36,7 @@ pub struct Peer {
     pub linked_since: Option<Time>,
     pub heard: Option<Time>,
     pub voting: bool,
+    pub carries: bool,
     pub position: Position,
     /// Since when this validator has not once reached the position in its previous heartbeat.
     pub ahead_since: Option<Time>,
@@ -176,6 +177,7 @@ impl Peers {
         peer.ahead_since = (heartbeat.position > own).then(|| still_ahead.unwrap_or(now));
         (peer.voting, peer.position) = (heartbeat.voting, heartbeat.position);
         peer.withholders = heartbeat.withholders;
+        peer.carries = heartbeat.carries;
         peer.echo = Some((heartbeat.sent, now));
         peer.reach =
             (heartbeat.reach_us < u32::MAX).then(|| Duration::from_micros(heartbeat.reach_us.into()));

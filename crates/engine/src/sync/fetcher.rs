@@ -7,7 +7,6 @@ use switchyard_types::*;
 
 use crate::chain::tree::{Node, Tree, Want};
 use crate::mempool::pool::Pool;
-use crate::pace::Pace;
 use crate::peers::{Peer, Peers};
 use crate::voting::outbox::Outbox;
 use crate::wire::{FETCH_BYTES_MAX, Message, Position, Request};
@@ -47,8 +46,7 @@ pub struct Fetching<'a> {
 
 /// How long something that is probably on its way is given.
 pub fn grace(peers: &Peers) -> Duration {
-    let rider = Pace::new(peers.committee(), Duration::ZERO).rider();
-    ms(15).max(rider * 3 / 2) + peers.round_trip() / 4
+    ms(20) + peers.round_trip() / 4
 }
 
 pub fn patience(peers: &Peers) -> Duration {

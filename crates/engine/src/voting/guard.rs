@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use switchyard_crypto::{Context, Purpose};
 use switchyard_types::*;
 
-use crate::wire::SignedMark;
+use crate::wire::{Label, Parcel, SignedMark};
 
 /// Older slots are closed, rather than remembered.
 const REMEMBERED_PER_KIND_MAX: usize = 512;
@@ -76,6 +76,11 @@ impl Guard {
 
     pub fn sign_mark(&self, mark: Mark) -> SignedMark {
         SignedMark { mark, signature: self.key.sign(&self.mark_context(), &encode(&mark)) }
+    }
+
+    /// A parcel binds its author to nothing, so it needs no record.
+    pub fn sign_parcel(&self, label: Label, contents: bytes::Bytes) -> Parcel {
+        Parcel::sign(&self.network, &self.key, label, contents)
     }
 
     pub fn has_signed(&self, signed: &SignedMark) -> bool {

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use switchyard_protocol::{Note, Recipient};
 use switchyard_types::*;
 
-use crate::wire::{Message, SignedMark};
+use crate::wire::{Lane, Message, SignedMark};
 use crate::{Output, ms};
 
 /// A validator that signs nothing still syncs this often, so that it notices a hung disk.
@@ -56,6 +57,11 @@ impl Outbox {
 
     pub fn send_to(&mut self, peer: ValidatorId, message: &Message) {
         self.send(Recipient::One(peer), message);
+    }
+
+    pub fn send_frame(&mut self, peers: ValidatorSet, lane: Lane, frame: &Bytes) {
+        let send = |peer| Output::Send { to: Recipient::One(peer), lane, frame: frame.clone() };
+        self.outputs.extend(peers.iter().map(send));
     }
 
     /// Queues `record` for the next write.

@@ -75,6 +75,8 @@ fn heartbeat(sent: Time) -> Message {
         sent,
         echo: None,
         ping: None,
+        circle: ValidatorSet::default(),
+        carries: false,
         reach_us: 0,
         overdue: Vec::new(),
         withholders: ValidatorSet::default(),

@@ -1,0 +1,172 @@
+//! Parcels, in and out, and the upkeep of this validator's circle.
+
+use bytes::Bytes;
+use switchyard_protocol::Recipient;
+
+use super::*;
+use crate::tuning::{CARRYING_NOTICE, RELAY_SLACK};
+use crate::wire::{CARRIED_BYTES_MAX, Label, Lane, Parcel};
+
+/// What a parcel may hold, beside its label, its signature and the lengths of its parts.
+const WRAPPING_BYTES: usize = 256;
+/// A parcel that brings no new work uses up its author's allowance of signature checks: so many, and one for
+/// each so many bytes. That holds a liar to about 1 MB a second through each relay.
+const PARCEL_CHECKS: usize = 4;
+const BYTES_PER_CHECK: usize = 1 << 10;
+/// A leader carries small batches if relays cut its copies to one part in so many.
+const CARRYING_SAVING_MIN: usize = 3;
+
+impl Core {
+    pub(super) fn has_steady_leader(&self) -> bool {
+        self.protocol().is_some_and(|protocol| protocol.steady_leader)
+    }
+
+    /// Under changing leaders, rounds are too slow for their packets to matter.
+    pub(super) fn uses_relays(&self) -> bool {
+        self.has_steady_leader() && self.circles.are_used()
+    }
+
+    /// Whether to tell the peers that, as leader, this validator carries their small batches.
+    pub(super) fn offers_to_carry(&mut self) -> bool {
+        let saves = self.circles.fan_out() * CARRYING_SAVING_MIN <= self.peers.linked().len();
+        let offers = self.uses_relays() && saves;
+        if offers {
+            self.schedule.carrying = self.now + CARRYING_NOTICE;
+        }
+        offers
+    }
+
+    pub(super) fn tend_circle(&mut self) {
+        let (now, peers) = (self.now, &self.peers);
+        self.neighbours.review(now, &self.chain.tree.anchor, peers.round_trip() * 2 + RELAY_SLACK);
+        let sound =
+            peers.others().filter(|&peer| peers.is_voter(now, peer) && !peers.is_convicted(now, peer));
+        let candidates = sound.filter_map(|peer| Some((peer, peers.distances.to(peer)?)));
+        if self.neighbours.choose(now, candidates, peers.round_trip()) {
+            self.circles.set(self.me(), self.neighbours.circle());
+            self.schedule.heartbeat = now;
+        }
+    }
+
+    /// Sends a note to all. One with a fresh proposal goes as a parcel, with the proposal's small batches.
+    pub(super) fn broadcast_note(&mut self, note: WireNote) {
+        let (epoch, mark) = (self.epoch_number(), self.outbox.mark);
+        let own = note.proposals.first().filter(|proposal| proposal.proposer == self.me()).cloned();
+        let place = |proposal: &Proposal| (epoch, proposal.round, proposal.sequence);
+        let note = Message::Note { epoch, note, mark };
+        let is_carrying = self.now < self.schedule.carrying;
+        let Some(proposal) =
+            own.filter(|own| (is_carrying || self.uses_relays()) && self.parcels.is_unsent(place(own)))
+        else {
+            return self.outbox.send(Recipient::Others, &note);
+        };
+        let carried =
+            proposal.batches.iter().filter(|batch| is_carrying && batch.id.bytes <= CARRIED_BYTES_MAX);
+        let mut batches = carried.filter_map(|batch| self.pool.checked(batch.id).cloned()).collect();
+        let frame = self.send_parcel(Some((proposal.sequence, note)), &mut batches, None);
+        self.parcels.keep(place(&proposal), frame);
+        self.spread_batches(batches, None);
+    }
+
+    /// `has_them` is a validator that they have been sent to directly, and that must take them in that order.
+    pub(super) fn spread_batches(&mut self, mut batches: VecDeque<Batch>, has_them: Option<ValidatorId>) {
+        while !batches.is_empty() {
+            self.send_parcel(None, &mut batches, has_them);
+        }
+    }
+
+    /// Takes as many batches as fit.
+    fn send_parcel(
+        &mut self,
+        note: Option<(Sequence, Message)>,
+        batches: &mut VecDeque<Batch>,
+        has_them: Option<ValidatorId>,
+    ) -> Bytes {
+        let (author, serial) = (self.me(), self.parcels.next_serial());
+        let (sequence, note) = note.unzip();
+        let (start, epoch, height) = (self.config.nonce, self.epoch_number(), self.chain.tip.height);
+        let label = Label { author, start, serial, epoch, height, sequence, has_them };
+        let mut contents = note.as_ref().map_or_else(Vec::new, encode);
+        let bytes_max = label.lane().frame_bytes_max() - WRAPPING_BYTES;
+        while let Some(batch) =
+            batches.pop_front_if(|batch| contents.len() + batch.bytes().len() <= bytes_max)
+        {
+            borsh::to_writer(&mut contents, &Message::Batch(batch)).expect("writing to memory cannot fail");
+        }
+        let frame = Message::Parcel(Box::new(self.guard.sign_parcel(label, contents.into()))).encode();
+        self.outbox.send_frame(self.circles.duty(label.key()).onward(author, author), label.lane(), &frame);
+        frame
+    }
+
+    pub(super) fn on_parcel(&mut self, from: ValidatorId, parcel: &Parcel, frame: &[u8]) {
+        let label @ Label { author, .. } = parcel.label;
+        let is_heard =
+            !self.peers.is_convicted(self.now, from) || self.peers.afford_checks(self.now, from, 1);
+        if !self.parcels.is_new(&label) || frame.len() > label.lane().frame_bytes_max() || !is_heard {
+            return;
+        }
+        if !parcel.is_signed_by(
+            self.chain.epochs.network(),
+            &self.chain.epochs.current().config.validators[author.index()],
+        ) {
+            // In another epoch the author may have had another key.
+            if label.epoch == self.epoch_number() {
+                self.peers.convict(self.now, from, &"it passed on a parcel with a wrong signature");
+            }
+            return;
+        }
+        self.parcels.remember(&label);
+        let (note, batches) = match parcel.open() {
+            Ok(contents) => contents,
+            Err(error) => return self.peers.convict(self.now, author, &error),
+        };
+        let (mut idle_bytes, is_leaders) = (frame.len(), note.is_some() && self.leader == Some(author));
+        for batch in batches {
+            let id = batch.id();
+            let was_held = self.pool.get(id).is_some();
+            if label.has_them != Some(self.me()) && !self.pool.was_committed_beyond(id, label.height) {
+                self.on_batch(author, batch, Some(author));
+            }
+            // New batches are rationed by the author's share of the pool instead.
+            let is_work = is_leaders || (!was_held && self.pool.get(id).is_some());
+            idle_bytes -= if is_work { id.bytes as usize } else { 0 };
+        }
+        let duty = self.circles.duty(label.key());
+        let onward = duty.onward(author, from);
+        if !onward.is_empty() && self.afford_parcel(author, idle_bytes) {
+            self.outbox.send_frame(onward, label.lane(), &Bytes::copy_from_slice(frame));
+        }
+        let Some((note, bytes)) = note else { return };
+        if let Message::Note { note, .. } = &note
+            && let Some(proposal) = note.proposals.first().filter(|_| is_leaders)
+        {
+            self.neighbours.await_quorum(self.now, proposal, duty.own_relays()[0]);
+        }
+        self.on_decoded(author, note, bytes);
+    }
+
+    fn afford_parcel(&mut self, payer: ValidatorId, bytes: usize) -> bool {
+        self.peers.afford_checks(self.now, payer, PARCEL_CHECKS + bytes / BYTES_PER_CHECK)
+    }
+
+    /// Asks the leader for the proposals that neither relay has brought.
+    pub(super) fn ask_for_missed(&mut self) {
+        while let Some(sequence) = self.parcels.take_missed(self.now) {
+            if let Some(leader) = self.leader.filter(|_| sequence > self.chain.tree.anchor.sequence) {
+                self.counters.parcels_missed += 1;
+                self.outbox.send_to(leader, &Message::Missed { sequence });
+                for relay in self.circles.duty(sequence.0).own_relays() {
+                    self.neighbours.note_miss(self.now, relay);
+                }
+            }
+        }
+    }
+
+    pub(super) fn on_missed(&mut self, from: ValidatorId, sequence: Sequence) {
+        if let Some(frame) = self.parcels.kept(sequence).cloned()
+            && self.afford_parcel(from, frame.len())
+        {
+            self.outbox.send_frame([from].into_iter().collect(), Lane::Votes, &frame);
+        }
+    }
+}
