@@ -18,12 +18,12 @@ impl Cause {
 
     pub fn code(self) -> Code {
         match self {
-            Self::Busy | Self::Full => Code::ResourceExhausted,
+            Self::Busy | Self::Full | Self::OutOfNames => Code::ResourceExhausted,
             Self::Behind => Code::Unavailable,
             Self::Pruned => Code::OutOfRange,
             Self::NotFound => Code::NotFound,
             Self::Malformed | Self::TooLarge | Self::BadSignature => Code::InvalidArgument,
-            Self::Conflict => Code::AlreadyExists,
+            Self::Conflict | Self::Used => Code::AlreadyExists,
             Self::Expired | Self::Early | Self::UnknownPayer | Self::OutOfOrder => Code::FailedPrecondition,
             Self::Unauthorised => Code::PermissionDenied,
             Self::OutcomeUnknown | Self::Unspecified => Code::Unknown,

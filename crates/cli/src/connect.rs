@@ -45,6 +45,8 @@ pub fn refusal_code(cause: Cause) -> &'static str {
         Cause::Expired => "expired",
         Cause::UnknownPayer => "unknown_payer",
         Cause::Unauthorised => "unauthorised",
+        Cause::Used => "used",
+        Cause::OutOfNames => "out_of_names",
         _ => "refused",
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use switchyard_types::limits::NAME_LIFETIME;
 use switchyard_types::*;
 
 use crate::chain::Sealed;
@@ -32,11 +31,12 @@ impl Confirmation {
     }
 
     /// Whether this is the receipt of `content`: of that very submission, or of an earlier one with the
-    /// same name and action whose name had not lapsed when `content` was made.
+    /// same name and action.
     pub fn is_for(&self, content: &Content) -> bool {
         let first = &self.entry().submission.content;
-        let same_job = content.name.is_some() && content.id.time() < self.header().time + NAME_LIFETIME;
-        first.name == content.name && first.action == content.action && (first.id == content.id || same_job)
+        first.name == content.name
+            && first.action == content.action
+            && (first.id == content.id || content.name.is_some())
     }
 
     pub fn entry(&self) -> &Entry {

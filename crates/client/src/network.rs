@@ -161,7 +161,7 @@ mod tests {
     #[test]
     fn a_later_version_is_refused_by_its_number() {
         let (folder, _) = saved();
-        std::fs::write(folder.path().join(Network::GENESIS_FILE), r#"{"version": 2, "new": 1}"#).unwrap();
-        assert!(Network::load(folder.path()).unwrap_err().reason.contains("version is 2"));
+        std::fs::write(folder.path().join(Network::GENESIS_FILE), r#"{"version": 3, "new": 1}"#).unwrap();
+        assert!(Network::load(folder.path()).unwrap_err().reason.contains("version is 3"));
     }
 }

@@ -8,6 +8,12 @@ byte_string!(
     32
 );
 
+impl Default for Digest {
+    fn default() -> Self {
+        Self::ZERO
+    }
+}
+
 impl Digest {
     pub const ZERO: Self = Self([0; 32]);
 }

@@ -50,6 +50,10 @@ impl Validator for Service {
         reply(read::receipt(&self.0, request.into_inner()).await)
     }
 
+    async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
+        reply(read::names(&self.0, &caller(&request), request.into_inner()).await)
+    }
+
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
         reply(read::handoffs(&self.0, request.into_inner()).await)
     }

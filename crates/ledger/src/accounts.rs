@@ -19,11 +19,12 @@ pub type Holders = Column<HOLDER_BYTES, { Table::HOLDERS.leaf_bytes() }, 3>;
 pub struct AccountsUndo {
     pub balances: Undo<BALANCE_BYTES>,
     pub holders: Undo<HOLDER_BYTES>,
+    pub name_counts: Undo<BALANCE_BYTES>,
 }
 
 impl AccountsUndo {
     pub fn bytes(&self) -> usize {
-        self.balances.bytes() + self.holders.bytes()
+        self.balances.bytes() + self.holders.bytes() + self.name_counts.bytes()
     }
 }
 
@@ -153,7 +154,11 @@ impl Accounts {
     }
 
     pub fn close_block(&mut self) -> AccountsUndo {
-        AccountsUndo { balances: self.balances.close_block(), holders: self.holders.close_block() }
+        AccountsUndo {
+            balances: self.balances.close_block(),
+            holders: self.holders.close_block(),
+            ..AccountsUndo::default()
+        }
     }
 
     /// Undoes the newest block, before which there were `count` accounts.

@@ -1,25 +1,24 @@
 //! Whether a submission enters a block. One that does not leaves no trace in the state.
 
-use std::sync::Arc;
-
-use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX, NAME_LIFETIME};
+use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
-use crate::memo::{Candidate, NameMemo, name_key};
-use crate::register::{Key, Stamp};
+use crate::memo::{Candidate, NameMemo};
+use crate::names::NameLimits;
+use crate::register::Stamp;
 use crate::state::State;
 
 /// How much the ledger remembers at most. It decides fates, so all validators must have the same.
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
     pub ids: u64,
-    pub names_per_member: u32,
+    pub names: NameLimits,
 }
 
 impl Default for Capacity {
     /// An id lives for 65 seconds, so this carries 369,000 submissions a second.
     fn default() -> Self {
-        Self { ids: 24_000_000, names_per_member: 1_000_000 }
+        Self { ids: 24_000_000, names: NameLimits::default() }
     }
 }
 
@@ -49,7 +48,7 @@ impl State {
             return Err(conflict);
         }
         if let Some(name) = &name {
-            self.admit_name(content, name)?;
+            self.admit_name(content, name, now)?;
         }
         if self.ids.extent().len() >= self.charter.capacity.ids {
             return Err(Fate::Full);
@@ -85,52 +84,36 @@ impl State {
 
     /// The fate that an earlier use of the id, or else of the name, gives it.
     fn clash(&self, candidate: &Candidate, name: Option<&NameMemo>) -> Option<Fate> {
-        let fate = |same_contents, stamp: Stamp| match same_contents {
-            true => Fate::Duplicate { first: stamp.height },
-            false => Fate::Conflict { first: stamp.height },
+        let fate = |same_contents, first| match same_contents {
+            true => Fate::Duplicate { first },
+            false => Fate::Conflict { first },
         };
         if let Some((first, stamp)) = self.ids.find(&candidate.id_key, &self.ids.extent()) {
-            return Some(fate(*first == candidate.id_memo(), stamp));
+            return Some(fate(*first == candidate.id_memo(), stamp.height));
         }
         let name = name?;
-        let (first, stamp) = self.name_in_force(name.key(), &candidate.submission.content.id)?;
-        Some(fate(first.has_same_contents(name), stamp))
+        let earlier = self.name_in_force(name.key(), &candidate.submission.content.id)?;
+        Some(fate(earlier.contents == name.contents(), earlier.first.height))
     }
 
-    /// A name lapses by the time in the asker's id, not by block time. Otherwise a rerun that was called a
-    /// duplicate just before the lapse could be ordered again just after it, and pay twice.
-    fn name_in_force(&self, key: &Key, id: &SubmissionId) -> Option<(NameMemo, Stamp)> {
-        let (memo, stamp) = self.names.find(key, &self.names.extent())?;
-        (id.time() <= stamp.time + NAME_LIFETIME).then_some((NameMemo(*memo), stamp))
-    }
-
-    fn admit_name(&self, content: &Content, memo: &NameMemo) -> Result<(), Fate> {
-        if let Some(Name { label, part: part @ 1.., .. }) = &content.name {
-            let key = name_key(content.scope(), label, part - 1);
-            let (previous, stamp) = self.name_in_force(&key, &content.id).ok_or(Fate::OutOfOrder)?;
-            if !previous.has_same_job(memo) {
-                return Err(Fate::Conflict { first: stamp.height });
-            }
-        }
-        let has_room = self.names_held[memo.member().index()] < self.charter.capacity.names_per_member;
-        if has_room { Ok(()) } else { Err(Fate::Full) }
-    }
-
-    /// Uses up the submission's id and name.
-    pub fn remember(&mut self, candidate: &Candidate, admission: Admission, stamp: Stamp) {
+    /// Uses up the id and the name of a submission that stands at `index` in its block.
+    pub fn remember(
+        &mut self,
+        candidate: &Candidate,
+        admission: Admission,
+        stamp: Stamp,
+        index: u32,
+        outcomes: &[Outcome],
+    ) {
         self.ids.push(candidate.id_memo(), stamp);
         if let Some(name) = admission.name {
-            Arc::make_mut(&mut self.names_held)[name.member().index()] += 1;
-            self.names.push(name.0, stamp);
+            self.use_name(&candidate.submission.content, name, stamp, index, outcomes);
         }
     }
 
-    /// Forgets ids and names that can bear on no submission that is still in its window.
+    /// Forgets what can bear on no submission that is still in its window.
     pub fn forget(&mut self, now: Timestamp) {
         self.ids.forget(now, ID_EARLY_MAX + ID_LATE_MAX);
-        for position in self.names.forget(now, NAME_LIFETIME + ID_LATE_MAX) {
-            let member = NameMemo(*self.names.memo(position)).member();
-            Arc::make_mut(&mut self.names_held)[member.index()] -= 1;
-        }
+        self.retire_names(now);
     }
 }

@@ -129,7 +129,6 @@ impl<'a> Cutter<'a> {
     }
 
     fn include(&mut self, candidate: &Candidate, admission: Admission) {
-        self.state.remember(candidate, admission, self.block.stamp);
         let start = self.execution.outcomes.len();
         match &candidate.submission.content.action {
             Action::Transfers(transfers) => {
@@ -151,6 +150,7 @@ impl<'a> Cutter<'a> {
             }
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
+        self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
         self.block.leaves.push(candidate.encoding, index, outcomes);
         self.block.transfers += outcomes.len();
     }

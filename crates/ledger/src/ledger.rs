@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use switchyard_types::*;
@@ -9,6 +10,7 @@ use switchyard_types::*;
 use crate::accounts::Accounts;
 use crate::admission::Capacity;
 use crate::cutter::{Cutter, execution_without_blocks};
+use crate::names::{Shelf, Unreadable};
 use crate::state::{Charter, State, Version};
 
 /// A height stays readable while it is this recent in block time,
@@ -77,11 +79,25 @@ impl Ledger {
         self
     }
 
+    /// Lets old names leave memory once `shelf` holds them. A restored ledger needs one that holds its
+    /// [`name_pages`](crate::Restorer::name_pages).
+    #[must_use]
+    pub fn with_shelf(mut self, shelf: Arc<dyn Shelf>) -> Self {
+        self.state.book.shelf = Some(shelf);
+        self
+    }
+
+    /// As [`Self::try_execute`], for a ledger whose shelf cannot fail.
+    pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Execution {
+        self.try_execute(proposal, batches).expect("the shelf cannot fail")
+    }
+
     /// Undoes whatever was executed after the proposal's parent, and then executes the proposal.
     ///
     /// `batches` are those that it names, with their signatures checked. Panics unless the parent is the
-    /// newest committed proposal, or is executed and not undone.
-    pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Execution {
+    /// newest committed proposal, or is executed and not undone. After an error nothing more can be executed,
+    /// but what was executed before it can be committed and read.
+    pub fn try_execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
         self.go_back_to(proposal.parent);
@@ -96,7 +112,7 @@ impl Ledger {
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
-        execution
+        if self.state.is_spoilt.load(Relaxed) { Err(Unreadable) } else { Ok(execution) }
     }
 
     fn go_back_to(&mut self, parent: ProposalId) {
@@ -122,9 +138,10 @@ impl Ledger {
             (self.epoch, self.committed.proposal) = (next.config.number, next.id);
         }
         let outline = &self.certified_version().outline;
-        let (ids, names) = (outline.ids, outline.names);
+        let (ids, names, book) = (outline.ids, outline.names, outline.added.book);
         self.state.ids.release(&ids);
         self.state.names.release(&names);
+        self.state.book.release(&book);
         self.drop_old_versions();
     }
 

@@ -1,7 +1,8 @@
 //! The replicated state machine: it cuts ordered proposals into blocks and applies them to the accounts.
 //!
 //! The [`Ledger`] runs ahead of the decision and can undo whatever is not committed. Reads and snapshots
-//! see committed state only. It has no threads, clock or I/O, and every result is a function of the chain.
+//! see committed state only. It has no threads or clock, reads a disk only through a [`Shelf`] of old names, and
+//! every result is a function of the chain.
 
 mod accounts;
 mod admission;
@@ -11,6 +12,7 @@ mod genesis;
 mod governance;
 mod ledger;
 mod memo;
+mod names;
 mod pages;
 mod reads;
 mod register;
@@ -24,7 +26,9 @@ pub use admission::Capacity;
 pub use genesis::{GenesisError, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use ledger::Ledger;
+pub use names::{NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameRecord, Recall, Shelf, Unreadable};
 pub use reads::{ReadError, Reading};
+pub use register::Key as NameKey;
 pub use replay::{Overwritten, account_after, account_before, balance_before};
 pub use restore::{PieceChecker, PieceError, Restorer, account_in_snapshot};
 pub use seats::VALIDATOR_REST_MIN;

@@ -6,13 +6,13 @@
 use switchyard_crypto::{HashDomain, hash_each};
 use switchyard_types::*;
 
-use crate::register::{KEY_BYTES, Key};
+use crate::names::NameRecord;
+use crate::register::{KEY_BYTES, Key, Stamp};
 
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
 const NAME: HashDomain = HashDomain::new("switchyard 1 name memo");
 const CONTENTS: HashDomain = HashDomain::new("switchyard 1 contents memo");
 const LONG_CONTENTS: HashDomain = HashDomain::new("switchyard 1 long contents");
-const JOB: HashDomain = HashDomain::new("switchyard 1 job memo");
 
 /// The key, and 6 bytes for the contents.
 pub const ID_MEMO_BYTES: usize = 20;
@@ -63,12 +63,16 @@ impl NameMemo {
         self.0.first_chunk().expect("a memo starts with its key")
     }
 
-    pub fn has_same_contents(&self, other: &Self) -> bool {
-        self.0[KEY_BYTES..JOB_OFFSET] == other.0[KEY_BYTES..JOB_OFFSET]
+    pub fn contents(&self) -> [u8; 8] {
+        std::array::from_fn(|i| self.0[KEY_BYTES + i])
     }
 
-    pub fn has_same_job(&self, other: &Self) -> bool {
-        self.0[JOB_OFFSET..MEMBER_OFFSET] == other.0[JOB_OFFSET..MEMBER_OFFSET]
+    pub fn job(&self) -> [u8; 8] {
+        std::array::from_fn(|i| self.0[JOB_OFFSET + i])
+    }
+
+    pub fn record(&self, Stamp { height, time }: Stamp, result: Option<FirstResult>) -> NameRecord {
+        NameRecord { contents: self.contents(), first: FirstUse { height, time, job: self.job(), result } }
     }
 
     pub fn member(&self) -> ValidatorId {
@@ -120,7 +124,7 @@ impl<'a> Candidate<'a> {
         let mut memo = [0; NAME_MEMO_BYTES];
         memo[..KEY_BYTES].copy_from_slice(&key);
         memo[KEY_BYTES..JOB_OFFSET].copy_from_slice(&self.contents);
-        memo[JOB_OFFSET..MEMBER_OFFSET].copy_from_slice(&prefix::<8>(JOB.hash(&name.job)));
+        memo[JOB_OFFSET..MEMBER_OFFSET].copy_from_slice(&job_mark(&name.job));
         memo[MEMBER_OFFSET..].copy_from_slice(&member.0.to_le_bytes());
         Some(NameMemo(memo))
     }

@@ -1,9 +1,12 @@
 //! Reads of committed state. What has only been executed never shows.
 
+use std::sync::Arc;
+
 use switchyard_types::*;
 
 use crate::Ledger;
 use crate::memo::{id_key, name_key};
+use crate::names::{NamePage, Recall};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -65,15 +68,25 @@ impl Ledger {
         if height < oldest { Err(ReadError::Forgotten { oldest }) } else { Ok(()) }
     }
 
-    /// The certified block that included this id or name, as long as the ledger remembers it.
-    pub fn find(&self, scope: Scope, lookup: &Lookup) -> Option<Height> {
-        let (state, outline) = (&self.state, &self.certified_version().outline);
-        let stamp = match lookup {
-            Lookup::Id(id) => state.ids.find(&id_key(scope, id), &outline.ids)?.1,
-            Lookup::Name { label, part } => {
-                state.names.find(&name_key(scope, label, *part), &outline.names)?.1
-            }
-        };
-        Some(stamp.height)
+    /// The certified block that included this id, as long as the ledger remembers it.
+    pub fn find_id(&self, scope: Scope, id: &SubmissionId) -> Option<Height> {
+        Some(self.state.ids.find(&id_key(scope, id), &self.certified_version().outline.ids)?.1.height)
+    }
+
+    /// Begins to look up a name in the certified chain.
+    pub fn recall(&self, scope: Scope, label: &str, part: u32) -> Recall {
+        self.state.recall(&name_key(scope, label, part), Some(&self.certified_version().outline))
+    }
+
+    /// How many names are left today of the member's share, and of the pool.
+    pub fn names_left(&self, member: ValidatorId) -> (u32, u32) {
+        let version = self.certified_version();
+        version.outline.added.quota.left(member, version.header.time, &self.state.charter.capacity.names)
+    }
+
+    /// The pages of names that can never change, from number `first` on, for a shelf that holds those before.
+    pub fn closed_name_pages(&self, first: u64) -> impl Iterator<Item = Arc<NamePage>> {
+        let end = self.certified_version().outline.added.book.closed_pages;
+        (first..end).map_while(|number| self.state.book.page(number).cloned())
     }
 }

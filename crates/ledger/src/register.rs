@@ -1,4 +1,4 @@
-//! What the ledger remembers of ids, or of names: a queue of fixed-size memos in the order of inclusion.
+//! What the ledger remembers of ids, or of version 1 names: a queue of fixed-size memos in the order of inclusion.
 //!
 //! One hash chain runs through the queue, so a block pays only for the memos that it adds. Forgetting moves
 //! the queue's start. The index is each validator's own, and no part of the state.
@@ -181,13 +181,21 @@ impl<const MEMO: usize> Register<MEMO> {
         black_box(hashes.iter().filter_map(|hash| self.index[shard_of(*hash)].find(*hash, |_| true)).count());
     }
 
-    /// The newest memo under `key` within `extent`, which is no older than the last commit's.
-    pub fn find(&self, key: &Key, extent: &Extent) -> Option<(&[u8; MEMO], Stamp)> {
+    pub fn stamp(&self, position: u64) -> Stamp {
+        self.queue.segment(position).run_of(position % SEGMENT_MEMOS).stamp
+    }
+
+    /// The position of the newest memo under `key` within `extent`, which is no older than the last commit's.
+    pub fn newest(&self, key: &Key, extent: &Extent) -> Option<u64> {
         let hash = self.queue.hash(key);
         let candidates = self.index[shard_of(hash)].iter_hash(hash).map(|low| self.queue.widen(*low));
         let live = candidates.filter(|position| (extent.first..extent.end).contains(position));
-        let position = live.filter(|position| self.memo(*position)[..KEY_BYTES] == *key).max()?;
-        Some((self.memo(position), self.queue.segment(position).run_of(position % SEGMENT_MEMOS).stamp))
+        live.filter(|position| self.memo(*position)[..KEY_BYTES] == *key).max()
+    }
+
+    /// That memo, and the block that included it.
+    pub fn find(&self, key: &Key, extent: &Extent) -> Option<(&[u8; MEMO], Stamp)> {
+        self.newest(key, extent).map(|position| (self.memo(position), self.stamp(position)))
     }
 
     pub fn push(&mut self, memo: [u8; MEMO], stamp: Stamp) {

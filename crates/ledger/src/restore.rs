@@ -9,6 +9,7 @@ use switchyard_types::*;
 use crate::Ledger;
 use crate::accounts::{Accounts, Balances, Holders};
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::names::{Book, NamePage, Quota};
 use crate::pages::Page;
 use crate::register::{Extent, Register, Segment};
 use crate::snapshot::{PIECE_BYTES_MAX, PagePiece, Part};
@@ -34,13 +35,24 @@ struct Assembly {
     holders: Vec<Page>,
     ids: VecDeque<Arc<Segment<ID_MEMO_BYTES>>>,
     names: VecDeque<Arc<Segment<NAME_MEMO_BYTES>>>,
+    name_counts: Vec<Page>,
+    open_name_page: NamePage,
 }
 
 impl Assembly {
     fn begin(piece: &[u8], state_root: Digest) -> Option<Self> {
         let outline = decode::<Outline>(piece).filter(|outline| outline.summary().root() == state_root)?;
-        let (balances, holders, ids, names) = Default::default();
-        Some(Self { missing: outline.parts().collect(), outline, balances, holders, ids, names })
+        let (balances, holders, ids, names, name_counts, open_name_page) = Default::default();
+        Some(Self {
+            missing: outline.parts().collect(),
+            outline,
+            balances,
+            holders,
+            ids,
+            names,
+            name_counts,
+            open_name_page,
+        })
     }
 
     fn add(&mut self, piece: &[u8]) -> Option<()> {
@@ -58,6 +70,15 @@ impl Assembly {
             }
             Part::Ids(number) => add_segment(&mut self.ids, &outline.ids, number, piece),
             Part::Names(number) => add_segment(&mut self.names, &outline.names, number, piece),
+            Part::NameCounts(position) => {
+                let PagePiece { page, path } = decode(piece)?;
+                Balances::is_page(Table::BALANCES, outline.added.quota.root, position, &page, &path)
+                    .then(|| self.name_counts.push(page.into()))
+            }
+            Part::OpenNamePage => {
+                let page: NamePage = decode(piece)?;
+                (page.digest() == outline.added.book.digest).then(|| self.open_name_page = page)
+            }
         }?;
         self.missing.pop_front().map(drop)
     }
@@ -96,6 +117,12 @@ impl Restorer {
         self.assembly.as_ref().is_some_and(|assembly| assembly.missing.is_empty())
     }
 
+    /// Once it is complete: how many closed pages of names the state rests on, and the digest of the last.
+    pub fn name_pages(&self) -> Option<(u64, Digest)> {
+        let assembly = self.assembly.as_ref().filter(|_| self.is_complete())?;
+        Some((assembly.outline.added.book.closed_pages, assembly.open_name_page.before))
+    }
+
     /// A refused piece changes nothing.
     pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
         let wrong = PieceError::Wrong { piece: self.next_piece };
@@ -109,7 +136,7 @@ impl Restorer {
 
     pub fn finish(self) -> Result<Ledger, PieceError> {
         let complete = self.assembly.filter(|assembly| assembly.missing.is_empty());
-        let Assembly { outline, balances, holders, ids, names, .. } =
+        let Assembly { outline, balances, holders, ids, names, name_counts, open_name_page, .. } =
             complete.ok_or(PieceError::Missing { piece: self.next_piece })?;
         let state = State {
             charter: self.charter,
@@ -117,6 +144,9 @@ impl Restorer {
             ids: Register::new(outline.ids, ids),
             names: Register::new(outline.names, names),
             names_held: outline.names_held,
+            book: Book::new(outline.added.book, open_name_page),
+            quota: Quota::new(outline.added.quota.clone(), name_counts),
+            is_spoilt: false.into(),
             governance: outline.governance,
             added: outline.added,
         };
@@ -136,16 +166,18 @@ impl PieceChecker {
         self.0.next_piece()
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.0.is_complete()
+    /// As [`Restorer::name_pages`].
+    pub fn name_pages(&self) -> Option<(u64, Digest)> {
+        self.0.name_pages()
     }
 
     pub fn push(&mut self, piece: &[u8]) -> Result<(), PieceError> {
         self.0.push(piece)?;
-        let Assembly { balances, holders, ids, names, .. } =
+        let Assembly { balances, holders, ids, names, name_counts, .. } =
             self.0.assembly.as_mut().expect("a piece was taken");
         balances.clear();
         holders.clear();
+        name_counts.clear();
         // The segment taken last checks the next one.
         ids.truncate(1);
         names.truncate(1);

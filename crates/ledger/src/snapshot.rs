@@ -1,7 +1,9 @@
 //! The committed state in pieces, made on another thread while execution goes on.
 //!
 //! The pieces are the outline, the pages of balances, the pages of holders, the segments of ids, newest
-//! first, and the segments of names, newest first. Each is checked by the state root and those before it.
+//! first, the segments of version 1 names, newest first, the pages of name counts, and the open page of the book
+//! of names. Each is checked by the state root and those before it. The book's closed pages never change, so
+//! no snapshot repeats them.
 
 use std::sync::Arc;
 
@@ -12,6 +14,7 @@ use crate::Ledger;
 use crate::accounts::{AccountsUndo, Balances, Holders};
 use crate::column::{Column, Undos};
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::names::NamePage;
 use crate::register::{Extent, Segment};
 use crate::state::Outline;
 
@@ -29,6 +32,8 @@ pub(crate) enum Part {
     Holders(usize),
     Ids(u64),
     Names(u64),
+    NameCounts(usize),
+    OpenNamePage,
 }
 
 impl Outline {
@@ -37,7 +42,10 @@ impl Outline {
         let balances = (0..Balances::pages_for(self.accounts)).map(Part::Balances);
         let holders = (0..Holders::pages_for(self.accounts)).map(Part::Holders);
         let ids = self.ids.segments().rev().map(Part::Ids);
-        balances.chain(holders).chain(ids).chain(self.names.segments().rev().map(Part::Names))
+        let names = self.names.segments().rev().map(Part::Names);
+        let counts = (0..Balances::pages_for(self.added.quota.cells)).map(Part::NameCounts);
+        let open_page = (self.added.book.open_bytes > 0).then_some(Part::OpenNamePage);
+        balances.chain(holders).chain(ids).chain(names).chain(counts).chain(open_page)
     }
 }
 
@@ -51,6 +59,8 @@ pub struct Snapshot {
     undos: Vec<Arc<AccountsUndo>>,
     ids: Vec<Arc<Segment<ID_MEMO_BYTES>>>,
     names: Vec<Arc<Segment<NAME_MEMO_BYTES>>>,
+    name_counts: Balances,
+    open_name_page: NamePage,
 }
 
 impl Ledger {
@@ -65,6 +75,8 @@ impl Ledger {
             undos: self.versions_after(version.header.height).map(|later| later.undo.clone()).collect(),
             ids: state.ids.share_segments(&version.outline.ids),
             names: state.names.share_segments(&version.outline.names),
+            name_counts: state.quota.counts.share_pages(),
+            open_name_page: state.book.open_page_at(&version.outline.added.book),
         })
     }
 }
@@ -72,6 +84,11 @@ impl Ledger {
 impl Snapshot {
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    /// How many closed pages of names it rests on.
+    pub fn name_pages(&self) -> u64 {
+        self.outline.added.book.closed_pages
     }
 
     pub fn piece_count(&self) -> u32 {
@@ -90,6 +107,10 @@ impl Snapshot {
             Part::Holders(page) => take_page(&mut self.holders, page, undos.map(|undo| &undo.holders)),
             Part::Ids(number) => take_segment(&mut self.ids, &self.outline.ids, number),
             Part::Names(number) => take_segment(&mut self.names, &self.outline.names, number),
+            Part::NameCounts(page) => {
+                take_page(&mut self.name_counts, page, undos.map(|undo| &undo.name_counts))
+            }
+            Part::OpenNamePage => encode(&self.open_name_page),
         }
     }
 }

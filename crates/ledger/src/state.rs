@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
@@ -12,6 +13,7 @@ use crate::accounts::{Accounts, AccountsUndo};
 use crate::admission::Capacity;
 use crate::governance::Governance;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
+use crate::names::{Book, BookEnd, NamePage, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
 
 const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
@@ -38,7 +40,10 @@ impl Charter {
 
 /// The small parts of the state that version 2 added. They have their default values throughout version 1.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Additions {}
+pub struct Additions {
+    pub book: BookEnd,
+    pub quota: QuotaOutline,
+}
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.
 #[derive(Clone)]
@@ -101,9 +106,14 @@ pub struct State {
     pub charter: Charter,
     pub accounts: Accounts,
     pub ids: Register<ID_MEMO_BYTES>,
+    /// The names of version 1 that are not in the book yet,
     pub names: Register<NAME_MEMO_BYTES>,
-    /// How much of its quota each member uses.
+    /// and how many of them each member holds.
     pub names_held: Arc<Vec<u32>>,
+    pub book: Book,
+    pub quota: Quota,
+    /// A name could not be looked up, so nothing that was executed since can be trusted.
+    pub is_spoilt: AtomicBool,
     pub governance: Arc<Governance>,
     pub added: Additions,
 }
@@ -115,6 +125,9 @@ impl State {
             ids: Register::new(Extent::EMPTY, VecDeque::new()),
             names: Register::new(Extent::EMPTY, VecDeque::new()),
             names_held: Arc::new(vec![0; charter.operators.len()]),
+            book: Book::new(BookEnd::default(), NamePage::default()),
+            quota: Quota::new(QuotaOutline::default(), Vec::new()),
+            is_spoilt: false.into(),
             governance: Arc::new(Governance::new(genesis)),
             added: Additions::default(),
             charter,
@@ -160,7 +173,10 @@ impl State {
     pub fn close_block(&mut self) -> AccountsUndo {
         self.ids.close_run();
         self.names.close_run();
-        self.accounts.close_block()
+        self.book.close_block();
+        let name_counts = self.quota.counts.close_block();
+        (self.added.book, self.added.quota) = (self.book.end(), self.quota.outline());
+        AccountsUndo { name_counts, ..self.accounts.close_block() }
     }
 
     /// Undoes the newest block.
@@ -169,6 +185,8 @@ impl State {
         self.ids.rewind(before.ids);
         self.names.rewind(before.names);
         self.names_held = before.names_held.clone();
+        self.book.rewind(before.added.book);
+        self.quota.undo(&undo.name_counts, &before.added.quota);
         self.governance = before.governance.clone();
         self.added = before.added.clone();
     }

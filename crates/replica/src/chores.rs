@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLock;
+use switchyard_ledger::Ledger;
 use switchyard_store::{History, StoreError, Upkeep};
 use switchyard_types::{Time, ValidatorId};
 
 use crate::Settings;
+use crate::archive::{Keeper, Repair};
 use crate::download::{Download, DownloadInput, Outbox, Reply};
 use crate::mend::{Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
@@ -20,6 +23,9 @@ pub struct Chores {
     pub(crate) history: History,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) upkeep: Upkeep,
+    pub(crate) ledger: Arc<RwLock<Ledger>>,
+    pub(crate) keeper: Keeper,
+    pub(crate) repair: Repair,
     pub(crate) taker: Taker,
     pub(crate) download: Download,
     pub(crate) mender: Mender,
@@ -35,7 +41,8 @@ impl Chores {
             self.upkeep.raise_mark()?;
         }
         self.upkeep.prepare_segment()?;
-        if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history)? {
+        self.keeper.step(&self.ledger)?;
+        if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
             if let Some(base) = self.catalog.add(snapshot, &self.settings)? {
                 self.upkeep.prune(base)?;
@@ -43,6 +50,7 @@ impl Chores {
         }
         self.download.step(now)?;
         self.scrub.step(now);
+        self.repair.step(now, &mut self.download.outbox);
         self.mender.step(now, &mut self.download.outbox)?;
         Ok(now + STEP_INTERVAL)
     }
@@ -53,18 +61,24 @@ impl Chores {
             self.mender.rest(now);
         }
         if let DownloadInput::Reply { peer, bytes } = &input
-            && self.awaited() == Some(*peer)
+            && self.mender.awaited() == Some(*peer)
             && let Ok(Reply::History(page)) = borsh::from_slice(bytes)
         {
             self.mender.take(now, page)?;
             return self.mender.step(now, &mut self.download.outbox);
         }
+        if let DownloadInput::Reply { peer, bytes } = &input
+            && self.repair.awaited() == Some(*peer)
+            && let Ok(Reply::Names { bytes: Some(page), .. }) = borsh::from_slice(bytes)
+        {
+            self.repair.take(now, &page, &mut self.download.outbox)?;
+        }
         self.download.take(now, input)
     }
 
-    /// The peer that has been asked for history, whose reply is wanted even if no snapshot is.
+    /// The peer that has been asked for names or for history, whose reply is wanted even if no snapshot is.
     pub fn awaited(&self) -> Option<ValidatorId> {
-        self.mender.awaited()
+        self.repair.awaited().or(self.mender.awaited())
     }
 
     /// What to send after [`Self::run`] or [`Self::download`].
@@ -77,10 +91,10 @@ impl Chores {
         std::mem::take(&mut self.download.has_gained)
     }
 
-    /// A peer's snapshot is on disk. The driver must stop the engine and every part of this replica, open a
-    /// new replica on the same disks, and build a new engine.
+    /// A peer's snapshot is on disk, or damaged names have been mended. The driver must stop the engine and every
+    /// part of this replica, open a new replica on the same disks, and build a new engine.
     pub fn must_reopen(&self) -> bool {
-        self.download.is_installed()
+        self.download.is_installed() || self.keeper.archive.must_restart()
     }
 
     /// The pieces of a download, and of history, that wait to be checked.

@@ -8,19 +8,23 @@ use switchyard_ledger::Ledger;
 use switchyard_types::*;
 
 use crate::ReplicaError;
+use crate::archive::Archive;
 use crate::snapshot::Schedule;
 
 pub struct Executor {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
+    pub(crate) archive: Arc<Archive>,
     pub(crate) schedule: Schedule,
 }
 
 impl Executor {
-    /// Returns the answer to an `Execute`.
+    /// Returns the answer to an `Execute`. If the names that it needs are damaged there is none, to it or to any
+    /// later one: the validator stands still until the chores have mended them and asked for a new start.
     pub fn run(&mut self, job: LedgerJob) -> Option<Arc<Execution>> {
         match job {
             LedgerJob::Execute { proposal, batches } => {
-                return Some(Arc::new(self.ledger.write().execute(&proposal, &batches)));
+                let execution = self.ledger.write().try_execute(&proposal, &batches);
+                return execution.inspect_err(|_| self.archive.restart_when_whole()).ok().map(Arc::new);
             }
             LedgerJob::Commit(commit) => self.commit(&commit),
         }
@@ -39,7 +43,7 @@ impl Executor {
     pub(crate) fn replay(&mut self, commit: Commit) -> Result<(), ReplicaError> {
         let mut ledger = self.ledger.write();
         for Step { proposal, batches, execution } in &commit.steps {
-            if ledger.execute(proposal, batches).headers != execution.headers {
+            if ledger.try_execute(proposal, batches)?.headers != execution.headers {
                 return Err(ReplicaError::Diverged { after: ledger.certified().height });
             }
         }

@@ -3,6 +3,7 @@
 //! [`open`] gives the parts. Each blocks, starts no thread and reads no clock, so the driver decides where and
 //! when it runs. An error from any of them must stop the validator.
 
+mod archive;
 mod chores;
 mod download;
 mod executor;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use switchyard_ledger::Ledger;
+use switchyard_ledger::{Ledger, Unreadable};
 use switchyard_store::{Disks, ReadError, Store, StoreError, has_room, prune_before_start};
 use switchyard_types::*;
 
+use crate::archive::{Keeper, Repair};
 use crate::download::Download;
 use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
@@ -27,6 +28,8 @@ pub enum ReplicaError {
     Store(#[from] StoreError),
     #[error("cannot replay the log: {0}")]
     Replay(#[from] ReadError),
+    #[error("cannot replay the log: {0}. The next start does without them")]
+    Names(#[from] Unreadable),
     #[error("replaying the log after block {after} gives other blocks than those certified")]
     Diverged { after: Height },
 }
@@ -39,24 +42,50 @@ pub fn open<Accounts: Iterator<Item = Account>>(
     protocols: &[(&str, FaultModel)],
     settings: Settings,
 ) -> Result<Replica, ReplicaError> {
+    let mut accounts = Some(accounts);
+    match start(disks, genesis, &mut accounts, protocols, settings) {
+        Err(ReplicaError::Names(_)) if accounts.is_some() => {
+            start(disks, genesis, &mut accounts, protocols, settings)
+        }
+        result => result,
+    }
+}
+
+/// If the replay meets damaged names, it leaves the disk so that the next start does without them.
+fn start<Accounts: Iterator<Item = Account>>(
+    disks: &Disks,
+    genesis: &Genesis,
+    accounts: &mut Option<impl FnOnce() -> Accounts>,
+    protocols: &[(&str, FaultModel)],
+    settings: Settings,
+) -> Result<Replica, ReplicaError> {
     let origins = Origins { disks, genesis, network: genesis.id(), protocols };
     let mut listed = origins.list()?;
     prune(disks, &mut listed, &settings)?;
-    let Origin { scan, snapshot } = origins.choose(&listed)?;
     remove_drafts(disks)?;
+    let mut keeper = Keeper::open(disks, origins.network, settings.name_pages_per_run)?;
+    let archive = keeper.archive.clone();
+    let Origin { scan, snapshot } = origins.choose(&listed, &archive)?;
     let Store { recovered, log, history, upkeep } = scan.open(settings.segment_bytes)?;
     let (start, handoffs, ledger) = match snapshot {
         Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
-        None => (Listed::genesis(genesis), Vec::new(), Ledger::new(genesis, accounts(), protocols)),
+        None => {
+            let accounts = accounts.take().expect("only one start asks for the accounts");
+            (Listed::genesis(genesis), Vec::new(), Ledger::new(genesis, accounts(), protocols))
+        }
     };
     listed.retain(|snapshot| snapshot.height <= start.height);
     remove_unlisted(disks, &listed)?;
 
-    let ledger = Arc::new(RwLock::new(ledger));
+    let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
     let schedule = Schedule::new(settings, handoffs, start.time, start.transfers);
-    let mut executor = Executor { ledger: ledger.clone(), schedule };
+    let mut executor = Executor { ledger: ledger.clone(), archive: archive.clone(), schedule };
     for commit in history.commits_after(start.point) {
-        executor.replay(commit?)?;
+        if let Err(error) = executor.replay(commit?) {
+            archive.let_go_of_damaged()?;
+            return Err(error);
+        }
+        keeper.step(&ledger)?;
     }
     tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
 
@@ -65,15 +94,29 @@ pub fn open<Accounts: Iterator<Item = Account>>(
     let taker = executor.schedule.taker(catalog.clone());
     let reader = Reader {
         genesis: Arc::new(genesis.clone()),
-        ledger,
+        ledger: ledger.clone(),
+        archive: archive.clone(),
         history: history.clone(),
         catalog: catalog.clone(),
     };
     let download = Download::new(&reader, recovered.epochs.clone());
     let mender = Mender::new(history.clone(), recovered.epochs.clone(), &settings);
     let scrub = Scrub::new(history.clone());
-    let chores =
-        Chores { settings, history, catalog, upkeep, taker, download, mender, scrub, mark_due: Time(0) };
+    let repair = Repair::new(archive, settings.me, genesis.committee());
+    let chores = Chores {
+        settings,
+        history,
+        catalog,
+        upkeep,
+        ledger,
+        keeper,
+        repair,
+        taker,
+        download,
+        mender,
+        scrub,
+        mark_due: Time(0),
+    };
     Ok(Replica { recovered, executor, writer: Writer::new(log), reader, chores })
 }
 

@@ -4,6 +4,7 @@ use switchyard_ledger::{Ledger, Restorer};
 use switchyard_store::{Base, Disks, Scan, StoreError};
 use switchyard_types::*;
 
+use crate::archive::Archive;
 use crate::snapshot::{Listed, Manifest, SnapshotFile};
 
 pub(crate) struct Origin {
@@ -31,16 +32,16 @@ impl Origins<'_> {
 
     /// A log that ends short of a snapshot is caught up from its own end where it can be, which leaves no gap
     /// in the history.
-    pub fn choose(&self, listed: &[Listed]) -> Result<Origin, StoreError> {
+    pub fn choose(&self, listed: &[Listed], archive: &Archive) -> Result<Origin, StoreError> {
         for (age, snapshot) in listed.iter().rev().enumerate() {
             let is_fit = |scan: &Scan| scan.holds_base() || (age == 0 && snapshot.downloaded);
-            if let Some(origin) = unless_damaged(self.at(snapshot.height, is_fit))? {
+            if let Some(origin) = unless_damaged(self.at(snapshot.height, archive, is_fit))? {
                 return Ok(origin);
             }
         }
         let scan = Scan::new(self.disks, Base::genesis(self.genesis))?;
         for snapshot in listed.iter().rev().filter(|_| !scan.holds_base()) {
-            if let Some(origin) = unless_damaged(self.at(snapshot.height, |_| true))? {
+            if let Some(origin) = unless_damaged(self.at(snapshot.height, archive, |_| true))? {
                 return Ok(origin);
             }
         }
@@ -55,7 +56,12 @@ impl Origins<'_> {
         Ok((manifest.proof.header.height == height).then_some((file, manifest)))
     }
 
-    fn at(&self, height: Height, is_fit: impl Fn(&Scan) -> bool) -> Result<Option<Origin>, StoreError> {
+    fn at(
+        &self,
+        height: Height,
+        archive: &Archive,
+        is_fit: impl Fn(&Scan) -> bool,
+    ) -> Result<Option<Origin>, StoreError> {
         let Some((file, manifest)) = self.open(height)? else { return Ok(None) };
         let scan = Scan::new(self.disks, manifest.base(self.genesis)?)?;
         if !is_fit(&scan) {
@@ -65,6 +71,10 @@ impl Origins<'_> {
         while !restorer.is_complete() {
             let number = restorer.next_piece();
             restorer.push(&file.piece(number)?).map_err(|_| file.bad_piece(number))?;
+        }
+        if !restorer.name_pages().is_some_and(|(pages, digest)| archive.holds(pages, digest)) {
+            tracing::warn!(%height, "passing over a snapshot, because some of its names are lost");
+            return Ok(None);
         }
         let ledger = restorer.finish().expect("every piece is there");
         Ok(Some(Origin { scan, snapshot: Some((manifest, ledger)) }))

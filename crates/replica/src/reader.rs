@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use switchyard_ledger::{Ledger, ReadError as LedgerError};
+use switchyard_ledger::{Ledger, ReadError as LedgerError, Unreadable};
 use switchyard_store::{History, ReadError};
 use switchyard_types::*;
 
+use crate::archive::Archive;
 use crate::snapshot::Catalog;
 
 /// How many accounts are read before the executor gets the ledger back.
@@ -17,6 +18,7 @@ pub struct Reader {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) history: History,
+    pub(crate) archive: Arc<Archive>,
     pub(crate) catalog: Arc<Catalog>,
 }
 
@@ -41,6 +43,12 @@ impl Reader {
             Err(LedgerError::Behind { certified }) => Err(ReadError::Behind { newest: certified }),
             Err(LedgerError::Forgotten { .. }) => self.old_accounts(ids, height),
         }
+    }
+
+    /// What the certified chain has made of a name, at any age. It waits for the disk, but holds no lock meanwhile.
+    pub fn first_use(&self, scope: Scope, label: &str, part: u32) -> Result<Option<FirstUse>, Unreadable> {
+        let recall = self.ledger.read().recall(scope, label, part);
+        recall.first_use()
     }
 
     /// The proof that the block at `height` is final. A downloaded snapshot's block has one too.

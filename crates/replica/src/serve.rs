@@ -23,17 +23,20 @@ impl Reader {
     pub fn serve(&self, request: &Request) -> Served {
         let meter = Meter::default();
         let catalog = Arc::new(Catalog { disk: meter.on(&self.catalog.disk), ..(*self.catalog).clone() });
-        let frames = Self { history: self.history.metered(&meter), catalog, ..self.clone() }.frames(request);
+        let frames =
+            Self { history: self.history.metered(&meter), catalog, ..self.clone() }.frames(request, &meter);
         Served { frames, read_bytes: meter.read_bytes() }
     }
 
-    fn frames(&self, request: &Request) -> Vec<Bytes> {
+    fn frames(&self, request: &Request, meter: &Meter) -> Vec<Bytes> {
         let messages = match *request {
             Request::Stretch { epoch, after } => self.stretch(Point { epoch, sequence: after }),
             Request::Batches { epoch, sequence, ref batches } => {
                 self.batches(Point { epoch, sequence }, batches)
             }
-            Request::Snapshot(ref ask) => Ok(answer(self, ask).map(Message::Snapshot).into_iter().collect()),
+            Request::Snapshot(ref ask) => {
+                Ok(answer(self, ask, meter).map(Message::Snapshot).into_iter().collect())
+            }
         };
         let messages = messages.unwrap_or_else(|error| match error {
             ReadError::Behind { .. } => Vec::new(),

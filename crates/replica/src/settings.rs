@@ -12,6 +12,8 @@ pub struct Settings {
     pub snapshot_period: Duration,
     /// A snapshot is left out unless so many transfers have followed the last.
     pub snapshot_every_transfers: u64,
+    /// How many pages of names are indexed in memory before their index goes to disk.
+    pub name_pages_per_run: u64,
     /// How much history to keep, in block time. None keeps all.
     pub retain: Option<Duration>,
 }
@@ -23,6 +25,7 @@ impl Default for Settings {
             segment_bytes: SEGMENT_BYTES_DEFAULT,
             snapshot_period: Duration::from_secs(40),
             snapshot_every_transfers: 250_000,
+            name_pages_per_run: 64,
             retain: None,
         }
     }

@@ -97,16 +97,4 @@ impl History {
         }
         Ok(Search::Unsure)
     }
-
-    /// The newest block held that includes this part of a named job. It reads the whole index.
-    pub fn find_name(&self, scope: Scope, label: &str, part: u32) -> Result<Option<Height>, ReadError> {
-        let lookup = Lookup::Name { label: label.into(), part };
-        let (mut cursor, mut newest) = (Cursor::seek(self, |_| true)?, None);
-        while let Some((entry, _)) = cursor.next_held()? {
-            if entry.keys.has_names {
-                newest = look_in(&mut cursor, entry, scope, &lookup)?.or(newest);
-            }
-        }
-        Ok(newest)
-    }
 }

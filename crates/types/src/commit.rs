@@ -28,8 +28,10 @@ pub enum Fate {
     Unauthorised,
     /// The part before it has not been included.
     OutOfOrder,
-    /// The table of ids, or the member's quota of names, is full.
+    /// There is no room for its id or its name now, but there may be within its window.
     Full,
+    /// Its account may use no further name on the day on which its window ends.
+    OutOfNames,
 }
 
 /// The result of executing one proposal: a pure function of the chain up to it.

@@ -20,4 +20,3 @@ pub const MEMO_BYTES_MAX: usize = 1 << 10;
 pub const ID_EARLY_MAX: Duration = Duration::from_secs(5);
 /// How long after the time in its id a submission can be ordered.
 pub const ID_LATE_MAX: Duration = Duration::from_secs(60);
-pub const NAME_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);

@@ -56,7 +56,7 @@ class Client:
             channel.close()
 
     def sign(self, key: SecretKey, transfers: Sequence[Transfer], name: str | None = None) -> Submission:
-        """For 7 days, the same transfers under the same name get the first receipt and pay nothing."""
+        """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
         job = None if name is None else Name.of_job(name, transfers)
         return Submission.sign(self._genesis.network_id, key, Content(new_id(), job, tuple(transfers)))
 
@@ -66,7 +66,7 @@ class Client:
         def attempt(validator: ValidatorStub) -> Confirmation:
             reply = validator.Submit(api.SubmitRequest(submission=submission.encode()), ATTEMPT_SECONDS)
             confirmation = check_receipt(self._genesis, reply.receipt)
-            is_ours = submission.content.repeats(confirmation.submission.content, confirmation.time_us)
+            is_ours = submission.content.repeats(confirmation.submission.content)
             require(is_ours, "the receipt is for another submission")
             return confirmation
 

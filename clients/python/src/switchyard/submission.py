@@ -14,7 +14,6 @@ from .genesis import Model
 TRANSFERS_MAX = 2_000
 REFERENCE_BYTES_MAX = 35
 LABEL_BYTES_MAX = 64
-NAME_LIFETIME_US = 7 * 24 * 3600 * 1_000_000
 
 
 def new_id() -> UUID:
@@ -85,10 +84,9 @@ class Content:
         if any(len(transfer.reference.encode()) > REFERENCE_BYTES_MAX for transfer in self.action):
             raise ValueError(f"a reference has up to {REFERENCE_BYTES_MAX} bytes")
 
-    def repeats(self, first: "Content", first_time_us: int) -> bool:
-        """Whether the receipt of `first`, from a block of that time, answers this content."""
-        name_holds = int.from_bytes(self.id.bytes[:6], "big") * 1000 <= first_time_us + NAME_LIFETIME_US
-        same_job = self.id == first.id or (self.name is not None and name_holds)
+    def repeats(self, first: "Content") -> bool:
+        """Whether the receipt of `first` answers this content."""
+        same_job = self.id == first.id or self.name is not None
         return same_job and (self.name, self.action) == (first.name, first.action)
 
 

@@ -47,7 +47,7 @@ struct Target {
 
 #[derive(clap::Args)]
 pub struct OrderOptions {
-    /// Your name for this order. For 7 days, giving it again under this name does nothing more
+    /// Your name for this order. Giving it again under this name, at any time, does nothing more
     #[arg(long, value_parser = values::name)]
     name: Option<String>,
     #[command(flatten)]

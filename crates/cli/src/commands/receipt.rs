@@ -44,5 +44,5 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let lookup = args.id.map(Lookup::Id).or(by_name).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     let confirmation = client.receipt(scope, &lookup).await?;
-    Ok(Summary::of(&confirmation).saved(&client, &confirmation, destination))
+    Ok(Summary::of(&confirmation).saved(&client, Some(&confirmation), destination))
 }

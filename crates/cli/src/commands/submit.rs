@@ -6,7 +6,6 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
 use switchyard_client::{Cause, Client, Proofs, key_file, now};
-use switchyard_types::limits::NAME_LIFETIME;
 use switchyard_types::*;
 
 use crate::failure::{Exit, Failure};
@@ -26,7 +25,7 @@ const PROBLEMS_SHOWN_MAX: usize = 20;
 pub struct Args {
     /// The columns from, to and amount, and optionally reference
     file: PathBuf,
-    /// Your name for this job. For 7 days, running it again under this name pays only what is unpaid
+    /// Your name for this job. Running it again under this name, at any time, pays only what is unpaid
     #[arg(long, value_parser = values::name)]
     name: Option<String>,
     /// A paying account's key. Repeat it for payers with different keys
@@ -59,7 +58,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let validator = client
         .ready(job.payers().next().and_then(|payer| client.validator_for(Scope::Account(payer))))
         .await?;
-    check_name(&job, &label, validator).await?;
+    let earlier = job.check_name(validator).await?;
 
     let (count, plan) =
         (lines.len(), format!("{} lines, {total} in all, under the name {label}", lines.len()));
@@ -71,7 +70,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} lines").expect("a valid template");
     let progress = ProgressBar::new(lines.len() as u64).with_style(style);
-    let results = job.run(keys, &progress).await;
+    let results = job.run(keys, earlier, &progress).await;
     progress.finish_and_clear();
     Ok(report(&label, job.transfers(), &lines, results, destination))
 }
@@ -118,28 +117,6 @@ async fn keys(client: &Client, paths: &[PathBuf], job: &Job) -> Result<Keys, Fai
     payers.into_iter().zip(accounts).map(key_of).collect::<Result<_, _>>().map(Keys::ByPayer)
 }
 
-async fn check_name(job: &Job, label: &str, validator: ValidatorId) -> Result<(), Failure> {
-    for earlier in job.earlier_runs(validator).await {
-        let (time, same) = (earlier.header().time, job.is_same_job(&earlier));
-        let (lapsed, time) = (now() - time >= NAME_LIFETIME, values::show_time(time));
-        if !same && !lapsed {
-            let message = format!(
-                "the name {label:?} was used at {time} for other contents, so nothing was sent. Finish that job \
-                 with its own file, and give new payments a new name"
-            );
-            return Err(Failure::refused("conflict", message));
-        }
-        if same && lapsed {
-            let message = format!(
-                "this file was sent under the name {label:?} at {time}, too long ago for the name to keep it from \
-                 paying twice, so nothing was sent. To pay it again, give it a new name"
-            );
-            return Err(Failure::refused("name_lapsed", message));
-        }
-    }
-    Ok(())
-}
-
 #[derive(Serialize)]
 struct Line {
     line: usize,
@@ -177,7 +154,8 @@ fn report(
         count(|verdict| matches!(verdict, Verdict::Unknown)),
         count(|verdict| matches!(verdict, Verdict::NotSent)),
     );
-    let refused = verdicts.len() - settled - unknown - not_sent;
+    let used = count(|verdict| matches!(verdict, Verdict::Used));
+    let refused = verdicts.len() - settled - unknown - not_sent - used;
     let amounts = transfers.iter().map(|transfer| u128::from(transfer.amount));
     let paid = amounts.clone().zip(&verdicts).filter(|(_, verdict)| is_settled(verdict));
     let (total, paid): (u128, u128) = (amounts.sum(), paid.map(|(amount, _)| amount).sum());
@@ -185,17 +163,24 @@ fn report(
     if repeats > 0 {
         message += &format!("; {repeats} lines were final from an earlier run");
     }
+    if used > 0 {
+        message += &format!("; {used} more are final, but their results are pruned: do not pay them again");
+    }
     let mut json = json!({
         "name": label, "count": verdicts.len(), "total": values::wide(total), "settled_total": values::wide(paid),
         "settled": settled, "refused": refused, "unknown": unknown, "not_sent": not_sent, "repeats": repeats,
+        "used": used,
     });
     let exit = match stopped_by {
-        None if refused == 0 => Exit::Done,
+        None if refused + used == 0 => Exit::Done,
         None => Exit::Refused,
         Some(error) => {
             message += &format!("; {unknown} unknown, {not_sent} not sent. The job stopped: {error}. ");
             let (code, exit, advice) = match error.is_refusal(Cause::Conflict) {
                 true => ("conflict", Exit::Refused, "This name has been used for other contents".into()),
+                false if error.is_refusal(Cause::OutOfNames) => {
+                    ("out_of_names", Exit::Refused, format!("Run it again then with --name {label}"))
+                }
                 false if not_sent == verdicts.len() => {
                     ("unavailable", Exit::NotNow, "Nothing was sent".into())
                 }

@@ -22,7 +22,7 @@ pub struct Args {
     /// Whole minor units: 1050, not 10.50
     #[arg(long, value_parser = values::amount, allow_negative_numbers = true)]
     amount: u64,
-    /// Your name for this payment. For 7 days, running it again under this name pays nothing more
+    /// Your name for this payment. Running it again under this name, at any time, pays nothing more
     #[arg(long, value_parser = values::name)]
     name: Option<String>,
     /// Up to 35 bytes, carried to the payee
@@ -52,5 +52,5 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let reference = args.reference.unwrap_or_default();
     let transfer = Transfer { from: args.from, to: args.to, amount: args.amount, reference };
     let (confirmation, summary) = send(&client, &key, args.name, Action::Transfers(vec![transfer])).await?;
-    Ok(summary.saved(&client, &confirmation, destination))
+    Ok(summary.saved(&client, confirmation.as_ref(), destination))
 }

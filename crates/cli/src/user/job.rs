@@ -3,13 +3,14 @@
 //! Each payer's lines, in order, are cut into parts of 2,000, and each part is a submission that carries
 //! the name, its number and the digest of the whole list. The cut depends on nothing but the list, so every
 //! run makes the same parts; the ledger orders a part only after the one before, and only once.
+//!
+//! A rerun sends the parts again, and gets their first receipts. Where those are pruned, it takes the results
+//! that the ledger keeps with the name.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use switchyard_client::{Cause, Client, Confirmation, Error};
@@ -18,17 +19,15 @@ use switchyard_types::*;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::connect::refusal_code;
+use crate::failure::Failure;
 use crate::user::signing::job_digest;
+use crate::user::values::show_time;
 
 /// With a round trip of 200 ms, this many allow 160,000 payers a second.
 const PAYERS_IN_FLIGHT_MAX: usize = 32_768;
 /// Enough to fill the network's pipeline, and few enough to be ordered well within an id's life.
 const LINES_IN_FLIGHT_MAX: usize = 200_000;
 const PAYERS_SIGNED_TOGETHER: usize = 128;
-/// Twice this many payers are looked up before anything is sent.
-const PAYERS_SAMPLED: usize = 32;
-/// After this long, other validators are asked about the sample.
-const SAMPLE_WAIT_MAX: Duration = Duration::from_millis(600);
 
 pub enum Keys {
     Derived(TestNetwork),
@@ -46,6 +45,8 @@ pub enum Verdict {
         id: SubmissionId,
         repeat: bool,
     },
+    /// An earlier run put it in a block that is pruned, in a version 1 epoch, which kept no results.
+    Used,
     /// It was never ordered.
     Refused(Cause),
     Unknown,
@@ -56,6 +57,7 @@ impl Verdict {
     pub fn status(self) -> &'static str {
         match self {
             Self::Final { outcome, .. } => outcome.name(),
+            Self::Used => "used",
             Self::Refused(cause) => refusal_code(cause),
             Self::Unknown => "unknown",
             Self::NotSent => "not_sent",
@@ -72,6 +74,10 @@ pub struct Job {
     payers: Vec<Vec<usize>>,
 }
 
+/// By payer, the verdicts of the first lines, where those are final and have no receipts any more.
+#[derive(Default)]
+pub struct Earlier(HashMap<usize, Vec<Verdict>>);
+
 /// How far one payer came.
 struct Paid {
     payer: usize,
@@ -83,6 +89,29 @@ pub struct Results {
     pub verdicts: Vec<Verdict>,
     /// Why the job stopped short, if it did.
     pub stopped_by: Option<Error>,
+}
+
+impl Paid {
+    fn next_part(&self) -> usize {
+        self.verdicts.len().div_ceil(SUBMISSION_TRANSFERS_MAX)
+    }
+}
+
+impl Results {
+    /// A payer that is out of names leaves the job unfinished, but holds up no other.
+    fn is_halted(&self) -> bool {
+        self.stopped_by.as_ref().is_some_and(|error| !error.is_refusal(Cause::OutOfNames))
+    }
+}
+
+/// The verdicts of a part whose first line has this height and index.
+fn finals(
+    outcomes: impl Iterator<Item = Outcome>,
+    (height, index): (Height, u32),
+    id: SubmissionId,
+    repeat: bool,
+) -> impl Iterator<Item = Verdict> {
+    outcomes.zip(index..).map(move |(outcome, index)| Verdict::Final { outcome, height, index, id, repeat })
 }
 
 impl Job {
@@ -105,43 +134,91 @@ impl Job {
         self.payers.iter().map(|lines| self.transfers[lines[0]].from)
     }
 
-    pub fn is_same_job(&self, earlier: &Confirmation) -> bool {
-        earlier.entry().submission.content.name.as_ref().is_some_and(|name| name.job == self.digest)
+    fn part(&self, payer: usize, part: usize) -> (Scope, u32) {
+        (Scope::Account(self.transfers[self.payers[payer][0]].from), part as u32)
     }
 
-    /// Receipts of earlier runs under this name, for a sample of the payers. The ledger alone keeps a payer
-    /// from paying twice; this finds a changed file before its new payers have paid. So one validator's
-    /// word that there is none will do.
-    pub async fn earlier_runs(&self, validator: ValidatorId) -> Vec<Confirmation> {
-        let mut lowest: Vec<_> = self.payers().collect();
-        lowest.sort_unstable();
-        let sample: HashSet<_> =
-            self.payers().take(PAYERS_SAMPLED).chain(lowest.into_iter().take(PAYERS_SAMPLED)).collect();
-        let lookup = &Lookup::Name { label: self.label.clone(), part: 0 };
-        let look_up = |payer| async move {
-            match self
-                .client
-                .only(validator)
-                .with_timeout(SAMPLE_WAIT_MAX)
-                .receipt(Scope::Account(payer), lookup)
-                .await
-            {
-                Err(error) if !error.is_refusal(Cause::NotFound) => {
-                    self.client.receipt(Scope::Account(payer), lookup).await
-                }
-                answer => answer,
+    fn parts_of(&self, payer: usize) -> impl ExactSizeIterator<Item = &[usize]> {
+        self.payers[payer].chunks(SUBMISSION_TRANSFERS_MAX)
+    }
+
+    /// Looks the name up for every payer, and fails if one has used it for another list.
+    ///
+    /// The ledger alone keeps a payer from paying twice. This keeps a changed list's new payers from paying at
+    /// all, and for that the word of `validator`, the payer's own, is enough to go ahead.
+    pub async fn check_name(&self, validator: ValidatorId) -> Result<Earlier, Failure> {
+        let (client, label, mark) = (&self.client, &self.label, job_mark(&self.digest));
+        let firsts: Vec<_> = (0..self.payers.len()).map(|payer| self.part(payer, 0)).collect();
+        let is_other = |first: &Option<FirstUse>| first.as_ref().is_some_and(|first| first.job != mark);
+        let mut found = client.claimed_first_uses(label, &firsts, validator).await?;
+        if let Some(payer) = found.uses.iter().position(is_other) {
+            let receipt =
+                client.receipt(firsts[payer].0, &Lookup::Name { label: label.clone(), part: 0 }).await;
+            let is_proof = |receipt: &Confirmation| {
+                receipt.entry().submission.content.name.as_ref().is_some_and(|name| name.job != self.digest)
+            };
+            if let Some(receipt) = receipt.ok().filter(is_proof) {
+                return Err(self.conflict(receipt.header().time));
             }
+            found = client.first_uses(label, &firsts).await?;
+        }
+        if let Some(other) = found.uses.iter().filter(|first| is_other(first)).flatten().next() {
+            return Err(self.conflict(other.time));
+        }
+        let is_pruned =
+            |payer: &usize| found.uses[*payer].as_ref().is_some_and(|first| first.height < found.oldest);
+        Ok(self.recall((0..self.payers.len()).filter(is_pruned).collect()).await?)
+    }
+
+    fn conflict(&self, time: Timestamp) -> Failure {
+        let (label, time) = (&self.label, show_time(time));
+        let message = format!(
+            "the name {label:?} was used at {time} for other contents, so nothing was sent. Finish that job \
+             with its own file, and give new payments a new name"
+        );
+        Failure::refused("conflict", message)
+    }
+
+    /// The results of those of the `payers`' parts whose blocks are pruned.
+    async fn recall(&self, payers: Vec<usize>) -> Result<Earlier, Error> {
+        let parts_of =
+            |&payer: &usize| (0..self.parts_of(payer).len()).map(move |part| self.part(payer, part));
+        let parts: Vec<_> = payers.iter().flat_map(parts_of).collect();
+        let found = self.client.first_uses(&self.label, &parts).await?;
+        let (mut uses, mut earlier) = (&found.uses[..], Earlier::default());
+        for payer in payers {
+            let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
+            let pruned = own.iter().zip(self.parts_of(payer)).map_while(|(first, lines)| {
+                self.verdicts_of(first.as_ref().filter(|first| first.height < found.oldest)?, lines.len())
+            });
+            earlier.0.insert(payer, pruned.flatten().collect());
+        }
+        Ok(earlier)
+    }
+
+    /// None unless `first` is that of a part of this job with so many `lines`.
+    fn verdicts_of(&self, first: &FirstUse, lines: usize) -> Option<Vec<Verdict>> {
+        let verdicts: Vec<_> = match &first.result {
+            Some(result) => finals(result.outcomes(), (first.height, result.index), result.id, true)
+                .take(lines + 1)
+                .collect(),
+            None => vec![Verdict::Used; lines],
         };
-        join_all(sample.into_iter().map(look_up)).await.into_iter().flatten().collect()
+        (first.job == job_mark(&self.digest) && verdicts.len() == lines).then_some(verdicts)
     }
 
     /// Starts no further payer after a conflict, or after an outcome that is unknown.
-    pub async fn run(self: &Arc<Self>, keys: Keys, progress: &ProgressBar) -> Results {
+    pub async fn run(self: &Arc<Self>, keys: Keys, mut earlier: Earlier, progress: &ProgressBar) -> Results {
         let keys = Arc::new(keys);
         let sign = |first: usize| {
             let (job, keys) = (self.clone(), keys.clone());
             let payers = first..self.payers.len().min(first + PAYERS_SIGNED_TOGETHER);
-            spawn_blocking(move || payers.map(|payer| (payer, job.sign(&keys, payer, 0))).collect::<Vec<_>>())
+            let begun =
+                |payer| Paid { payer, verdicts: earlier.0.remove(&payer).unwrap_or_default(), error: None };
+            let group: Vec<_> = payers.map(begun).collect();
+            spawn_blocking(move || {
+                group.into_iter().map(|paid| (job.sign(&keys, &paid), paid)).collect::<Vec<_>>()
+            })
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let groups =
@@ -160,19 +237,18 @@ impl Job {
                     lines_in_flight -= self.payers[paid.payer].len();
                     self.record(paid, &mut results);
                 }
-                Some((payer, parts)) = signed.next(), if has_room && results.stopped_by.is_none() => {
-                    lines_in_flight += self.payers[payer].len();
-                    paying.spawn(self.clone().pay(keys.clone(), payer, parts, progress.clone()));
+                Some((parts, paid)) = signed.next(), if has_room && !results.is_halted() => {
+                    lines_in_flight += self.payers[paid.payer].len();
+                    paying.spawn(self.clone().pay(keys.clone(), paid, parts, progress.clone()));
                 }
                 else => return results,
             }
         }
     }
 
-    /// Signs the payer's parts from `first_part` on, under new ids.
-    fn sign(&self, keys: &Keys, payer: usize, first_part: usize) -> Vec<Submission> {
-        let lines = &self.payers[payer];
-        let account = self.transfers[lines[0]].from;
+    /// Signs the payer's parts that have no verdicts yet, under new ids.
+    fn sign(&self, keys: &Keys, paid: &Paid) -> Vec<Submission> {
+        let account = self.transfers[self.payers[paid.payer][0]].from;
         let key = match keys {
             Keys::Derived(test) => &test.key(TestKey::Account(account)),
             Keys::ByPayer(keys) => &*keys[&account],
@@ -182,43 +258,54 @@ impl Job {
             let transfers = lines.iter().map(|line| self.transfers[*line].clone()).collect();
             self.client.sign(key, Some(name), Action::Transfers(transfers))
         };
-        lines.chunks(SUBMISSION_TRANSFERS_MAX).zip(0..).skip(first_part).map(sign).collect()
+        self.parts_of(paid.payer).zip(0..).skip(paid.next_part()).map(sign).collect()
     }
 
     async fn pay(
         self: Arc<Self>,
         keys: Arc<Keys>,
-        payer: usize,
+        mut paid: Paid,
         mut parts: Vec<Submission>,
         progress: ProgressBar,
     ) -> Paid {
-        let mut verdicts = Vec::with_capacity(self.payers[payer].len());
-        loop {
+        progress.inc(paid.verdicts.len() as u64);
+        while let Some(oldest) = parts.first() {
             let mut ids = parts.iter().map(|part| part.content.id);
             let confirmed = |receipt: Confirmation| {
-                let (height, id, repeat) = (receipt.height(), receipt.id(), ids.next() != Some(receipt.id()));
-                let places = receipt.outcomes().iter().zip(receipt.index()..);
-                verdicts.extend(places.map(|(&outcome, index)| Verdict::Final {
-                    outcome,
-                    height,
-                    index,
-                    id,
-                    repeat,
-                }));
+                let (place, repeat) = ((receipt.height(), receipt.index()), ids.next() != Some(receipt.id()));
+                paid.verdicts.extend(finals(receipt.outcomes().iter().copied(), place, receipt.id(), repeat));
                 progress.inc(receipt.outcomes().len() as u64);
             };
-            let error = self.client.submit_in_order(&parts, None, confirmed).await.err();
+            let Err(error) = self.client.submit_in_order(&parts, None, confirmed).await else { break };
             // The name makes it safe to sign anew. An id that expires while still young means a slow clock.
-            let aged = switchyard_client::now() - parts[0].content.id.time() > limits::ID_LATE_MAX / 2;
-            if !(aged && error.as_ref().is_some_and(|error| error.is_refusal(Cause::Expired))) {
-                return Paid { payer, verdicts, error };
+            let aged = switchyard_client::now() - oldest.content.id.time() > limits::ID_LATE_MAX / 2;
+            paid.error = match error {
+                Error::Refused { cause: Cause::Expired, .. } if aged => None,
+                Error::Refused { cause: Cause::Used, .. } => self.recall_next(&mut paid).await.err(),
+                error => Some(error),
+            };
+            if paid.error.is_some() {
+                break;
             }
-            parts = self.sign(&keys, payer, verdicts.len() / SUBMISSION_TRANSFERS_MAX);
+            parts = self.sign(&keys, &paid);
         }
+        paid
+    }
+
+    /// Adds the verdicts of the payer's next part, which is final in a block that has been pruned.
+    async fn recall_next(&self, paid: &mut Paid) -> Result<(), Error> {
+        let part = paid.next_part();
+        let lines = self.parts_of(paid.payer).nth(part).expect("it was just sent").len();
+        let found = self.client.first_uses(&self.label, &[self.part(paid.payer, part)]).await;
+        let verdicts = found.ok().and_then(|found| self.verdicts_of(found.uses[0].as_ref()?, lines));
+        let detail = "a part is final from an earlier run, but its result could not be read".into();
+        paid.verdicts.extend(verdicts.ok_or(Error::Unknown { last: Some(Cause::Used), detail })?);
+        Ok(())
     }
 
     fn record(&self, Paid { payer, verdicts, error }: Paid, results: &mut Results) {
         let rest = match &error {
+            Some(Error::Refused { cause: Cause::OutOfNames, .. }) => Verdict::NotSent,
             Some(Error::Refused { cause, .. }) => Verdict::Refused(*cause),
             Some(Error::Unknown { .. }) => Verdict::Unknown,
             _ => Verdict::NotSent,
@@ -229,7 +316,7 @@ impl Job {
             results.verdicts[*line] = verdict;
         }
         let concerns_one_payer = matches!(rest, Verdict::Refused(Cause::UnknownPayer | Cause::Unauthorised));
-        if results.stopped_by.is_none() && !concerns_one_payer {
+        if error.is_some() && !results.is_halted() && !concerns_one_payer {
             results.stopped_by = error;
         }
     }

@@ -38,6 +38,18 @@ pub struct Summary {
 
 impl Summary {
     pub fn new(entry: &Entry, header: &Header, signatures: usize) -> Self {
+        let mut summary =
+            Self::vouched(entry, header.height, header.time, &format!("under {signatures} signatures"));
+        (summary.json["epoch"], summary.json["signatures"]) = (json!(header.epoch), json!(signatures));
+        summary
+    }
+
+    /// For a result whose block is pruned.
+    pub fn unproved(entry: &Entry, height: Height, time: Timestamp) -> Self {
+        Self::vouched(entry, height, time, "on the validators' word")
+    }
+
+    fn vouched(entry: &Entry, height: Height, time: Timestamp, warrant: &str) -> Self {
         let content = &entry.submission.content;
         let refusal = entry.outcomes.iter().find(|outcome| !outcome.is_success());
         let transfer = |(transfer, outcome): (&Transfer, &Outcome)| {
@@ -48,11 +60,9 @@ impl Summary {
             "id": content.id.to_string(),
             "name": content.name.as_ref().map(|name| &name.label),
             "status": refusal.unwrap_or(&Outcome::Settled).name(),
-            "height": header.height,
+            "height": height,
             "index": entry.index,
-            "time": show_time(header.time),
-            "epoch": header.epoch,
-            "signatures": signatures,
+            "time": show_time(time),
             "transfers": content.transfers().iter().zip(&entry.outcomes).map(transfer).collect::<Vec<_>>(),
         });
         let mut text = describe(entry);
@@ -60,10 +70,9 @@ impl Summary {
             json["account"] = json!(account);
             let _ = writeln!(text, "account {account}");
         }
-        let (height, index, time) = (header.height, entry.index, show_time(header.time));
+        let (index, time) = (entry.index, show_time(time));
         let _ = writeln!(text, "id {}", content.id);
-        let _ =
-            writeln!(text, "final in block {height} at index {index}, {time}, under {signatures} signatures");
+        let _ = writeln!(text, "final in block {height} at index {index}, {time}, {warrant}");
         Self { text, json, success: refusal.is_none() }
     }
 
@@ -72,8 +81,18 @@ impl Summary {
     }
 
     /// Also writes the receipt, if there is a place for it.
-    pub fn saved(mut self, client: &Client, confirmation: &Confirmation, to: Option<Destination>) -> Report {
+    pub fn saved(
+        mut self,
+        client: &Client,
+        confirmation: Option<&Confirmation>,
+        to: Option<Destination>,
+    ) -> Report {
         let Some(destination) = to else { return self.report() };
+        let Some(confirmation) = confirmation else {
+            note!("the receipt is pruned, so no file was written");
+            self.json["receipt_saved"] = json!(false);
+            return self.report();
+        };
         let file = ReceiptFile { receipt: hex::encode(encode(&client.export(confirmation))) };
         let saved = destination.write(&file.to_text());
         self.json["receipt_saved"] = json!(saved.is_ok());

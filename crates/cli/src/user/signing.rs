@@ -63,26 +63,54 @@ pub fn check_member(genesis: &Genesis, member: ValidatorId) -> Result<ValidatorI
 }
 
 /// Waits for a validator that is ready, and only then signs, so that the id has its whole life ahead.
+/// A rerun whose first block is pruned gets its result, but no receipt.
 pub async fn send(
     client: &Client,
     key: &SecretKey,
     label: Option<String>,
     action: Action,
-) -> Result<(Confirmation, Summary), Failure> {
+) -> Result<(Option<Confirmation>, Summary), Failure> {
     let name = label.map(|label| Name { label, part: 0, job: job_digest(&action) });
     let scope = Content { id: SubmissionId([0; 16]), name: None, action: action.clone() }.scope();
     let validator = client.ready(client.validator_for(scope)).await?;
     let submission = client.sign(key, name, action);
     let content = &submission.content;
-    let confirmation =
-        client.submit(&submission, Some(validator)).await.map_err(|error| explain(error, content))?;
+    let confirmation = match (client.submit(&submission, Some(validator)).await, &content.name) {
+        (Err(error), Some(name)) if error.is_refusal(Cause::Used) => {
+            return Ok((None, recall(client, &submission, &name.label).await?));
+        }
+        (result, _) => result.map_err(|error| explain(error, content))?,
+    };
     let mut summary = Summary::of(&confirmation);
     let repeat = confirmation.id() != content.id;
     summary.json["repeat"] = repeat.into();
     if repeat {
         summary.text += "This is the receipt of an earlier run under this name. Nothing was done again.\n";
     }
-    Ok((confirmation, summary))
+    Ok((Some(confirmation), summary))
+}
+
+/// The result of the first run under the name of `rerun`.
+async fn recall(client: &Client, rerun: &Submission, label: &str) -> Result<Summary, Failure> {
+    let unread = |detail| explain(Error::Unknown { last: Some(Cause::Used), detail }, &rerun.content);
+    let found = client.first_uses(label, &[(rerun.content.scope(), 0)]).await;
+    let first = found.map_err(|error| unread(error.to_string()))?.uses.remove(0);
+    let FirstUse { height, time, result, .. } =
+        first.ok_or_else(|| unread("the name is not found".into()))?;
+    let Some(result) = result else {
+        let message = format!(
+            "an earlier run under the name {label:?} is final in block {height}, whose result is pruned. It may \
+             well have settled, so nothing was done again"
+        );
+        return Err(Failure::refused("used", message).with("height", height));
+    };
+    let mut entry =
+        Entry { submission: rerun.clone(), index: result.index, outcomes: result.outcomes().collect() };
+    entry.submission.content.id = result.id;
+    let mut summary = Summary::unproved(&entry, height, time);
+    summary.json["repeat"] = true.into();
+    summary.text += "This is the result of an earlier run under this name, whose receipt is pruned. Nothing was done again.\n";
+    Ok(summary)
 }
 
 fn explain(error: Error, content: &Content) -> Failure {

@@ -46,6 +46,7 @@ pub(crate) enum Kind {
     Submit,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Plan {
     pub kind: Kind,
     pub prefer: Option<ValidatorId>,

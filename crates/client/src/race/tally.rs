@@ -25,7 +25,16 @@ fn is_final(cause: Cause) -> bool {
     use Cause::*;
     matches!(
         cause,
-        NotFound | Malformed | TooLarge | BadSignature | Conflict | Expired | UnknownPayer | Unauthorised
+        NotFound
+            | Malformed
+            | TooLarge
+            | BadSignature
+            | Conflict
+            | Expired
+            | UnknownPayer
+            | Unauthorised
+            | Used
+            | OutOfNames
     )
 }
 

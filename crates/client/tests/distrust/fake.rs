@@ -211,6 +211,10 @@ impl Validator for Service {
         not_served()
     }
 
+    async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
+        not_served()
+    }
+
     async fn get_handoffs(&self, _: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
         not_served()
     }

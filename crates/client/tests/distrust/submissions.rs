@@ -72,7 +72,7 @@ async fn a_name_gets_the_first_receipt_only_for_the_same_contents() {
 }
 
 #[tokio::test]
-async fn a_receipt_whose_name_has_lapsed_is_not_that_of_a_new_submission() {
+async fn a_receipt_answers_a_rerun_of_its_name_at_any_age() {
     let net = Fakes::start(&[]);
     let payment = net.payment(5, name(0));
     let first = net.client.submit(&payment, None).await.unwrap();
@@ -80,8 +80,8 @@ async fn a_receipt_whose_name_has_lapsed_is_not_that_of_a_new_submission() {
         id: SubmissionId::new(first.header().time + span, &[1; 10]),
         ..payment.content.clone()
     };
-    assert!(first.is_for(&later(limits::NAME_LIFETIME / 2)));
-    assert!(!first.is_for(&later(limits::NAME_LIFETIME * 2)));
+    assert!(first.is_for(&later(std::time::Duration::from_secs(9 * 24 * 3600))));
+    assert!(!first.is_for(&Content { name: None, ..later(std::time::Duration::ZERO) }));
 }
 
 #[tokio::test]

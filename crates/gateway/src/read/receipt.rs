@@ -5,9 +5,10 @@ use std::sync::Arc;
 use switchyard_api::receipt_request as wire;
 use switchyard_api::{Cause, ReceiptReply, ReceiptRequest, Refusal};
 use switchyard_replica::Search;
-use switchyard_types::limits::{ID_LATE_MAX, NAME_LIFETIME};
+use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
+use super::names::{first_uses, member};
 use super::turns::Source;
 use crate::context::Context;
 use crate::stored::{self, StoredBlock, behind, pruned};
@@ -21,7 +22,13 @@ pub async fn receipt(context: &Arc<Context>, request: ReceiptRequest) -> Result<
     let _turn = context.turns.reads.turn(context, RECEIPT_TURNS).await?;
     let locate = |needed| {
         let lookup = lookup.clone();
-        context.read(Source::Disk, move |context| locate(context, scope, &lookup, needed))
+        context.read(Source::Disk, move |context| match &lookup {
+            Lookup::Id(id) => locate_id(context, scope, *id, needed),
+            Lookup::Name { label, part } => {
+                let first = first_uses(context, label, &[(scope, *part)], needed)?.next().transpose()?;
+                Ok(first.flatten().map(|first| first.height))
+            }
+        })
     };
     let height = match locate(Height(0)).await? {
         Some(height) => Some(height),
@@ -30,7 +37,10 @@ pub async fn receipt(context: &Arc<Context>, request: ReceiptRequest) -> Result<
     let height = height.ok_or_else(|| context.refusal(Cause::NotFound, "no block holds it so far"))?;
     context.catch_up(height).await?;
     let prove = move |context: &Context| {
-        let stored = StoredBlock::read(context, height)?;
+        let stored = StoredBlock::read(context, height).map_err(|mut refusal| {
+            refusal.detail = format!("it is final in block {height}, but {}", refusal.detail);
+            refusal
+        })?;
         let position = stored.find(scope, lookup.clone()).expect("it was found there");
         Ok(stored.prove(position).receipt(&context.view))
     };
@@ -40,9 +50,7 @@ pub async fn receipt(context: &Arc<Context>, request: ReceiptRequest) -> Result<
 fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {
     let scope = match request.scope.ok_or("give an account or a member")? {
         wire::Scope::Account(account) => Scope::Account(AccountId(account)),
-        wire::Scope::Member(member) => {
-            Scope::Member(ValidatorId(member.try_into().map_err(|_| "there is no such member")?))
-        }
+        wire::Scope::Member(number) => member(number)?,
     };
     let lookup = match request.lookup.ok_or("give an id or a name")? {
         wire::Lookup::Id(id) => {
@@ -53,18 +61,18 @@ fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {
     Ok((scope, lookup))
 }
 
-/// The block that holds it, in a chain that reaches `needed`. The history is searched only for what the
-/// ledger may have forgotten.
-fn locate(
+/// The block that holds it, in a chain that reaches `needed`. Once the ledger may have forgotten the id, the
+/// blocks of its window are searched.
+fn locate_id(
     context: &Context,
     scope: Scope,
-    lookup: &Lookup,
+    id: SubmissionId,
     needed: Height,
 ) -> Result<Option<Height>, Refusal> {
     let history = context.sources.reader.history();
     let (found, height, time) = {
         let ledger = context.sources.reader.ledger().read();
-        (ledger.find(scope, lookup), ledger.certified().height, ledger.certified().time)
+        (ledger.find_id(scope, &id), ledger.certified().height, ledger.certified().time)
     };
     if found.is_some() {
         return Ok(found);
@@ -72,10 +80,7 @@ fn locate(
     if height < needed {
         return Err(behind(height));
     }
-    let remembered_until = match lookup {
-        Lookup::Id(id) => id.time() + ID_LATE_MAX,
-        Lookup::Name { .. } => context.sources.genesis.time + NAME_LIFETIME,
-    };
+    let remembered_until = id.time() + ID_LATE_MAX;
     if time < remembered_until {
         return Ok(None);
     }
@@ -83,15 +88,9 @@ fn locate(
     if tip.height < needed || tip.time < remembered_until {
         return Err(behind(tip.height));
     }
-    let (found, is_whole) = match lookup {
-        Lookup::Id(id) => match history.find(scope, *id).map_err(stored::refusal)? {
-            Search::Found(height) => (Some(height), true),
-            search => (None, matches!(search, Search::Absent)),
-        },
-        Lookup::Name { label, part } => {
-            (history.find_name(scope, label, *part).map_err(stored::refusal)?, false)
-        }
-    };
-    let oldest = history.oldest();
-    if found.is_some() || is_whole || oldest <= Height(1) { Ok(found) } else { Err(pruned(oldest)) }
+    match history.find(scope, id).map_err(stored::refusal)? {
+        Search::Found(height) => Ok(Some(height)),
+        Search::Unsure if history.oldest() > Height(1) => Err(pruned(history.oldest())),
+        Search::Unsure | Search::Absent => Ok(None),
+    }
 }

@@ -74,7 +74,10 @@ impl Answerer<'_> {
             Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account that it debits does not exist"),
             Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
             Fate::OutOfOrder => refusal(Cause::OutOfOrder, "the part before it is not in a block"),
-            Fate::Full => refusal(Cause::Full, "the table of ids, or the member's quota of names, is full"),
+            Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
+            Fate::OutOfNames => {
+                refusal(Cause::OutOfNames, "the paying account may use no further name before midnight UTC")
+            }
         };
         ticket.refuse(refusal);
     }

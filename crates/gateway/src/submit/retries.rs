@@ -107,7 +107,7 @@ impl Finder {
 
     /// The ledger tells a retry from a conflict by a short hash, so the contents are compared again here.
     fn duplicate(&mut self, content: &Content, first: Height) -> Result<Proof, Refusal> {
-        let stored = self.block(first)?;
+        let stored = self.block(first).map_err(|refusal| without_receipt(content, first, refusal))?;
         let mut lookups = [Lookup::Id(content.id)].into_iter().chain(stored::name_of(content));
         let is_same = |&position: &usize| {
             let first = &stored.block.entries[position].submission.content;
@@ -131,14 +131,19 @@ impl Finder {
         }
     }
 
-    /// The submission is known to be in this block, so a failure must not read as if it had had no effect.
     fn block(&mut self, height: Height) -> Result<&StoredBlock, Refusal> {
         if !self.commit.iter().any(|stored| stored.height() == height) {
-            self.commit = StoredBlock::read_commit(&self.context, height).map_err(|refusal| {
-                let detail = format!("its receipt is in block {height}, but {}", refusal.detail);
-                self.context.refusal(Cause::OutcomeUnknown, detail)
-            })?;
+            self.commit = StoredBlock::read_commit(&self.context, height)?;
         }
         Ok(self.commit.iter().find(|stored| stored.height() == height).expect("it was just read"))
+    }
+}
+
+/// The submission is known to be in the block at `first`, so this must not read as if it had had no effect.
+fn without_receipt(content: &Content, first: Height, unread: Refusal) -> Refusal {
+    let detail = format!("it is final in block {first}, but {}", unread.detail);
+    match unread.cause() {
+        Cause::Pruned if content.name.is_some() => Refusal::new(Cause::Used, first.0, detail),
+        _ => Refusal::new(Cause::OutcomeUnknown, first.0, detail),
     }
 }

@@ -90,7 +90,7 @@ pub fn by_id(submission: &Submission) -> ReceiptRequest {
 }
 
 #[tokio::test]
-async fn a_receipt_is_found_by_id_and_by_name_also_after_the_ledger_has_forgotten_them() {
+async fn a_receipt_is_found_by_id_and_by_name_also_nine_days_later() {
     let mut validator = Validator::new();
     let payment = validator.chain.pay_all(name("rent"), vec![transfer(1, 2, 5)]);
     let unsent = validator.chain.pay(1, 2, 5);
@@ -107,7 +107,7 @@ async fn a_receipt_is_found_by_id_and_by_name_also_after_the_ledger_has_forgotte
         for request in [by_id(&unsent), by_name("other")] {
             assert_eq!(cause(validator.run(validator.api().get_receipt(request)).await), Cause::NotFound);
         }
-        validator.chain.now = validator.chain.now + 2 * limits::NAME_LIFETIME;
+        validator.chain.now = validator.chain.now + std::time::Duration::from_secs(9 * 24 * 3600);
         settle(&mut validator, 3, 4, 5).await;
     }
 }

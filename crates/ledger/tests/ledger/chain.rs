@@ -1,9 +1,10 @@
 //! A ledger with a chain of proposals to feed it. The ledger checks no submission's signature, so none is made.
 
-use std::sync::{Arc, LazyLock};
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
-use switchyard_ledger::{Ledger, PieceError, Restorer};
+use switchyard_ledger::*;
 use switchyard_types::*;
 
 pub const PROTOCOLS: &[(&str, FaultModel)] =
@@ -52,10 +53,36 @@ pub fn switch(protocol: &str, height: u64) -> Switch {
     Switch { protocol: protocol.into(), model, height: Height(height) }
 }
 
+/// The closed pages of names, and the number of each key's page.
+#[derive(Default)]
+struct Pages(Mutex<Vec<Arc<NamePage>>>, Mutex<HashMap<NameKey, usize>>);
+
+impl Pages {
+    fn take_from(&self, ledger: &Ledger) {
+        let (mut pages, mut numbers) = (self.0.lock().unwrap(), self.1.lock().unwrap());
+        for page in ledger.closed_name_pages(pages.len() as u64) {
+            numbers.extend(page.keys().map(|key| (*key, pages.len())));
+            pages.push(page);
+        }
+    }
+}
+
+impl Shelf for Pages {
+    fn pages(&self) -> u64 {
+        self.0.lock().unwrap().len() as u64
+    }
+
+    fn find(&self, key: &NameKey, pages: u64) -> Result<Option<NameRecord>, Unreadable> {
+        let number = self.1.lock().unwrap().get(key).copied().filter(|number| (*number as u64) < pages);
+        Ok(number.and_then(|number| self.0.lock().unwrap()[number].find(key)))
+    }
+}
+
 pub struct Chain {
     pub genesis: Genesis,
     network: NetworkId,
     pub ledger: Ledger,
+    shelf: Arc<Pages>,
     pub now: Timestamp,
     pub committed: Anchor,
     /// Dropping the newest makes the next proposal a rival of theirs.
@@ -70,8 +97,11 @@ impl Chain {
 
     pub fn in_version(version: FormatVersion, accounts: u32) -> Self {
         let genesis = Genesis { version: version as u32, ..genesis(accounts) };
+        let shelf = Arc::<Pages>::default();
         Self {
-            ledger: Ledger::new(&genesis, genesis.accounts.iter().copied(), PROTOCOLS),
+            ledger: Ledger::new(&genesis, genesis.accounts.iter().copied(), PROTOCOLS)
+                .with_shelf(shelf.clone()),
+            shelf,
             network: genesis.id(),
             now: genesis.time,
             committed: EpochChain::new(&genesis).current().origin(),
@@ -155,6 +185,7 @@ impl Chain {
             certificate: Certificate { statement, signatures: Vec::new() },
         };
         self.ledger.commit(&commit);
+        self.shelf.take_from(&self.ledger);
         if let Some(handoff) = commit.handoff() {
             self.committed = Epoch::after(&handoff.header).unwrap().origin();
             self.uncommitted.clear();
@@ -191,6 +222,6 @@ impl Chain {
         for piece in pieces {
             restorer.push(&piece)?;
         }
-        restorer.finish()
+        Ok(restorer.finish()?.with_shelf(self.shelf.clone()))
     }
 }

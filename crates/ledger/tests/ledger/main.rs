@@ -5,6 +5,7 @@ mod epochs;
 mod founding;
 mod members;
 mod model;
+mod names;
 mod payments;
 mod random_runs;
 mod snapshots;

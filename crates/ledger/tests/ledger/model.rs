@@ -9,13 +9,12 @@ use switchyard_types::*;
 use crate::chain::{PROTOCOLS, WEAK_KEY};
 
 const SECOND: u64 = 1_000_000;
-const WEEK: u64 = 7 * 24 * 3600 * SECOND;
+const DAY: u64 = 24 * 3600 * SECOND;
 
 #[derive(Clone)]
 struct Use {
     key: (Scope, Lookup),
     content: Content,
-    member: ValidatorId,
     height: Height,
     time: u64,
 }
@@ -56,6 +55,8 @@ pub struct Model {
     capacity: Capacity,
     ids: Memory,
     names: Memory,
+    /// Each name that a payer has used: on which day, by whom, at which member, and whether it moved nothing.
+    spent: Vec<(u64, Scope, ValidatorId, bool)>,
     rejoins: HashMap<ValidatorId, u128>,
     new_keys: HashMap<ValidatorId, PublicKey>,
     rests_until: HashMap<(ValidatorId, &'static str), u64>,
@@ -85,7 +86,7 @@ impl Expected {
 
 impl Model {
     pub fn new(genesis: &Genesis, capacity: Capacity) -> Self {
-        let (ids, names, rejoins, new_keys, rests_until, unapproved) = Default::default();
+        let (ids, names, spent, rejoins, new_keys, rests_until, unapproved) = Default::default();
         Self {
             accounts: genesis.accounts.clone(),
             header: Header { parent: Digest::ZERO, ..genesis.header() },
@@ -96,6 +97,7 @@ impl Model {
             capacity,
             ids,
             names,
+            spent,
             rejoins,
             new_keys,
             rests_until,
@@ -129,7 +131,13 @@ impl Model {
                         }
                         self.open(proposal, self.header.part + 1);
                     }
-                    expected.outcomes.extend(self.include(&submission.content, member));
+                    let outcomes = self.include(&submission.content, member);
+                    if submission.content.name.is_some() && !submission.content.transfers().is_empty() {
+                        let idle =
+                            outcomes.iter().all(|its| [Outcome::ZeroAmount, Outcome::Frozen].contains(its));
+                        self.spent.push((self.header.time.0 / DAY, submission.content.scope(), member, idle));
+                    }
+                    expected.outcomes.extend(outcomes);
                 }
                 expected.fates.push(verdict.err().unwrap_or(Fate::Included));
             }
@@ -145,7 +153,6 @@ impl Model {
         (header.epoch, header.sequence, header.part) = (self.epoch.number, proposal.sequence, part);
         (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
         self.ids.forget(header.time.0, 65 * SECOND);
-        self.names.forget(header.time.0, WEEK + 60 * SECOND);
         self.unapproved.clear();
     }
 
@@ -194,7 +201,7 @@ impl Model {
         let part = |back: u32| {
             let name = content.name.as_ref()?;
             let lookup = Lookup::Name { label: name.label.clone(), part: name.part.checked_sub(back)? };
-            self.names.newest.get(&(scope, lookup)).filter(|used| born <= used.time + WEEK)
+            self.names.newest.get(&(scope, lookup))
         };
         let earlier = self.ids.newest.get(&(scope, Lookup::Id(content.id))).or(part(0));
         match earlier {
@@ -213,16 +220,32 @@ impl Model {
         if content.name.as_ref().is_some_and(|name| name.part > 0) && part(1).is_none() {
             return Err(Fate::OutOfOrder);
         }
-        let held = || self.names.order.iter().filter(|used| used.member == member).count() as u32;
-        let full = self.ids.order.len() as u64 >= self.capacity.ids
-            || (content.name.is_some() && held() >= self.capacity.names_per_member);
-        if full { Err(Fate::Full) } else { Ok(member) }
+        if content.name.is_some() && !content.transfers().is_empty() && !self.has_names(scope, member) {
+            return Err(if (born + 60 * SECOND) / DAY == now / DAY { Fate::OutOfNames } else { Fate::Full });
+        }
+        if self.ids.order.len() as u64 >= self.capacity.ids { Err(Fate::Full) } else { Ok(member) }
+    }
+
+    fn has_names(&self, payer: Scope, member: ValidatorId) -> bool {
+        let (limits, own) = (self.capacity.names, u32::from(self.capacity.names.own));
+        let (mut used, mut drawn, mut idle) = (HashMap::<_, u32>::new(), HashMap::<_, u32>::new(), 0);
+        for (_, scope, member, is_idle) in self.spent.iter().filter(|its| its.0 == self.header.time.0 / DAY) {
+            let count = used.entry(*scope).or_default();
+            *count += 1;
+            *drawn.entry(*member).or_default() += u32::from(*count > own);
+            idle += u32::from(*is_idle && *scope == payer);
+        }
+        let pooled: u32 = drawn.values().map(|drawn| drawn.saturating_sub(limits.member_share)).sum();
+        let (used, drawn) = (*used.entry(payer).or_default(), *drawn.entry(member).or_default());
+        used < own
+            || used < limits.account_max
+                && idle < own
+                && (drawn < limits.member_share || pooled < limits.pool)
     }
 
     fn include(&mut self, content: &Content, member: ValidatorId) -> Vec<Outcome> {
         let (height, time) = (self.header.height, self.header.time.0);
-        let used =
-            |lookup| Use { key: (content.scope(), lookup), content: content.clone(), member, height, time };
+        let used = |lookup| Use { key: (content.scope(), lookup), content: content.clone(), height, time };
         self.ids.add(used(Lookup::Id(content.id)));
         if let Some(Name { label, part, .. }) = content.name.clone() {
             self.names.add(used(Lookup::Name { label, part }));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_ledger::{Capacity, Ledger, ReadError};
+use switchyard_ledger::{Ledger, ReadError};
 use switchyard_types::limits::*;
 use switchyard_types::*;
 
@@ -86,21 +86,6 @@ fn one_account_can_hold_all_the_money_there_can_be() {
 }
 
 #[test]
-fn a_rerun_that_was_called_a_duplicate_never_pays_when_the_name_lapses() {
-    let mut chain = Chain::new(4);
-    let wages = |chain: &mut Chain| named(chain.pay(0, 1, 5), "wages", 0, 1);
-    let first = wages(&mut chain);
-    assert_eq!(chain.fate(&first), Fate::Included);
-    chain.wait(NAME_LIFETIME);
-    let rerun = wages(&mut chain);
-    assert_eq!(chain.fate(&rerun), Fate::Duplicate { first: Height(1) });
-    chain.wait(ID_LATE_MAX);
-    assert_eq!(chain.fate(&rerun), Fate::Duplicate { first: Height(1) });
-    let next_week = wages(&mut chain);
-    assert_eq!(chain.fate(&next_week), Fate::Included);
-}
-
-#[test]
 fn parts_go_in_order_and_belong_to_one_job() {
     let mut chain = Chain::new(4);
     let batch = [(1, 1), (0, 1), (0, 2), (1, 2), (1, 1)]
@@ -113,20 +98,12 @@ fn parts_go_in_order_and_belong_to_one_job() {
 }
 
 #[test]
-fn a_member_that_uses_up_its_names_leaves_the_others_theirs() {
-    let mut chain = Chain::new(8);
-    chain.ledger = chain.ledger.with_capacity(Capacity { names_per_member: 1, ..Capacity::default() });
-    let batch = [0, 4, 1].map(|payer| named(chain.pay(payer, 2, 5), "wages", 0, 1));
-    assert_eq!(chain.settle(&batch).fates, [Fate::Included, Fate::Full, Fate::Included]);
-}
-
-#[test]
 fn reads_do_not_see_what_is_only_executed() {
     let mut chain = Chain::new(4);
     let batch = [chain.pay(0, 1, 5), chain.order(0, MemberOrder::OpenAccount { key: key(0) })];
-    let id = Lookup::Id(batch[0].content.id);
+    let id = batch[0].content.id;
     let view = |chain: &Chain| {
-        (chain.balance(1), chain.ledger.accounts(), chain.ledger.find(Scope::Account(AccountId(0)), &id))
+        (chain.balance(1), chain.ledger.accounts(), chain.ledger.find_id(Scope::Account(AccountId(0)), &id))
     };
     chain.execute(&[&batch]);
     assert_eq!(view(&chain), (OPENING_BALANCE, 4, None));

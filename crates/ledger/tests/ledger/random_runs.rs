@@ -14,7 +14,8 @@ use crate::workload::Workload;
 
 /// Just short of a new leaf, a new page of holders and a new page of balances.
 const ACCOUNT_COUNTS: [u32; 5] = [0, 14, 1_022, 4_090, 8_190];
-const SMALL: Capacity = Capacity { ids: 300, names_per_member: 12 };
+const SMALL: Capacity =
+    Capacity { ids: 300, names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3 } };
 
 struct Run {
     chain: Chain,
@@ -139,7 +140,17 @@ impl Run {
             let name = content.name.clone().map(|Name { label, part, .. }| Lookup::Name { label, part });
             for lookup in name.into_iter().chain([Lookup::Id(content.id)]) {
                 let scope = content.scope();
-                assert_eq!(self.chain.ledger.find(scope, &lookup), self.models[0].find(scope, &lookup));
+                let found = match &lookup {
+                    Lookup::Id(id) => self.chain.ledger.find_id(scope, id),
+                    Lookup::Name { label, part } => self
+                        .chain
+                        .ledger
+                        .recall(scope, label, *part)
+                        .first_use()
+                        .unwrap()
+                        .map(|first| first.height),
+                };
+                assert_eq!(found, self.models[0].find(scope, &lookup));
             }
         }
     }
@@ -173,6 +184,6 @@ fn the_ledger_agrees_with_the_model() {
         (0..120).for_each(|_| run.step());
         seen.append(&mut run.seen);
     }
-    // All 9 fates, and 14 names of outcomes: all but `ledger_full`.
-    assert!(seeds != "0..15" || seen.len() == 23, "the workload reaches only {seen:?}");
+    // All 10 fates, and 14 names of outcomes: all but `ledger_full`.
+    assert!(seeds != "0..15" || seen.len() == 24, "the workload reaches only {seen:?}");
 }

@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use crate::chain::*;
 
-/// Two pages of balances, and two segments each of ids and names, the first with a block for each name.
+/// Two pages of balances, two segments of ids, the first with a block for each, and several pages of names.
 fn busy_chain() -> (Chain, Vec<Vec<u8>>) {
     busy_chain_in(FormatVersion::NEWEST)
 }

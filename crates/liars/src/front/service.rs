@@ -66,6 +66,10 @@ impl Validator for Front {
         Ok(self.cheat.spoil_receipt(truth)?.into())
     }
 
+    async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
+        self.validator.clone().get_names(request.into_inner()).await
+    }
+
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<BoxStream<BlockReply>> {
         let truth = self.validator.clone().follow_blocks(request.into_inner()).await?.into_inner();
         let cheat = self.cheat.clone();

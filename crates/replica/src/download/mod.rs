@@ -6,6 +6,7 @@
 //! A liar can offer any real tip and then fail to deliver. So only the first attempt takes the newest offer,
 //! and later ones draw among the peers that have not failed yet.
 
+mod landing;
 mod serve;
 mod survey;
 mod transfer;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use landing::Landing;
 pub(crate) use serve::answer;
 use survey::Survey;
 use switchyard_ledger::PieceChecker;
@@ -24,6 +26,7 @@ use switchyard_types::*;
 use transfer::Transfer;
 pub(crate) use wire::{Ask, Reply};
 
+use crate::archive::Archive;
 use crate::snapshot::{Catalog, Manifest, SnapshotWriter, TipProof};
 
 const DRAFT: &str = "download.draft";
@@ -54,7 +57,7 @@ enum Phase {
 
 pub(crate) struct Download {
     genesis: Arc<Genesis>,
-
+    archive: Arc<Archive>,
     catalog: Arc<Catalog>,
     history: History,
     epochs: EpochChain,
@@ -72,7 +75,7 @@ impl Download {
     pub fn new(reader: &crate::Reader, epochs: EpochChain) -> Self {
         Self {
             genesis: reader.genesis.clone(),
-
+            archive: reader.archive.clone(),
             catalog: reader.catalog.clone(),
             history: reader.history.clone(),
             epochs,
@@ -130,7 +133,7 @@ impl Download {
             phase => phase,
         };
         if let Phase::Transfer(transfer) = &mut self.phase {
-            transfer.ask(now, &mut self.outbox);
+            transfer.ask(now, &mut self.outbox)?;
         }
         Ok(())
     }
@@ -157,7 +160,8 @@ impl Download {
         tracing::info!(%height, "downloading a snapshot");
         let checker = PieceChecker::new(&self.genesis, &proof.tip());
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
-        let transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, checker, writer);
+        let landing = Landing::new(height, checker, writer, self.archive.clone());
+        let transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, landing);
         Ok(Phase::Transfer(Box::new(transfer)))
     }
 
@@ -177,12 +181,12 @@ impl Download {
         self.catalog.disk.remove(DRAFT).map(|()| Phase::Idle)
     }
 
-    fn install(&self, Transfer { proof, writer, .. }: Transfer) -> Result<Phase, StoreError> {
+    fn install(&self, Transfer { proof, landing, .. }: Transfer) -> Result<Phase, StoreError> {
         let (epoch, height) = (proof.point().epoch, proof.header.height);
         let handoffs =
             self.epochs.handoffs().iter().filter(|handoff| handoff.header.epoch < epoch).cloned().collect();
         let transfers = self.catalog.newest_up_to(height).map_or(0, |own| own.transfers);
-        writer.finish(&Manifest { proof, handoffs, transfers, downloaded: true })?;
+        landing.finish(&Manifest { proof, handoffs, transfers, downloaded: true })?;
         tracing::info!(%height, "downloaded and checked a snapshot");
         Ok(Phase::Installed)
     }

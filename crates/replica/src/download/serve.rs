@@ -1,6 +1,6 @@
 //! The peers' side of a download, and of mending.
 
-use switchyard_store::StoreError;
+use switchyard_store::{Meter, StoreError};
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
@@ -10,10 +10,18 @@ use crate::mend::Page;
 use crate::snapshot::{Catalog, Manifest};
 
 /// The contents of the reply, or none for a malformed request.
-pub(crate) fn answer(Reader { catalog, history, .. }: &Reader, request: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn answer(
+    Reader { archive, catalog, history, .. }: &Reader,
+    request: &[u8],
+    meter: &Meter,
+) -> Option<Vec<u8>> {
     let (reply, refusal) = match borsh::from_slice(request).ok()? {
         Ask::Newest { epoch } => (offer(catalog, epoch), Reply::NoSnapshot),
         Ask::Piece { height, number } => (piece(catalog, height, number), Reply::Missing { height }),
+        Ask::Names { number } => {
+            let bytes = archive.serve(number, meter).as_ref().map(encode);
+            return Some(encode(&Reply::Names { number, bytes }));
+        }
         Ask::History(ask) => return Some(encode(&Reply::History(Page::read(history, ask)))),
     };
     let reply = reply.inspect_err(|error| tracing::error!(%error, "cannot serve a snapshot to a peer"));

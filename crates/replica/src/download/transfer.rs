@@ -1,15 +1,16 @@
-//! Fetches one snapshot's pieces from all who hold it, and checks each against the certified state root.
+//! Fetches one snapshot's pieces from all who hold them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use switchyard_ledger::{PIECE_BYTES_MAX, PieceChecker};
+use switchyard_ledger::PIECE_BYTES_MAX;
 use switchyard_store::StoreError;
 use switchyard_types::*;
 
 use super::Outbox;
-use super::wire::{Ask, Reply};
-use crate::snapshot::{SnapshotWriter, TipProof};
+use super::landing::Landing;
+use super::wire::Reply;
+use crate::snapshot::TipProof;
 
 /// How far beyond the next piece to check others are asked for.
 const WINDOW_PIECES: u32 = 64;
@@ -26,8 +27,7 @@ const HEDGES_PER_PATIENCE: u32 = 4;
 pub(super) struct Transfer {
     pub proof: TipProof,
     pub offerers: ValidatorSet,
-    pub writer: SnapshotWriter,
-    checker: PieceChecker,
+    pub landing: Landing,
     /// Those that have neither denied holding the snapshot nor sent a wrong piece.
     sources: ValidatorSet,
     /// How many asks each may have open. One that is not listed has the least, and is asked last.
@@ -50,15 +50,13 @@ impl Transfer {
         (now, patience): (Time, Duration),
         (proof, offerers): (TipProof, ValidatorSet),
         sources: ValidatorSet,
-        checker: PieceChecker,
-        writer: SnapshotWriter,
+        landing: Landing,
     ) -> Self {
         let (asked, waiting, goal) = (Vec::new(), BTreeMap::new(), (PIECES_PER_PATIENCE_MIN, now + patience));
         Self {
             proof,
             offerers,
-            writer,
-            checker,
+            landing,
             sources,
             allowances: offerers.iter().map(|peer| (peer, ASKS_PER_SOURCE_MIN)).collect(),
             asked,
@@ -69,11 +67,11 @@ impl Transfer {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.checker.is_complete()
+        self.landing.is_complete()
     }
 
     pub fn pieces_checked(&self) -> u32 {
-        self.checker.next_piece()
+        self.landing.next_piece()
     }
 
     pub fn has_failed(&self, now: Time) -> bool {
@@ -85,23 +83,41 @@ impl Transfer {
     }
 
     fn window(&self) -> std::ops::Range<u32> {
-        self.checker.next_piece()..self.checker.next_piece() + WINDOW_PIECES
+        self.landing.next_piece()..self.landing.next_piece() + WINDOW_PIECES
     }
 
     pub fn take(&mut self, now: Time, peer: ValidatorId, reply: Reply) -> Result<(), StoreError> {
         match reply {
             _ if !self.sources.contains(peer) => {}
             Reply::Missing { height } if height == self.proof.header.height => self.give_up_on(peer),
-            Reply::Piece { height, number, bytes } if height == self.proof.header.height => {
-                self.settle(now, peer, number);
-                if bytes.len() > PIECE_BYTES_MAX {
-                    self.give_up_on(peer);
-                } else if self.window().contains(&number) && self.has_room_for(number) {
-                    self.waiting.entry(number).or_insert((peer, bytes));
-                    self.check_waiting(now)?;
-                }
+            Reply::Piece { height, number, bytes }
+                if height == self.proof.header.height && !self.landing.has_snapshot() =>
+            {
+                self.take_piece(now, peer, number, bytes)?;
             }
+            Reply::Names { number, bytes } => match (self.landing.piece_of(number), bytes) {
+                (Some(piece), Some(bytes)) => self.take_piece(now, peer, piece, bytes)?,
+                (Some(_), None) => self.give_up_on(peer),
+                (None, _) => {}
+            },
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn take_piece(
+        &mut self,
+        now: Time,
+        peer: ValidatorId,
+        number: u32,
+        bytes: Vec<u8>,
+    ) -> Result<(), StoreError> {
+        self.settle(now, peer, number);
+        if bytes.len() > PIECE_BYTES_MAX {
+            self.give_up_on(peer);
+        } else if self.window().contains(&number) && self.has_room_for(number) {
+            self.waiting.entry(number).or_insert((peer, bytes));
+            self.check_waiting(now)?;
         }
         Ok(())
     }
@@ -111,7 +127,7 @@ impl Transfer {
     }
 
     fn has_room_for(&self, number: u32) -> bool {
-        number == self.checker.next_piece() || self.buffered_bytes() + PIECE_BYTES_MAX <= WAITING_BYTES_MAX
+        number == self.landing.next_piece() || self.buffered_bytes() + PIECE_BYTES_MAX <= WAITING_BYTES_MAX
     }
 
     fn settle(&mut self, now: Time, peer: ValidatorId, number: u32) {
@@ -126,20 +142,26 @@ impl Transfer {
 
     fn check_waiting(&mut self, now: Time) -> Result<(), StoreError> {
         while !self.is_complete()
-            && let Some((peer, bytes)) = self.waiting.remove(&self.checker.next_piece())
+            && let Some((peer, bytes)) = self.waiting.remove(&self.landing.next_piece())
         {
-            match self.checker.push(&bytes) {
-                Ok(()) => self.writer.push(bytes)?,
-                Err(error) => {
-                    tracing::warn!(%peer, %error, "a peer sent a wrong piece of a snapshot");
-                    self.give_up_on(peer);
-                }
+            let (number, had_snapshot) = (self.landing.next_piece(), self.landing.has_snapshot());
+            if !self.landing.push(bytes)? {
+                tracing::warn!(%peer, number, "a peer sent a wrong piece of a snapshot");
+                self.give_up_on(peer);
+            } else if self.landing.has_snapshot() != had_snapshot {
+                // These numbers were past the snapshot's end, and now stand for pages of names.
+                self.waiting.clear();
+                self.asked.clear();
             }
         }
-        if self.checker.next_piece() >= self.goal.0 {
-            self.goal = (self.checker.next_piece() + PIECES_PER_PATIENCE_MIN, now + self.patience);
-        }
+        self.move_goal(now);
         Ok(())
+    }
+
+    fn move_goal(&mut self, now: Time) {
+        if self.landing.next_piece() >= self.goal.0 {
+            self.goal = (self.landing.next_piece() + PIECES_PER_PATIENCE_MIN, now + self.patience);
+        }
     }
 
     fn give_up_on(&mut self, peer: ValidatorId) {
@@ -149,12 +171,19 @@ impl Transfer {
     }
 
     /// Asks for each piece of the window that is neither here nor on its way in good time.
-    pub fn ask(&mut self, now: Time, outbox: &mut Outbox) {
+    pub fn ask(&mut self, now: Time, outbox: &mut Outbox) -> Result<(), StoreError> {
+        let stored = self.window().take_while(|_| self.landing.take_stored()).count();
+        self.waiting = self.waiting.split_off(&self.landing.next_piece());
+        self.check_waiting(now)?;
+        if stored == WINDOW_PIECES as usize {
+            return Ok(());
+        }
         for expired in self.asked.extract_if(.., |asked| now - asked.at >= self.patience / 2) {
             self.allowances.remove(&expired.peer);
         }
         let hedge = self.hedge();
         for number in self.window().filter(|number| !self.waiting.contains_key(number)) {
+            let Some(ask) = self.landing.ask_for(number) else { break };
             let is_coming = self.asked.iter().any(|asked| asked.number == number && now - asked.at < hedge);
             if is_coming || !self.has_room_for(number) {
                 continue;
@@ -166,9 +195,10 @@ impl Transfer {
                     && its.all(|asked| now - asked.at < hedge);
                 is_free.then_some((allowance.is_none(), count, peer))
             };
-            let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { return };
+            let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { break };
             self.asked.push(Asked { peer, number, at: now });
-            outbox.push((peer, Ask::Piece { height: self.proof.header.height, number }.frame()));
+            outbox.push((peer, ask.frame()));
         }
+        Ok(())
     }
 }

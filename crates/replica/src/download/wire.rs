@@ -19,6 +19,10 @@ pub(crate) enum Ask {
         number: u32,
     },
     History(PageAsk),
+    /// A closed page of the book of names.
+    Names {
+        number: u64,
+    },
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -38,6 +42,11 @@ pub(crate) enum Reply {
     },
     NoSnapshot,
     History(Page),
+    /// Without bytes if the sender lacks the page.
+    Names {
+        number: u64,
+        bytes: Option<Vec<u8>>,
+    },
 }
 
 impl Ask {

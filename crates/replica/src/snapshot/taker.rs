@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use switchyard_ledger::{Ledger, Snapshot};
+use switchyard_ledger::{Ledger, Shelf, Snapshot};
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 
 use super::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
 use crate::Settings;
+use crate::archive::Archive;
 
 const GROUPS: u32 = 4;
 const DRAFT: &str = "snapshot.draft";
@@ -94,6 +95,8 @@ pub(crate) struct Taker {
 struct Job {
     manifest: Manifest,
     pieces: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    /// The pages of names that the snapshot rests on.
+    name_pages: u64,
     pieces_left: u32,
     piece_count: u32,
     writer: SnapshotWriter,
@@ -101,14 +104,23 @@ struct Job {
 
 impl Taker {
     /// Writes the share of the pieces that falls to a step of this length. Returns a finished snapshot.
-    pub fn step(&mut self, step: Duration, history: &History) -> Result<Option<Listed>, StoreError> {
+    pub fn step(
+        &mut self,
+        step: Duration,
+        history: &History,
+        archive: &Archive,
+    ) -> Result<Option<Listed>, StoreError> {
         let Some(job) = &mut self.job else { return self.begin().map(|()| None) };
         let share = (f64::from(job.piece_count) * step.div_duration_f64(self.span)).ceil() as u32;
         let count = share.clamp(1, job.piece_count).min(job.pieces_left);
         job.pieces.by_ref().take(count as usize).try_for_each(|piece| job.writer.push(piece))?;
         job.pieces_left -= count;
-        // A crash must not leave a snapshot that the log does not reach.
-        let is_done = |job: &mut Job| job.pieces_left == 0 && history.durable() >= job.manifest.proof.point();
+        // A crash must not leave a snapshot that the log or the names do not reach.
+        let is_done = |job: &mut Job| {
+            job.pieces_left == 0
+                && history.durable() >= job.manifest.proof.point()
+                && archive.pages() >= job.name_pages
+        };
         let Some(Job { writer, manifest, .. }) = self.job.take_if(is_done) else { return Ok(None) };
         writer.finish(&manifest)?;
         *self.handover.lock() = Handover::Free;
@@ -122,8 +134,9 @@ impl Taker {
         drop(handover);
         let (snapshot, manifest) = *taken;
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
-        let (piece_count, pieces) = (snapshot.piece_count(), Box::new(snapshot.into_pieces()));
-        self.job = Some(Job { manifest, pieces, pieces_left: piece_count, piece_count, writer });
+        let (piece_count, name_pages) = (snapshot.piece_count(), snapshot.name_pages());
+        let pieces = Box::new(snapshot.into_pieces());
+        self.job = Some(Job { manifest, pieces, name_pages, pieces_left: piece_count, piece_count, writer });
         Ok(())
     }
 }

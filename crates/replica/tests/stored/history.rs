@@ -55,8 +55,10 @@ fn every_submission_is_found_and_absence_is_claimed_only_past_the_window() {
                 if is_past { Search::Absent } else { Search::Unsure }
             );
             if let Some(Name { label, .. }) = name {
-                assert_eq!(history.find_name(scope, &label, 0).unwrap(), Some(header.height));
-                assert_eq!(history.find_name(scope, &label, 1).unwrap(), None);
+                let height = |part| {
+                    process.replica.reader.first_use(scope, &label, part).unwrap().map(|first| first.height)
+                };
+                assert_eq!([0, 1].map(height), [Some(header.height), None]);
             }
         }
     }

@@ -14,6 +14,7 @@ pub const SETTINGS: Settings = Settings {
     segment_bytes: 8 << 10,
     snapshot_period: Duration::from_secs(8),
     snapshot_every_transfers: 5,
+    name_pages_per_run: 2,
     retain: None,
 };
 pub const NO_SNAPSHOTS: Settings = Settings { snapshot_every_transfers: u64::MAX, ..SETTINGS };

@@ -131,6 +131,7 @@ impl Cluster {
         let protocols: Vec<_> =
             switchyard_modules::all().iter().map(|module| (module.name, module.model)).collect();
         let settings = Settings {
+            name_pages_per_run: 1,
             me: self.machines[machine].validator,
             segment_bytes: self.setup.segment_bytes,
             snapshot_every_transfers: self.setup.snapshot_every_transfers,

@@ -18,6 +18,10 @@ impl Meter {
         Arc::new(Metered(disk.clone(), self.clone()))
     }
 
+    pub fn count(&self, bytes: usize) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+
     pub fn read_bytes(&self) -> usize {
         self.0.load(Relaxed)
     }
@@ -55,7 +59,7 @@ impl File for Metered<Box<dyn File>> {
     }
 
     fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
-        self.0.read(offset, length).inspect(|bytes| _ = self.1.0.fetch_add(bytes.len(), Relaxed))
+        self.0.read(offset, length).inspect(|bytes| self.1.count(bytes.len()))
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {

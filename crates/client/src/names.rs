@@ -1,0 +1,118 @@
+//! What the chain has made of a name, even if its blocks are pruned. There is no proof of that, so it rests on
+//! the validators' word.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use switchyard_api::{NamePart, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, name_part};
+use switchyard_types::*;
+
+use crate::link::Link;
+use crate::race::{Kind, Plan, Verdict};
+use crate::setback::{Setback, decode};
+use crate::{Client, Error};
+
+const REQUESTS_AT_ONCE: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub struct FirstUses {
+    /// In the order asked. None stands for a part that has not been used so far.
+    pub uses: Vec<Option<FirstUse>>,
+    /// A validator that answered says that it has no receipts from before this block.
+    pub oldest: Height,
+}
+
+impl FirstUses {
+    fn extend(&mut self, more: Self) {
+        self.uses.extend(more.uses);
+        self.oldest = self.oldest.max(more.oldest);
+    }
+}
+
+impl Client {
+    /// The first uses of any number of a name's parts, each the same from more validators than can lie.
+    pub async fn first_uses(&self, label: &str, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
+        let prefer = parts.first().and_then(|(scope, _)| self.validator_for(*scope));
+        self.ask_in_pages(label, parts, prefer, self.witnesses()).await
+    }
+
+    /// The same on one validator's word, which is that of `prefer` if it answers.
+    pub async fn claimed_first_uses(
+        &self,
+        label: &str,
+        parts: &[(Scope, u32)],
+        prefer: ValidatorId,
+    ) -> Result<FirstUses, Error> {
+        self.ask_in_pages(label, parts, Some(prefer), 1).await
+    }
+
+    async fn ask_in_pages(
+        &self,
+        label: &str,
+        parts: &[(Scope, u32)],
+        prefer: Option<ValidatorId>,
+        witnesses: usize,
+    ) -> Result<FirstUses, Error> {
+        let plan = Plan { kind: Kind::Read, prefer, width: witnesses, queues: false };
+        let pages: Vec<_> =
+            parts.chunks(READ_NAMES_MAX).map(|page| self.agreed_uses(label, page, plan)).collect();
+        let (mut all, mut pages) = (FirstUses::default(), stream::iter(pages).buffered(REQUESTS_AT_ONCE));
+        while let Some(page) = pages.try_next().await? {
+            all.extend(page);
+        }
+        Ok(all)
+    }
+
+    /// Each part needs the word of as many validators as `plan` is wide.
+    async fn agreed_uses(&self, label: &str, parts: &[(Scope, u32)], plan: Plan) -> Result<FirstUses, Error> {
+        let mut all = FirstUses::default();
+        while all.uses.len() < parts.len() {
+            let parts = parts[all.uses.len()..].iter().map(name_part).collect();
+            let (request, mut answers) = (NamesRequest { name: label.into(), parts }, Vec::new());
+            let judge = |answer| {
+                answers.push(answer);
+                match agreed(&answers, plan.width) {
+                    agreed if agreed.uses.is_empty() => {
+                        Verdict::Needs(plan.width.saturating_sub(answers.len()).max(1))
+                    }
+                    agreed => Verdict::Done(agreed),
+                }
+            };
+            all.extend(
+                self.race(plan, |validator| ask(self.link(validator).clone(), request.clone()), judge)
+                    .await?,
+            );
+        }
+        Ok(all)
+    }
+}
+
+/// As far as so many `witnesses` agree on each part. Honest answers differ while a job is running, so whole
+/// answers might never agree.
+fn agreed(answers: &[FirstUses], witnesses: usize) -> FirstUses {
+    let agreed = |place: usize| {
+        let words = answers.iter().filter_map(|answer| answer.uses.get(place));
+        words.clone().find(|word| words.clone().filter(|other| other == word).count() >= witnesses).cloned()
+    };
+    let oldest = answers.iter().map(|answer| answer.oldest).min().unwrap_or_default();
+    FirstUses { uses: (0..).map_while(agreed).collect(), oldest }
+}
+
+fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
+    let scope = match scope {
+        Scope::Account(account) => name_part::Scope::Account(account.0),
+        Scope::Member(member) => name_part::Scope::Member(member.0.into()),
+    };
+    NamePart { scope: Some(scope), part }
+}
+
+async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setback> {
+    let asked = request.parts.len();
+    let reply = link.api.clone().get_names(request).await?.into_inner();
+    let is_full = reply.first_uses.iter().map(|first| first.len()).sum::<usize>() >= REPLY_NAMES_BYTES;
+    if reply.first_uses.len() > asked || reply.first_uses.len() < asked && !is_full {
+        return Err(Setback::lie("it answers another question"));
+    }
+    let uses = reply.first_uses.iter().map(|first| (!first.is_empty()).then(|| decode(first)).transpose());
+    Ok(FirstUses { uses: uses.collect::<Result<_, _>>()?, oldest: Height(reply.oldest_height) })
+}

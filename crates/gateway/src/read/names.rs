@@ -1,0 +1,76 @@
+//! The first uses of a name, from the ledger's book, which pruning does not touch.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use switchyard_api::*;
+use switchyard_types::limits::NAME_BYTES_MAX;
+use switchyard_types::*;
+
+use super::turns::Source;
+use crate::context::Context;
+use crate::room::Caller;
+use crate::stored::behind;
+
+/// This many parts count as one read.
+const PARTS_PER_TURN: usize = 32;
+/// The most that one part adds to a request as it is held, and to the list of a reply.
+const PART_BYTES: usize = 64;
+
+pub async fn names(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: NamesRequest,
+) -> Result<NamesReply, Refusal> {
+    let (count, label) = (request.parts.len(), request.name);
+    if count > READ_NAMES_MAX || label.len() > NAME_BYTES_MAX {
+        let detail =
+            format!("this read takes up to {READ_NAMES_MAX} parts of a name of up to {NAME_BYTES_MAX} bytes");
+        return Err(context.refusal(Cause::TooLarge, detail));
+    }
+    let parts: Result<Vec<_>, _> = request.parts.into_iter().map(parse).collect();
+    let parts = parts.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
+    let _parts = caller.charge(count * PART_BYTES);
+    let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
+    let needed = context.fresh_height().await?;
+    let read = move |context: &Context| {
+        let (mut reply, mut bytes) = (NamesReply::default(), 0);
+        let mut uses = first_uses(context, &label, &parts, needed)?;
+        while bytes < REPLY_NAMES_BYTES
+            && let Some(first) = uses.next()
+        {
+            let first = first?.map_or_else(Bytes::new, |first| encode(&first).into());
+            bytes += first.len();
+            reply.first_uses.push(first);
+        }
+        Ok(NamesReply { oldest_height: context.sources.reader.history().oldest().0, ..reply })
+    };
+    context.read(Source::Disk, read).await
+}
+
+fn parse(NamePart { scope, part }: NamePart) -> Result<(Scope, u32), &'static str> {
+    match scope.ok_or("give an account or a member")? {
+        name_part::Scope::Account(account) => Ok((Scope::Account(AccountId(account)), part)),
+        name_part::Scope::Member(number) => Ok((member(number)?, part)),
+    }
+}
+
+pub(super) fn member(number: u32) -> Result<Scope, &'static str> {
+    number.try_into().map(ValidatorId).map(Scope::Member).map_err(|_| "there is no such member")
+}
+
+/// Those of `parts` in turn, in a chain that reaches `needed`.
+pub(super) fn first_uses(
+    context: &Context,
+    label: &str,
+    parts: &[(Scope, u32)],
+    needed: Height,
+) -> Result<impl Iterator<Item = Result<Option<FirstUse>, Refusal>>, Refusal> {
+    let reader = &context.sources.reader;
+    let height = reader.ledger().read().certified().height;
+    if height < needed {
+        return Err(behind(height));
+    }
+    let unreadable = |error| context.refusal(Cause::Busy, format!("{error} here: ask another validator"));
+    Ok(parts.iter().map(move |&(scope, part)| reader.first_use(scope, label, part).map_err(unreadable)))
+}

@@ -1,0 +1,162 @@
+//! Every name ever used, in the order of inclusion. The book only grows, and a committed page that is full
+//! never changes, so such pages move to a [`Shelf`] and leave memory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use switchyard_types::*;
+
+use super::page::{NamePage, NameRecord};
+use crate::register::Key;
+
+/// Holds the book's closed pages from the first on, outside the ledger.
+pub trait Shelf: Send + Sync {
+    /// How many pages it holds. It may be ahead of the ledger, and never falls back.
+    fn pages(&self) -> u64;
+    /// The record under `key` in the first so many `pages`.
+    fn find(&self, key: &Key, pages: u64) -> Result<Option<NameRecord>, Unreadable>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the stored names cannot be read")]
+pub struct Unreadable;
+
+/// Where the book ends. The last page is the open one, which is empty only if the book is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BookEnd {
+    pub closed_pages: u64,
+    pub open_bytes: u32,
+    /// That of the open page, which stands for the whole book.
+    pub digest: Digest,
+}
+
+/// A page's number, and an offset in it.
+type Place = (u64, u32);
+
+/// A look-up whose part in memory is done. The rest needs no lock on the ledger.
+pub enum Recall {
+    Known(Option<NameRecord>),
+    Shelved { shelf: Arc<dyn Shelf>, key: Key, pages: u64 },
+}
+
+impl Recall {
+    pub(crate) fn record(self) -> Result<Option<NameRecord>, Unreadable> {
+        match self {
+            Self::Known(record) => Ok(record),
+            Self::Shelved { shelf, key, pages } => shelf.find(&key, pages),
+        }
+    }
+
+    /// It may wait for the disk.
+    pub fn first_use(self) -> Result<Option<FirstUse>, Unreadable> {
+        Ok(self.record()?.map(|record| record.first))
+    }
+}
+
+pub struct Book {
+    /// Without one, every page stays in memory.
+    pub shelf: Option<Arc<dyn Shelf>>,
+    /// The number of the first page in memory.
+    first: u64,
+    pages: VecDeque<Arc<NamePage>>,
+    index: HashMap<Key, Place>,
+    /// As of the newest closed block.
+    end: BookEnd,
+}
+
+impl Book {
+    /// `open` is the last page of the book that has this `end`.
+    pub fn new(end: BookEnd, open: NamePage) -> Self {
+        let index = open.records_from(0).map(|(key, at)| (*key, (end.closed_pages, at as u32))).collect();
+        Self { shelf: None, first: end.closed_pages, pages: [Arc::new(open)].into(), index, end }
+    }
+
+    pub fn end(&self) -> BookEnd {
+        self.end
+    }
+
+    /// None unless it is in memory.
+    pub fn page(&self, number: u64) -> Option<&Arc<NamePage>> {
+        self.pages.get(number.checked_sub(self.first)? as usize)
+    }
+
+    fn open_page(&self) -> &NamePage {
+        self.pages.back().expect("there is always an open page")
+    }
+
+    /// The last page as it was at `end`, which is no older than the last commit's.
+    pub fn open_page_at(&self, end: &BookEnd) -> NamePage {
+        let mut page = NamePage::clone(self.page(end.closed_pages).expect("an open page is in memory"));
+        page.truncate(end.open_bytes as usize);
+        page
+    }
+
+    fn next_place(&self) -> Place {
+        (self.first + self.pages.len() as u64 - 1, self.open_page().bytes() as u32)
+    }
+
+    /// Looks as far as `end`, which is no older than the last commit's, or else into the open block.
+    pub fn recall(&self, key: &Key, end: Option<&BookEnd>) -> Recall {
+        match self.index.get(key) {
+            Some(&place) if end.is_some_and(|end| place >= (end.closed_pages, end.open_bytes)) => {
+                Recall::Known(None)
+            }
+            Some(&(page, offset)) => Recall::Known(self.page(page).map(|its| its.record_at(offset as usize))),
+            None if self.first == 0 => Recall::Known(None),
+            None => {
+                let shelf = self.shelf.clone().expect("a ledger that lacks pages has been given a shelf");
+                Recall::Shelved { shelf, key: *key, pages: self.first }
+            }
+        }
+    }
+
+    /// The book must not have `key` yet.
+    pub fn push(&mut self, key: Key, record: &NameRecord) {
+        let body = encode(record);
+        if !self.open_page().has_room_for(&body) {
+            self.pages.push_back(Arc::new(NamePage::after(self.open_page())));
+        }
+        self.index.insert(key, self.next_place());
+        Arc::make_mut(self.pages.back_mut().expect("there is always an open page")).push(&key, &body);
+    }
+
+    pub fn close_block(&mut self) {
+        let (closed_pages, open_bytes) = self.next_place();
+        if (closed_pages, open_bytes) != (self.end.closed_pages, self.end.open_bytes) {
+            self.end = BookEnd { closed_pages, open_bytes, digest: self.open_page().digest() };
+        }
+    }
+
+    /// Goes back to the end of an earlier block, no older than the last commit's.
+    pub fn rewind(&mut self, end: BookEnd) {
+        if end == self.end {
+            return;
+        }
+        let (open, kept_bytes) = ((end.closed_pages - self.first) as usize, end.open_bytes as usize);
+        for (later, page) in self.pages.range(open..).enumerate() {
+            for (key, _) in page.records_from(if later == 0 { kept_bytes } else { 0 }) {
+                self.index.remove(key);
+            }
+        }
+        self.pages.truncate(open + 1);
+        Arc::make_mut(&mut self.pages[open]).truncate(kept_bytes);
+        self.end = end;
+    }
+
+    /// Frees the pages that were closed by the time of `committed`, and that the shelf holds.
+    pub fn release(&mut self, committed: &BookEnd) {
+        while self.first < committed.closed_pages
+            && self.shelf.as_ref().is_some_and(|shelf| self.first < shelf.pages())
+        {
+            for key in self.pages.pop_front().expect("the page is in memory").keys() {
+                self.index.remove(key);
+            }
+            self.first += 1;
+            if self.index.capacity() > 8 * (self.index.len() + 4096) {
+                self.index.shrink_to(2 * self.index.len());
+            }
+        }
+    }
+}

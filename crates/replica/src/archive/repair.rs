@@ -1,0 +1,88 @@
+//! Reads all pages slowly, and fetches from peers those that any read has found damaged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_ledger::{NamePage, Shelf};
+use switchyard_store::StoreError;
+use switchyard_types::*;
+
+use super::Archive;
+use crate::download::{Ask, Outbox};
+
+/// About 2.5 MiB a second.
+const PAGES_SCRUBBED_PER_STEP: u64 = 2;
+/// From the end of one pass to the next.
+const SCRUB_REST: Duration = Duration::from_secs(24 * 3600);
+/// After this long, the next peer is asked.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+pub(crate) struct Repair {
+    archive: Arc<Archive>,
+    peers: Vec<ValidatorId>,
+    /// The first of `peers` was then asked for a page.
+    asked: Option<Time>,
+    /// The next page to scrub, and not before when.
+    scrub: (u64, Time),
+}
+
+impl Repair {
+    pub fn new(archive: Arc<Archive>, me: ValidatorId, committee: Committee) -> Self {
+        let peers = committee.validators().filter(|peer| *peer != me).collect();
+        Self { archive, peers, asked: None, scrub: (0, Time(0)) }
+    }
+
+    pub fn awaited(&self) -> Option<ValidatorId> {
+        self.asked.and(self.peers.first().copied())
+    }
+
+    pub fn step(&mut self, now: Time, outbox: &mut Outbox) {
+        self.scrub(now);
+        if self.asked.take_if(|asked| now - *asked >= PATIENCE).is_some() {
+            self.peers.rotate_left(1);
+        }
+        self.ask(now, outbox);
+    }
+
+    fn scrub(&mut self, now: Time) {
+        let ((first, due), pages) = (self.scrub, self.archive.pages());
+        if now >= due {
+            let end = pages.min(first + PAGES_SCRUBBED_PER_STEP);
+            (first..end).for_each(|number| _ = self.archive.page(number));
+            self.scrub = if end < pages { (end, due) } else { (0, now + SCRUB_REST) };
+        }
+    }
+
+    fn ask(&mut self, now: Time, outbox: &mut Outbox) {
+        if self.asked.is_none()
+            && let Some((number, _)) = self.wanted()
+            && let Some(&peer) = self.peers.first()
+        {
+            self.asked = Some(now);
+            outbox.push((peer, Ask::Names { number }.frame()));
+        }
+    }
+
+    /// The newest damaged page and its digest, which the page after it gives.
+    fn wanted(&self) -> Option<(u64, Digest)> {
+        let number = *self.archive.damaged.lock().last()?;
+        let last =
+            Some(self.archive.index.read()).filter(|index| number + 1 == index.pages).map(|its| its.digest);
+        Some((number, last.or_else(|| Some(self.archive.page(number + 1).ok()?.before))?))
+    }
+
+    /// A peer that sends the right page keeps its turn.
+    pub fn take(&mut self, now: Time, page: &[u8], outbox: &mut Outbox) -> Result<(), StoreError> {
+        if let Some((number, digest)) = self.wanted()
+            && let Some(page) =
+                borsh::from_slice::<NamePage>(page).ok().filter(|page| page.digest() == digest)
+        {
+            self.archive.store(number, &page)?;
+            self.archive.sync()?;
+            tracing::info!(number, "mended a page of names");
+            self.asked = None;
+            self.ask(now, outbox);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! Checks and stores what a transfer brings, in order: the snapshot's pieces, and then the pages of names that
+//! it rests on and that this validator lacks, newest first. Both are numbered as pieces, in one sequence.
+
+use std::sync::Arc;
+
+use switchyard_ledger::{NamePage, PieceChecker, Shelf};
+use switchyard_store::StoreError;
+use switchyard_types::*;
+
+use super::wire::Ask;
+use crate::archive::Archive;
+use crate::snapshot::{Manifest, SnapshotWriter};
+
+/// Pages are synced this often, so that the log's syncs never queue behind many.
+const UNSYNCED_PAGES_MAX: u32 = 8;
+
+pub(super) struct Landing {
+    height: Height,
+    checker: PieceChecker,
+    writer: SnapshotWriter,
+    archive: Arc<Archive>,
+    pages_taken: u32,
+    /// Once the snapshot is whole: the pages still to come are those before this number, and the last of them has
+    /// this digest.
+    owed: Option<(u64, Digest)>,
+}
+
+impl Landing {
+    pub fn new(height: Height, checker: PieceChecker, writer: SnapshotWriter, archive: Arc<Archive>) -> Self {
+        Self { height, checker, writer, archive, pages_taken: 0, owed: None }
+    }
+
+    pub fn next_piece(&self) -> u32 {
+        self.checker.next_piece() + self.pages_taken
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.owed.is_some()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.has_snapshot() && self.ask_for(self.next_piece()).is_none()
+    }
+
+    /// None if there is no such piece. `piece` is the next, or a later one.
+    pub fn ask_for(&self, piece: u32) -> Option<Ask> {
+        let Some((end, _)) = self.owed else {
+            return Some(Ask::Piece { height: self.height, number: piece });
+        };
+        let number = end.checked_sub(1 + u64::from(piece - self.next_piece()))?;
+        (number >= self.archive.pages()).then_some(Ask::Names { number })
+    }
+
+    /// The piece that this page of names is, or was.
+    pub fn piece_of(&self, page: u64) -> Option<u32> {
+        (self.owed?.0 + u64::from(self.next_piece())).checked_sub(page.checked_add(1)?)?.try_into().ok()
+    }
+
+    /// False unless `bytes` are the next piece.
+    pub fn push(&mut self, bytes: Vec<u8>) -> Result<bool, StoreError> {
+        let Some((end, digest)) = self.owed else {
+            if self.checker.push(&bytes).is_err() {
+                return Ok(false);
+            }
+            self.owed = self.checker.name_pages();
+            return self.writer.push(bytes).map(|()| true);
+        };
+        let page = borsh::from_slice::<NamePage>(&bytes).ok().filter(|page| page.digest() == digest);
+        let Some(page) = page else { return Ok(false) };
+        self.archive.store(end - 1, &page)?;
+        (self.owed, self.pages_taken) = (Some((end - 1, page.before)), self.pages_taken + 1);
+        if self.pages_taken.is_multiple_of(UNSYNCED_PAGES_MAX) {
+            self.archive.sync()?;
+        }
+        Ok(true)
+    }
+
+    /// Takes the next page from this validator's own disk, if an earlier attempt has left it there.
+    pub fn take_stored(&mut self) -> bool {
+        let Some((end, digest)) = self.owed.filter(|_| !self.is_complete()) else { return false };
+        let Some(page) = self.archive.stored(end - 1).filter(|page| page.digest() == digest) else {
+            return false;
+        };
+        (self.owed, self.pages_taken) = (Some((end - 1, page.before)), self.pages_taken + 1);
+        true
+    }
+
+    pub fn finish(self, manifest: &Manifest) -> Result<(), StoreError> {
+        self.archive.sync()?;
+        self.writer.finish(manifest)
+    }
+}
