@@ -46,7 +46,7 @@ impl Engine {
             Input::Checked { job, verdicts } => core.on_checked(job, verdicts),
             Input::Executed(execution) => core.on_executed(execution),
             Input::Durable { ticket } => core.on_durable(ticket),
-            Input::Served { peer, frames } => core.on_served(peer, frames),
+            Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
             Input::Downloading => core.on_downloading(),
         }
         self.deliver_events();

@@ -45,8 +45,9 @@ pub enum Input {
     Executed(Arc<Execution>),
     /// The write with this ticket, and all before it, are on disk.
     Durable { ticket: u64 },
-    /// Answers [`Output::Serve`] with encoded messages for the peer, perhaps none.
-    Served { peer: ValidatorId, frames: Vec<Bytes> },
+    /// Answers [`Output::Serve`] with encoded messages for the peer, perhaps none, and with how much was read
+    /// from disk to make them.
+    Served { peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize },
     /// The download that [`Output::WantSnapshot`] began has gained a true piece.
     Downloading,
 }

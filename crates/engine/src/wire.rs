@@ -35,11 +35,6 @@ pub enum Message {
     Batch(Batch),
     Heartbeat(Box<Heartbeat>),
     Request(Request),
-    /// Asks for a proposal and its ancestors beyond `after`.
-    FetchProposal {
-        proposal: ProposalId,
-        after: Sequence,
-    },
     /// Consecutive proposals, oldest first, and perhaps the certificate of the last. The proposals of a
     /// long [`Stretch`] come in several messages, newest first, and only the first has the certificate.
     Proposals {
@@ -85,7 +80,7 @@ pub enum Message {
     },
 }
 
-/// A request that may need the disk.
+/// What a validator asks of one peer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// The certified proposals of `epoch` that follow `after`.
@@ -94,6 +89,8 @@ pub enum Request {
     Batches { epoch: EpochNumber, sequence: Sequence, batches: Vec<BatchId> },
     /// Part of a snapshot download, which runs outside the engine.
     Snapshot(Vec<u8>),
+    /// An uncertified proposal and its ancestors beyond `after`.
+    Proposal { proposal: ProposalId, after: Sequence },
 }
 
 /// A module's note before its signatures are checked.

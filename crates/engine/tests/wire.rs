@@ -36,7 +36,7 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::Stretch { epoch, after: sequence }),
         Message::Request(Request::Batches { epoch, sequence, batches: vec![batch.id()] }),
         Message::Request(Request::Snapshot(vec![15])),
-        Message::FetchProposal { proposal: subject, after: sequence },
+        Message::Request(Request::Proposal { proposal: subject, after: sequence }),
         Message::Proposals { epoch, proposals, certificate: Some(quorum.clone()) },
         Message::Pruned,
         Message::Hello { nonce },

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_engine::wire::Request;
 use switchyard_engine::{Input, LedgerJob};
-use switchyard_replica::{Chores, DownloadInput, Executor, Reader, Writer};
+use switchyard_replica::{Chores, DownloadInput, Executor, Reader, Served, Writer};
 use switchyard_types::*;
 
 use crate::NodeError;
@@ -227,7 +227,8 @@ impl Worker {
 
     fn serve(&self, reader: &Reader, jobs: Receiver<(ValidatorId, Request)>) -> Result<(), NodeError> {
         for (peer, request) in jobs {
-            self.mailbox.post(Letter::Input(Input::Served { peer, frames: reader.serve(&request).frames }));
+            let Served { frames, read_bytes } = reader.serve(&request);
+            self.mailbox.post(Letter::Input(Input::Served { peer, frames, read_bytes }));
         }
         Ok(())
     }

@@ -34,6 +34,8 @@ impl Reader {
             Request::Batches { epoch, sequence, ref batches } => {
                 self.batches(Point { epoch, sequence }, batches)
             }
+            // An uncertified proposal is answered from memory, or not at all.
+            Request::Proposal { .. } => Ok(Vec::new()),
             Request::Snapshot(ref ask) => {
                 Ok(answer(self, ask, meter).map(Message::Snapshot).into_iter().collect())
             }

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 
-use switchyard_engine::wire::{Message, WireNote};
+use switchyard_engine::wire::{Message, Request, WireNote};
 use switchyard_types::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -96,7 +96,7 @@ impl Display for Brief<'_, Message> {
                 )
             }
             Message::Report(report) => write!(f, "report {:?}, intact {}", report.position, report.intact),
-            Message::FetchProposal { proposal, after } => {
+            Message::Request(Request::Proposal { proposal, after }) => {
                 write!(f, "fetch {} after s{after}", Brief(proposal))
             }
             Message::Proposals { epoch, proposals, certificate } => {

@@ -64,9 +64,9 @@ impl Chain {
         }
     }
 
-    /// Has the proposal and its ancestors fetched, unless they are here.
-    pub fn want(&mut self, now: Time, id: ProposalId, sequence: Sequence, backing: Backing) {
-        self.tree.want(now, id, sequence, backing);
+    /// Has the proposal and its ancestors fetched, unless they are here. `backers` have voted for it.
+    pub fn want(&mut self, now: Time, id: ProposalId, sequence: Sequence, backers: ValidatorSet) {
+        self.tree.want(now, id, sequence, Backing::Quorum, backers);
         self.stirred = true;
     }
 
@@ -81,7 +81,9 @@ impl Chain {
             return Err(Box::new(rival.clone()));
         }
         if self.tree.is_ahead_in_window(slot.sequence) && self.certificates.add(certificate) {
-            self.want(now, subject, slot.sequence, Backing::Certificate);
+            let signers = certificate.signatures.iter().map(|(signer, _)| *signer).collect();
+            self.tree.want(now, subject, slot.sequence, Backing::Certificate, signers);
+            self.stirred = true;
         }
         Ok(())
     }

@@ -2,19 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use switchyard_types::*;
 
 use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
 use crate::mempool::pool::Pool;
+use crate::tuning::UNREADY_LIFETIME;
 use crate::wire::proposal_bytes;
-use crate::{Map, Set, ms};
+use crate::{Map, Set};
 
 /// Nothing further beyond the anchor than this is kept, vote or proposal.
 const SEQUENCE_WINDOW: u64 = 4096;
-/// A proposal that is not final is forgotten unless it becomes ready in this time.
-const UNREADY_LIFETIME: Duration = ms(5000);
 const WANTS_MAX: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,8 +25,9 @@ pub enum Stage {
 }
 
 /// Who stands behind a proposal or one of its descendants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Backing {
+    #[default]
     Proposer,
     Quorum,
     Certificate,
@@ -48,6 +47,8 @@ pub struct Node {
     pub proposal: Proposal,
     pub stage: Stage,
     backing: Backing,
+    /// The signers of the newest quorum for it or a descendant, all of whom hold it unless they lie.
+    pub backers: ValidatorSet,
     /// When it reached its stage.
     pub since: Time,
     /// When it or a descendant was last accepted.
@@ -60,6 +61,7 @@ pub struct Node {
 pub struct Want {
     pub sequence: Sequence,
     backing: Backing,
+    pub backers: ValidatorSet,
     pub since: Time,
 }
 
@@ -206,13 +208,21 @@ impl Tree {
     }
 
     /// Asks for `id` and its ancestors, which all have at least its backing.
-    pub fn want(&mut self, now: Time, mut id: ProposalId, mut sequence: Sequence, mut backing: Backing) {
+    pub fn want(
+        &mut self,
+        now: Time,
+        mut id: ProposalId,
+        mut sequence: Sequence,
+        mut backing: Backing,
+        mut backers: ValidatorSet,
+    ) {
         while let Some(node) = self.nodes.get_mut(&id) {
             if node.is_final() || (node.stage == Stage::Ready && backing < Backing::Certificate) {
                 return;
             }
             backing = backing.max(node.backing);
-            node.backing = backing;
+            backers = if backers.is_empty() { node.backers } else { backers };
+            (node.backing, node.backers) = (backing, backers);
             if node.stage != Stage::Ready {
                 node.accepted = now;
             }
@@ -224,14 +234,16 @@ impl Tree {
         if self.is_ahead_in_window(sequence)
             && (backing == Backing::Certificate || self.wants.len() < WANTS_MAX)
         {
-            let want = self.wants.entry(id).or_insert(Want { sequence, backing, since: now });
+            let want = self.wants.entry(id).or_insert(Want { sequence, backing, backers, since: now });
+            want.backers = if backers.is_empty() { want.backers } else { backers };
             want.backing = want.backing.max(backing);
         }
     }
 
     pub fn insert(&mut self, now: Time, proposal: Proposal, pool: &mut Pool) {
         let (id, sequence) = (proposal.id(), proposal.sequence);
-        let backing = self.wants.remove(&id).map_or(Backing::Proposer, |want| want.backing);
+        let (backing, backers) =
+            self.wants.remove(&id).map(|want| (want.backing, want.backers)).unwrap_or_default();
         if !self.is_ahead_in_window(sequence) {
             return;
         }
@@ -244,13 +256,14 @@ impl Tree {
                     proposal,
                     stage: Stage::Waiting,
                     backing: Backing::Proposer,
+                    backers,
                     since: now,
                     accepted: now,
                     executed: None,
                 },
             );
         }
-        self.want(now, id, sequence, backing);
+        self.want(now, id, sequence, backing, backers);
         while self.proposal_bytes > PROPOSALS_BYTES_MAX {
             let least_useful =
                 self.unready.iter().max_by_key(|(sequence, id)| (!self.nodes[id].is_final(), *sequence));

@@ -53,7 +53,6 @@ impl Core {
     /// A stray that the leader has fetched joins the share of whoever gave it.
     pub(super) fn on_fetched(&mut self, from: ValidatorId, batch: Batch) {
         let (id, pinned) = (batch.id(), self.pool.is_pinned(batch.id()));
-        self.fetcher.arrived(id);
         if self.pool.get(id).is_none() && (pinned || self.watchdog.is_stray(id)) {
             self.counters.batches_fetched += 1;
             self.on_batch(from, batch, (!pinned).then_some(from));

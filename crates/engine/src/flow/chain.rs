@@ -126,7 +126,7 @@ impl Core {
         self.epoch.events.push_back(Event::Certified(tree.anchor.clone()));
         self.epoch.own_votes.retain(|vote| tree.get(vote.statement.subject).is_some());
         self.postpone_vote_repeat();
-        self.catch_up.committed(self.now, false);
+        self.fetcher.committed(self.now, false);
         self.watchdog.committed(self.now);
     }
 
@@ -136,8 +136,7 @@ impl Core {
         self.epoch = EpochState::new(epoch.committee());
         self.guard.start_epoch();
         self.outbox.start_epoch();
-        self.catch_up.committed(self.now, true);
-        self.fetcher.wake(self.now, ms(0));
+        self.fetcher.committed(self.now, true);
         self.watchdog.observe_leader(self.now, None);
         self.leader = None;
         self.schedule.heartbeat = self.now;

@@ -82,7 +82,9 @@ impl Host for Core {
     }
 
     fn fetch(&mut self, proposal: ProposalId, sequence: Sequence) {
-        self.chain.want(self.now, proposal, sequence, Backing::Quorum);
+        if !self.chain.tree.is_ready(proposal) {
+            self.chain.want(self.now, proposal, sequence, self.epoch.tally.backers_of(proposal));
+        }
     }
 
     fn proposal(&self, proposal: ProposalId) -> Option<&Proposal> {

@@ -4,7 +4,6 @@ use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::mempool::watchdog::CLAIMS_MAX;
-use crate::sync::server::Ask;
 use crate::wire::Heartbeat;
 
 /// What one peer may have waiting for the next epoch.
@@ -68,11 +67,8 @@ impl Core {
             Message::Parcel(_) => unreachable!("a parcel is opened as it arrives, and holds no other"),
             Message::Missed { sequence } => self.on_missed(from, sequence),
             Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
-            Message::Request(request) => self.on_ask(from, Ask::Request(request)),
-            Message::FetchProposal { proposal, after } => {
-                self.on_ask(from, Ask::Proposal { proposal, after })
-            }
-            Message::Pruned => self.catch_up.take_pruned(from),
+            Message::Request(request) => self.on_request(from, request),
+            Message::Pruned => self.fetcher.take_pruned(from, &self.chain),
             Message::Hello { nonce } => {
                 self.parcels.note_start(from, nonce);
                 self.on_hello(from, nonce);

@@ -21,7 +21,6 @@ use switchyard_protocol::{Event, Protocol};
 use switchyard_types::*;
 
 use crate::chain::Chain;
-use crate::chain::tree::Backing;
 use crate::mempool::checker::Checker;
 use crate::mempool::pool::Pool;
 use crate::mempool::watchdog::Watchdog;
@@ -30,7 +29,6 @@ use crate::peers::Peers;
 use crate::relay::circles::Circles;
 use crate::relay::neighbours::Neighbours;
 use crate::relay::parcels::Parcels;
-use crate::sync::catch_up::CatchUp;
 use crate::sync::fetcher::Fetcher;
 use crate::sync::reads::Reads;
 use crate::sync::recovery::Recovery;
@@ -99,7 +97,6 @@ pub struct Core {
     pool: Pool,
     checker: Checker,
     fetcher: Fetcher,
-    catch_up: CatchUp,
     server: Server,
     reads: Reads,
     recovery: Recovery,

@@ -1,65 +1,52 @@
-//! Answers peers' requests and probes, and clients' reads.
+//! Asks peers for what the chain lacks, and answers their requests and probes, and clients' reads.
 
 use bytes::Bytes;
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::sync::server::Ask;
-use crate::wire::{FETCH_BYTES_MAX, Lane, Request, take_newest};
+use crate::sync::fetcher::Fetching;
+use crate::sync::server::answer_from_memory;
+use crate::wire::{FETCH_BYTES_MAX, Lane, Request};
 
 impl Core {
-    pub(super) fn on_ask(&mut self, from: ValidatorId, ask: Ask) {
-        if let Ask::Request(Request::Batches { batches, .. }) = &ask
+    pub(super) fn fetch_missing(&mut self) {
+        let (is_behind, has_just_started) = (self.is_behind(), self.recovery.is_asking());
+        let Self { now, chain, pool, peers, outbox, .. } = self;
+        self.fetcher.run(&mut Fetching {
+            now: *now,
+            chain,
+            pool,
+            peers,
+            outbox,
+            is_behind,
+            has_just_started,
+        });
+    }
+
+    pub fn on_downloading(&mut self) {
+        self.fetcher.note_piece(self.now);
+    }
+
+    pub(super) fn on_request(&mut self, from: ValidatorId, request: Request) {
+        if let Request::Batches { batches, .. } = &request
             && batches.iter().map(|id| id.bytes as usize).sum::<usize>() > FETCH_BYTES_MAX
         {
             return self.peers.convict(self.now, from, &"it asked for too much at once");
         }
-        self.counters.frames_dropped += u64::from(!self.server.enqueue(from, ask));
+        self.counters.frames_dropped += u64::from(!self.server.enqueue(from, request));
     }
 
     pub(super) fn serve(&mut self) {
-        while let Some((peer, ask)) = self.server.start(self.now) {
-            match self.answer_from_memory(ask) {
-                Ok(messages) => self.on_served(peer, messages.iter().map(Message::encode).collect()),
-                Err(request) => self.outbox.push(Output::Serve { peer, request }),
+        while let Some((peer, request)) = self.server.start(self.now) {
+            match answer_from_memory(&request, &self.chain, &self.pool) {
+                Some(messages) => self.on_served(peer, messages.iter().map(Message::encode).collect(), 0),
+                None => self.outbox.push(Output::Serve { peer, request }),
             }
         }
     }
 
-    /// The error is what to ask of the disk instead.
-    fn answer_from_memory(&self, ask: Ask) -> Result<Vec<Message>, Request> {
-        let position = self.chain.position();
-        match ask {
-            Ask::Proposal { proposal, after } => {
-                let ancestry = self.chain.tree.ancestry(proposal).map(|node| node.proposal.clone());
-                let mut chain: Vec<_> = ancestry.take_while(|proposal| proposal.sequence > after).collect();
-                chain.reverse();
-                let proposals = Some(take_newest(&mut chain)).filter(|proposals| !proposals.is_empty());
-                let message =
-                    |proposals| Message::Proposals { epoch: position.epoch, proposals, certificate: None };
-                Ok(proposals.map(message).into_iter().collect())
-            }
-            Ask::Request(Request::Batches { epoch, sequence, batches })
-                if (epoch, sequence) > (position.epoch, position.sequence) =>
-            {
-                Ok(batches
-                    .iter()
-                    .filter_map(|&id| self.pool.checked(id))
-                    .cloned()
-                    .map(Message::Fetched)
-                    .collect())
-            }
-            Ask::Request(Request::Stretch { epoch, after })
-                if (epoch, after) >= (position.epoch, position.sequence) =>
-            {
-                Ok(Vec::new())
-            }
-            Ask::Request(request) => Err(request),
-        }
-    }
-
-    pub fn on_served(&mut self, peer: ValidatorId, frames: Vec<Bytes>) {
-        self.server.finish(self.now, peer, frames.iter().map(Bytes::len).sum());
+    pub fn on_served(&mut self, peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize) {
+        self.server.finish(self.now, peer, read_bytes.max(frames.iter().map(Bytes::len).sum()));
         for frame in frames {
             self.outbox.push(Output::Send { to: Recipient::One(peer), lane: Lane::Bulk, frame });
         }

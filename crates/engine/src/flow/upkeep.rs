@@ -5,7 +5,6 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::sync::fetcher::Fetching;
 use crate::wire::Heartbeat;
 
 const TICK: Duration = ms(50);
@@ -66,23 +65,7 @@ impl Core {
         self.start_checks();
         self.serve();
         self.settle_reads();
-        if self.fetcher.due.is_some_and(|due| due <= self.now) {
-            let (now, epoch, position) = (self.now, self.epoch_number(), self.chain.position());
-            let yields = self.catch_up.yields_to_download(now, self.is_behind());
-            let Self { pool, peers, outbox, .. } = self;
-            let mut context = Fetching { now, epoch, tree: &self.chain.tree, pool, peers, outbox };
-            if yields {
-                self.fetcher.due = None;
-            } else {
-                self.fetcher.run(&mut context);
-                self.catch_up.run(&mut context, position, self.recovery.is_asking());
-            }
-            self.catch_up.consider_snapshot(&mut context, position);
-        }
-    }
-
-    pub fn on_downloading(&mut self) {
-        self.catch_up.note_piece(self.now);
+        self.fetch_missing();
     }
 
     pub fn deadline(&self) -> Time {

@@ -1,7 +1,8 @@
 //! Getting what this validator lacks, and serving what its peers lack.
 
-pub mod catch_up;
+mod catch_up;
 pub mod fetcher;
 pub mod reads;
 pub mod recovery;
+mod requester;
 pub mod server;

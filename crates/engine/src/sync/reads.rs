@@ -9,11 +9,7 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::ms;
-
-/// A claim can fall, when its proposal is abandoned, so a probe that has not settled is followed by another.
-const REPEAT: Duration = ms(300);
-const PATIENCE: Duration = ms(2000);
+use crate::tuning::{PROBE_REPEAT, READ_PATIENCE};
 
 struct Probe {
     nonce: u128,
@@ -45,7 +41,7 @@ impl Reads {
 
     pub fn due(&self) -> Option<Time> {
         let after = |gap| self.last_sent.map_or(Time(0), |sent| sent + gap);
-        self.unprobed.map(|_| after(self.spacing)).or(self.probes.back().map(|_| after(REPEAT)))
+        self.unprobed.map(|_| after(self.spacing)).or(self.probes.back().map(|_| after(PROBE_REPEAT)))
     }
 
     /// The nonce of a probe to send now, if one is due.
@@ -77,7 +73,7 @@ impl Reads {
 
     /// The newest read that has waited too long.
     pub fn take_overdue(&mut self, now: Time) -> Option<u64> {
-        let token = self.probes.front().filter(|probe| now - probe.sent > PATIENCE)?.token;
+        let token = self.probes.front().filter(|probe| now - probe.sent > READ_PATIENCE)?.token;
         Some(self.settle(token))
     }
 

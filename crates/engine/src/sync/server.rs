@@ -6,36 +6,49 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::budget::SERVING_BYTES_MAX;
-use crate::wire::{Lane, Request};
+use crate::chain::Chain;
+use crate::mempool::pool::Pool;
+use crate::tuning::SERVING_BURST;
+use crate::wire::{Lane, Message, Position, Request, take_newest};
 
 /// All peers together are served at most this much a second.
 const BYTES_PER_SECOND: u64 = 192 << 20;
 /// What even an empty answer is charged.
 const ANSWER_BYTES_MIN: usize = 8 << 10;
 const QUEUE_BYTES_PER_PEER_MAX: usize = 24 << 10;
-/// A peer that has asked for nothing lately may have this much of its rate at once.
-const BURST: Duration = crate::ms(50);
 
-#[derive(Clone, Debug)]
-pub enum Ask {
-    Request(Request),
-    Proposal { proposal: ProposalId, after: Sequence },
+fn bytes_of(request: &Request) -> usize {
+    size_of::<Request>()
+        + match request {
+            Request::Batches { batches, .. } => size_of_val(&batches[..]),
+            Request::Snapshot(bytes) => bytes.len(),
+            _ => 0,
+        }
 }
 
-impl Ask {
-    fn bytes(&self) -> usize {
-        size_of::<Self>()
-            + match self {
-                Self::Request(Request::Batches { batches, .. }) => size_of_val(&batches[..]),
-                Self::Request(Request::Snapshot(bytes)) => bytes.len(),
-                _ => 0,
-            }
+/// The answer to a request, or none if it takes the disk.
+pub fn answer_from_memory(request: &Request, chain: &Chain, pool: &Pool) -> Option<Vec<Message>> {
+    let Position { epoch: own_epoch, sequence: certified, .. } = chain.position();
+    match *request {
+        Request::Proposal { proposal, after } => {
+            let ancestry = chain.tree.ancestry(proposal).map(|node| node.proposal.clone());
+            let mut line: Vec<_> = ancestry.take_while(|proposal| proposal.sequence > after).collect();
+            line.reverse();
+            let proposals = Some(take_newest(&mut line)).filter(|proposals| !proposals.is_empty());
+            let message = |proposals| Message::Proposals { epoch: own_epoch, proposals, certificate: None };
+            Some(proposals.map(message).into_iter().collect())
+        }
+        Request::Batches { epoch, sequence, ref batches } if (epoch, sequence) > (own_epoch, certified) => {
+            Some(batches.iter().filter_map(|&id| pool.checked(id)).cloned().map(Message::Fetched).collect())
+        }
+        Request::Stretch { epoch, after } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
+        _ => None,
     }
 }
 
 #[derive(Clone, Default)]
 struct Client {
-    queue: VecDeque<Ask>,
+    queue: VecDeque<Request>,
     queue_bytes: usize,
     in_service: bool,
     repaid: Time,
@@ -54,16 +67,16 @@ impl Server {
     }
 
     /// False if the peer's queue is full.
-    pub fn enqueue(&mut self, peer: ValidatorId, ask: Ask) -> bool {
+    pub fn enqueue(&mut self, peer: ValidatorId, request: Request) -> bool {
         let client = &mut self.clients[peer.index()];
-        if client.queue_bytes + ask.bytes() > QUEUE_BYTES_PER_PEER_MAX {
+        if client.queue_bytes + bytes_of(&request) > QUEUE_BYTES_PER_PEER_MAX {
             return false;
         }
         if client.queue.is_empty() {
             self.turns.push_back(peer);
         }
-        client.queue_bytes += ask.bytes();
-        client.queue.push_back(ask);
+        client.queue_bytes += bytes_of(&request);
+        client.queue.push_back(request);
         true
     }
 
@@ -71,7 +84,7 @@ impl Server {
         let client = &self.clients[peer.index()];
         let has_room = (self.in_service + 1) * Lane::Bulk.frame_bytes_max() <= SERVING_BYTES_MAX;
         (has_room && !client.in_service)
-            .then(|| Time(client.repaid.0.saturating_sub(BURST.as_micros() as u64)))
+            .then(|| Time(client.repaid.0.saturating_sub(SERVING_BURST.as_micros() as u64)))
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -79,23 +92,24 @@ impl Server {
     }
 
     /// The next request whose turn has come. [`Self::finish`] must follow.
-    pub fn start(&mut self, now: Time) -> Option<(ValidatorId, Ask)> {
+    pub fn start(&mut self, now: Time) -> Option<(ValidatorId, Request)> {
         let index = self.turns.iter().position(|&peer| self.turn_of(peer).is_some_and(|turn| turn <= now))?;
         let peer = self.turns.remove(index)?;
         let client = &mut self.clients[peer.index()];
-        let ask = client.queue.pop_front()?;
-        client.queue_bytes -= ask.bytes();
+        let request = client.queue.pop_front()?;
+        client.queue_bytes -= bytes_of(&request);
         client.in_service = true;
         self.in_service += 1;
         if !client.queue.is_empty() {
             self.turns.push_back(peer);
         }
-        Some((peer, ask))
+        Some((peer, request))
     }
 
-    pub fn finish(&mut self, now: Time, peer: ValidatorId, answer_bytes: usize) {
+    /// `cost_bytes` is what was sent, or what was read from disk if that is more.
+    pub fn finish(&mut self, now: Time, peer: ValidatorId, cost_bytes: usize) {
         let share = BYTES_PER_SECOND / self.clients.len() as u64;
-        let cost = Duration::from_micros(answer_bytes.max(ANSWER_BYTES_MIN) as u64 * 1_000_000 / share);
+        let cost = Duration::from_micros(cost_bytes.max(ANSWER_BYTES_MIN) as u64 * 1_000_000 / share);
         let client = &mut self.clients[peer.index()];
         self.in_service -= usize::from(std::mem::take(&mut client.in_service));
         client.repaid = client.repaid.max(now) + cost;

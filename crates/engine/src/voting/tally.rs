@@ -155,6 +155,16 @@ impl Tally {
         self.known.get(statement)
     }
 
+    /// The signers of the newest known quorum for `subject`, if there is one.
+    pub fn backers_of(&self, subject: ProposalId) -> ValidatorSet {
+        let newest = self.known_order.iter().rfind(|statement| statement.subject == subject);
+        newest
+            .iter()
+            .flat_map(|statement| &self.known[statement].signatures)
+            .map(|(signer, _)| *signer)
+            .collect()
+    }
+
     pub fn remember(&mut self, quorum: &Verified<Quorum>) {
         if self.known.insert(quorum.statement, quorum.clone()).is_none() {
             self.known_order.push_back(quorum.statement);

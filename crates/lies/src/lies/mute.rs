@@ -12,10 +12,7 @@ impl Lie for Mute {
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
         match &mut message {
             Message::Heartbeat(heartbeat) => heartbeat.overdue.clear(),
-            Message::Batch(_)
-            | Message::Request(_)
-            | Message::FetchProposal { .. }
-            | Message::Hello { .. } => {}
+            Message::Batch(_) | Message::Request(_) | Message::Hello { .. } => {}
             _ => return,
         }
         pen.send(to, &message);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{EngineStatus, Input, Output, Phase, Recipient};
-use switchyard_replica::DownloadInput;
+use switchyard_replica::{DownloadInput, Served};
 use switchyard_types::*;
 
 use super::{Cluster, Job, MachineId};
@@ -43,8 +43,8 @@ impl Cluster {
                 self.give(machine, Input::Checked { job, verdicts });
             }
             Job::Serve { peer, request } => {
-                let frames = self.process(machine).reader.serve(&request).frames;
-                self.give(machine, Input::Served { peer, frames });
+                let Served { frames, read_bytes } = self.process(machine).reader.serve(&request);
+                self.give(machine, Input::Served { peer, frames, read_bytes });
             }
         }
     }

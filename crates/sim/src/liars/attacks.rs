@@ -10,7 +10,7 @@ pub fn mute() -> Liar {
     Box::new(|_, _, mut message| {
         match &mut message {
             Message::Heartbeat(heartbeat) => heartbeat.overdue.clear(),
-            Message::Batch(_) | Message::Request(_) | Message::FetchProposal { .. } => {}
+            Message::Batch(_) | Message::Request(_) => {}
             _ => return Vec::new(),
         }
         vec![message]

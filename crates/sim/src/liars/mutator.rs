@@ -49,7 +49,7 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
         }
         Message::Report(report) => mutate_position(pen.dice, &mut report.position),
         Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
-        Message::FetchProposal { after, .. } | Message::Request(Request::Stretch { after, .. }) => {
+        Message::Request(Request::Proposal { after, .. } | Request::Stretch { after, .. }) => {
             nudge(pen.dice, &mut after.0);
         }
         Message::Request(Request::Batches { sequence, .. }) => nudge(pen.dice, &mut sequence.0),

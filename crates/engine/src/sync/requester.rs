@@ -1,0 +1,170 @@
+//! Asks peers for what this validator lacks, notices when they do not answer, and asks others.
+//!
+//! Hashes and certificates prove every answer, so anybody may give it. A near peer is asked first, then the
+//! author, and then every other source once before any is asked again.
+
+use switchyard_types::*;
+
+use crate::Map;
+use crate::peers::Peers;
+use crate::tuning::{FETCH_SLACK, GUESS_SLACK, NEAR_PATIENCE_SHARE};
+use crate::wire::{FETCH_BYTES_MAX, STRETCH_PROPOSAL_BYTES};
+
+const ASKED_BYTES_PER_PEER_MAX: usize = 2 * FETCH_BYTES_MAX;
+/// Each item counts as at least this much, which bounds the number of requests too.
+const ITEM_BYTES_MIN: usize = 1 << 10;
+/// A request that has failed goes to this many peers at once, since a third of them may never answer,
+const HEDGED_PEERS: usize = 3;
+/// as long as all their answers come to no more than this.
+const HEDGED_BYTES_MAX: usize = 96 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Item {
+    Batch(BatchId),
+    Proposal(ProposalId),
+    /// The certified proposals after this sequence.
+    Stretch(Sequence),
+}
+
+impl Item {
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::Batch(id) => (id.bytes as usize).max(ITEM_BYTES_MIN),
+            Self::Proposal(_) => ITEM_BYTES_MIN,
+            Self::Stretch(_) => STRETCH_PROPOSAL_BYTES,
+        }
+    }
+}
+
+/// Who can supply an item.
+#[derive(Clone, Copy, Default)]
+pub struct Sources {
+    /// Whoever proposed it, or built on it.
+    pub author: Option<ValidatorId>,
+    /// Those that hold it unless they lie. Without any, every peer is a guess.
+    pub holders: ValidatorSet,
+    /// As few as one of the holders may be honest, so ever more are asked at once.
+    pub scarce: bool,
+    /// Whether a holder that does not answer is passed over for a while.
+    pub blames: bool,
+    /// Whether the first to be asked need not be near.
+    pub far: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    /// The last one, if several were asked at once.
+    peer: ValidatorId,
+    /// Whether its silence counts against it.
+    is_owed: bool,
+    until: Time,
+    attempts: u32,
+    tried: ValidatorSet,
+}
+
+#[derive(Default)]
+pub struct Requester {
+    asked: Map<Item, Asked>,
+    /// What each peer has yet to answer.
+    asked_bytes: Map<ValidatorId, usize>,
+}
+
+/// How long a peer that holds an item is given to send it.
+pub fn patience(peers: &Peers) -> std::time::Duration {
+    FETCH_SLACK + peers.round_trip() * 3 / 2
+}
+
+impl Requester {
+    /// Forgets the requests for what is no longer missing.
+    pub fn retain(&mut self, now: Time, is_missing: impl Fn(Item) -> bool) {
+        self.asked.retain(|item, _| is_missing(*item));
+        self.asked_bytes.clear();
+        for (item, asked) in self.asked.iter().filter(|(_, asked)| now < asked.until) {
+            *self.asked_bytes.entry(asked.peer).or_default() += item.bytes();
+        }
+    }
+
+    /// Whether nobody is being waited for.
+    pub fn is_due(&self, now: Time, item: Item) -> bool {
+        self.asked.get(&item).is_none_or(|asked| now >= asked.until)
+    }
+
+    /// Takes in that `peer` says it lacks the item. False if it was not the one asked.
+    pub fn take_refusal(&mut self, item: Item, peer: ValidatorId) -> bool {
+        let asked = self.asked.get_mut(&item).filter(|asked| asked.peer == peer);
+        asked.map(|asked| (asked.until, asked.is_owed) = (Time(0), false)).is_some()
+    }
+
+    /// The peers that one request for all of `items` goes to now. None if no source has room for it.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        peers: &mut Peers,
+        items: &[Item],
+        sources: Sources,
+    ) -> Vec<ValidatorId> {
+        let mut asked = self.asked.get(&items[0]).copied().unwrap_or_default();
+        if asked.is_owed {
+            peers.shun(now, asked.peer);
+        }
+        let is_live = |&holder: &ValidatorId| peers.is_peer(holder) && peers.is_live(now, holder);
+        let sources = Sources { holders: sources.holders.iter().filter(is_live).collect(), ..sources };
+        let bytes: usize = items.iter().map(|item| item.bytes()).sum();
+        let widenings = asked.attempts.min(if sources.scarce && !sources.holders.is_empty() { 4 } else { 1 });
+        let width = HEDGED_PEERS.pow(widenings).min(HEDGED_BYTES_MAX / bytes).max(1);
+        let (near, chosen) = self.choose(now, peers, &mut asked, sources, width);
+        let Some(&peer) = chosen.last() else { return chosen };
+        let is_owed = sources.blames && sources.holders.contains(peer);
+        let wait = match items[0] {
+            _ if near && sources.holders.is_empty() => GUESS_SLACK + 2 * peers.distance(peer),
+            Item::Proposal(_) | Item::Stretch(_) if near => patience(peers) / NEAR_PATIENCE_SHARE,
+            Item::Proposal(_) => patience(peers) / 2,
+            _ => patience(peers) * (1 + asked.attempts.min(12) / 4),
+        };
+        asked = Asked { peer, is_owed, until: now + wait, attempts: asked.attempts + 1, ..asked };
+        self.asked.extend(items.iter().map(|&item| (item, asked)));
+        *self.asked_bytes.entry(peer).or_default() += bytes;
+        chosen
+    }
+
+    /// Up to `width` peers, and whether the choice is a near one.
+    fn choose(
+        &self,
+        now: Time,
+        peers: &mut Peers,
+        asked: &mut Asked,
+        Sources { author, holders, far, .. }: Sources,
+        width: usize,
+    ) -> (bool, Vec<ValidatorId>) {
+        let has_room =
+            |peer| self.asked_bytes.get(&peer).is_none_or(|bytes| *bytes < ASKED_BYTES_PER_PEER_MAX);
+        // Liars may be the only holders that are known, so now and then the rest have a turn.
+        let anybody = holders.is_empty() || asked.attempts % 4 == 3;
+        let is_source = |peer| (anybody || holders.contains(peer)) && has_room(peer);
+        if let Some(near) =
+            (asked.attempts == 0 && !far).then(|| peers.pick_near(now, |peer, _| is_source(peer))).flatten()
+        {
+            asked.tried.insert(near);
+            return (true, vec![near]);
+        }
+        // An author is spared where others are sure to hold the item, as it may have many to serve.
+        let is_authors_turn = holders.is_empty() || asked.attempts > 0;
+        let is_able =
+            |&author: &ValidatorId| peers.is_peer(author) && peers.is_live(now, author) && has_room(author);
+        let mut author =
+            author.filter(is_able).filter(|&author| is_authors_turn && !asked.tried.contains(author));
+        let mut chosen = Vec::new();
+        while chosen.len() < width {
+            let untried = |peer| is_source(peer) && !asked.tried.contains(peer);
+            match author.take().or_else(|| peers.pick(now, |peer, _| untried(peer))) {
+                Some(peer) => {
+                    asked.tried.insert(peer);
+                    chosen.push(peer);
+                }
+                None if chosen.is_empty() && !asked.tried.is_empty() => asked.tried = ValidatorSet::default(),
+                None => break,
+            }
+        }
+        (false, chosen)
+    }
+}
