@@ -13,7 +13,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 lies=(equivocate silent mute shy censor slow usurp withhold-from-followers withhold-from-leader forge
-    flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients)
+    flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients
+    censor-all+junk+pad+late+rejoin slow+junk+rekey two-faced+usurp+withhold-from-leader shy+parrot+rejoin scheme)
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute
 full="--validators 49 --accounts 2000000 --rate 20000 --wan wan5.toml --compare-last 200"
@@ -30,6 +31,7 @@ list() {
         echo "small/$protocol-busy --protocol $protocol --cpus 0 --faults overload --overload-ratio-min 2"
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
+    echo "small/turncoats --protocol raft --validators 10 --liars turncoat+scheme --faults leave-pilot --seconds 10"
     echo "small/pruning --rate 20000 --prune-after-seconds 5 --faults mix,wipe --mix-seconds 130 --compare-last 200"
     echo "small/history --rate 20000 --lead-in-seconds 60 --faults flip,flip,wipe,flip,flip"
     for lie in "${lies[@]}"; do
@@ -44,6 +46,7 @@ list() {
     echo "full/switches $full --faults switches --gap-max-ms 500"
     echo "full/switches-16-down $full --faults switches-with-most-down"
     echo "full/switches-with-kills $full --faults switches-with-kills"
+    echo "full/turncoats $full --protocol raft --liars turncoat --faults leave-pilot"
     echo "full/hotstuff-silence $full --protocol hotstuff --faults silent-every-third,silent-in-a-row --p99-max-ms 1000"
     echo "full/raft-silence $full --protocol raft --faults silent-in-a-row --p99-max-ms 1000"
     echo "full/overload $full --faults overload --overload-rate 1200000"

@@ -5,12 +5,14 @@ mod agenda;
 mod check;
 mod cluster;
 pub mod liars;
+mod map;
 mod network;
 pub mod suite;
 mod trace;
 
 pub use check::{Books, Chain, Violation, Witness};
 pub use cluster::*;
+pub use map::Map;
 use network::Network;
 pub use network::{Effect, Rule, RuleId, Topic, Weather};
 pub use switchyard_lies::{Dice, Kind};

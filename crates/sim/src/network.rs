@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_engine::wire::{Lane, Message};
 use switchyard_types::{EpochNumber, Quorum, Round, SEAL, Time};
 
-use crate::{Dice, MachineId};
+use crate::{Dice, MachineId, Map};
 
 /// A duplicate or a straggler arrives up to this much later than it should.
 const STRAGGLE_MAX: Duration = Duration::from_secs(2);
@@ -134,6 +134,7 @@ pub struct Network {
     dice: Dice,
     /// From each machine to the middle of the network.
     distances: Vec<Duration>,
+    map: Option<Map>,
     rules: BTreeMap<RuleId, Rule>,
     rules_added: u64,
     /// By sender, receiver and lane: when the newest frame that keeps its turn arrives.
@@ -141,7 +142,7 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(mut dice: Dice, machines: usize, delay_max: Duration) -> Self {
+    pub fn new(mut dice: Dice, machines: usize, delay_max: Duration, map: Option<Map>) -> Self {
         let distance = |_| Duration::from_micros(25) + dice.up_to(delay_max / 2);
         Self {
             weather: Weather::default(),
@@ -150,6 +151,7 @@ impl Network {
             deaf: BTreeMap::new(),
             distances: (0..machines).map(distance).collect(),
             dice,
+            map,
             rules: BTreeMap::new(),
             rules_added: 0,
             last_arrivals: vec![Time(0); machines * machines * 2],
@@ -179,7 +181,9 @@ impl Network {
     }
 
     fn delay(&self, from: MachineId, to: MachineId) -> Duration {
-        self.distances[from] + self.distances[to]
+        self.distances[from]
+            + self.distances[to]
+            + self.map.as_ref().map_or(Duration::ZERO, |map| map.one_way(from, to))
     }
 
     /// When a frame sent now arrives: never, once or twice.

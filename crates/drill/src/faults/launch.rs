@@ -12,9 +12,9 @@ use crate::run::{Layout, model_of};
 
 #[derive(Clone, clap::Args)]
 pub struct Liars {
-    /// Kinds of lie, dealt to the liars in turn
-    #[arg(long = "liars", value_delimiter = ',', value_name = "KIND,...")]
-    kinds: Vec<Kind>,
+    /// Kinds of lie, dealt to the liars in turn. One liar tells all that are joined by `+`. `liar --help` lists them
+    #[arg(long = "liars", value_delimiter = ',', value_name = "KIND,...", value_parser = known_kinds)]
+    kinds: Vec<String>,
     /// [default: as many as may lie]
     #[arg(long, value_name = "COUNT", requires = "kinds")]
     liar_count: Option<usize>,
@@ -31,15 +31,21 @@ enum Placement {
     Spread,
 }
 
+fn known_kinds(kinds: &str) -> Result<String, String> {
+    kinds.split('+').try_for_each(|kind| Kind::from_str(kind, false).map(drop))?;
+    Ok(kinds.into())
+}
+
 impl Liars {
-    pub fn cast(&self, layout: &Layout) -> Result<Vec<(ValidatorId, Kind)>> {
+    pub fn cast(&self, layout: &Layout) -> Result<Vec<(ValidatorId, String)>> {
         let committee = Committee::new(layout.validators.into());
         let (most, count) = (committee.liars_max(), self.liar_count.unwrap_or(committee.liars_max()));
         ensure!(count <= most, "nothing is promised with more than {most} liars among {}", committee.size());
-        let tolerated = self.kinds.is_empty() || model_of(&layout.protocol)? == FaultModel::Byzantine;
-        ensure!(tolerated, "{} promises nothing against liars", layout.protocol);
+        let only_turncoats = self.kinds.iter().all(|kinds| kinds.split('+').any(|kind| kind == "turncoat"));
+        let tolerated = only_turncoats || model_of(&layout.protocol)? == FaultModel::Byzantine;
+        ensure!(tolerated, "{} promises nothing against liars, so each must be a turncoat", layout.protocol);
         let step = if matches!(self.liar_placement, Placement::First) { 1 } else { 3 };
-        Ok(committee.validators().step_by(step).zip(self.kinds.iter().copied().cycle()).take(count).collect())
+        Ok(committee.validators().step_by(step).zip(self.kinds.iter().cloned().cycle()).take(count).collect())
     }
 }
 
@@ -48,7 +54,7 @@ pub struct Launch {
     pub switchyard: PathBuf,
     /// The program that runs the liars.
     pub drill: PathBuf,
-    pub liars: Vec<(ValidatorId, Kind)>,
+    pub liars: Vec<(ValidatorId, String)>,
     /// The processors to which validators are confined, as `taskset` lists them.
     pub cpus: Option<String>,
 }
@@ -63,15 +69,8 @@ impl Launch {
         }
         match self.liars.iter().find(|(liar, _)| *liar == validator) {
             Some((_, kind)) => {
-                let kind = kind.to_possible_value().expect("no kind is hidden");
                 let all: Vec<_> = self.liars.iter().map(|(liar, _)| liar.to_string()).collect();
-                command.arg(&self.drill).args([
-                    "liar",
-                    "--kind",
-                    kind.get_name(),
-                    "--accomplices",
-                    &all.join(","),
-                ])
+                command.arg(&self.drill).args(["liar", "--kind", kind, "--accomplices", &all.join(",")])
             }
             None => command.arg(&self.switchyard).arg("node"),
         };

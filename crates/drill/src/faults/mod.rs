@@ -66,6 +66,8 @@ pub enum Fault {
     SwitchesWithMostDown,
     /// The same, with validators killed and restarted around each boundary
     SwitchesWithKills,
+    /// Leave a crash-only protocol while the most that can miss the switch are frozen
+    LeavePilot,
     /// Add --overload-rate transfers a second for 4 s
     Overload,
     /// Overlapping faults of most kinds, drawn from the seed, for --mix-seconds
@@ -110,6 +112,7 @@ impl Stage {
             Fault::Switches => self.tour(|_, _| Ok(()))?,
             Fault::SwitchesWithMostDown => self.tour_with_most_down()?,
             Fault::SwitchesWithKills => self.tour(Self::kill_around)?,
+            Fault::LeavePilot => self.leave_pilot()?,
             Fault::Overload => self.overload(tuning.overload_rate)?,
             Fault::Mix => self.mix(Duration::from_secs(tuning.mix_seconds))?,
         }

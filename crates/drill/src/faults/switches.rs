@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::RngExt;
 use switchyard_client::Error;
 use switchyard_types::*;
@@ -45,6 +45,23 @@ impl Stage {
         self.kill(&victims);
         self.tour(|_, _| Ok(()))?;
         self.start(&victims)
+    }
+
+    /// The frozen validators wake up in a crash epoch that has ended, among liars that were its members.
+    pub fn leave_pilot(&mut self) -> Result<()> {
+        ensure!(
+            self.model() == FaultModel::Crash,
+            "leave-pilot needs a network that runs a crash-only protocol"
+        );
+        let committee = self.scene.committee();
+        let laggards = self.victims(committee.quorum(FaultModel::Crash) - committee.liars_max() - 1);
+        self.pause(&laggards);
+        self.wait(STAY)?;
+        let switch = self.order_switch("pbft", 0)?;
+        self.await_height(switch.height)?;
+        self.wait(STAY)?;
+        self.resume(&laggards);
+        Ok(())
     }
 
     pub fn kill_around(&mut self, switch: &Switch) -> Result<()> {

@@ -43,3 +43,15 @@ fn a_censor_and_a_cheat_break_no_promise() {
     let report = report(&drill("--validators 7 --liars censor,cheat-clients --seconds 6"));
     assert!(report.figures.view_changes > 0, "{report}");
 }
+
+#[test]
+fn liars_that_combine_lawful_moves_break_no_promise() {
+    let report = report(&drill("--validators 7 --liars censor-all+junk+pad+late+rejoin+parrot --seconds 8"));
+    assert!(report.figures.epochs > 1, "{report}");
+}
+
+#[test]
+fn members_that_turn_liar_after_a_pilot_break_no_promise() {
+    let report = report(&drill("--protocol raft --validators 7 --liars turncoat --faults leave-pilot"));
+    assert!(report.figures.epochs > 1, "{report}");
+}

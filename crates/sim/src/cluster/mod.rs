@@ -39,6 +39,8 @@ pub struct Setup {
     pub protocol: &'static str,
     /// The longest one-way delay between two machines.
     pub delay_max: Duration,
+    /// Adds the distances between sites to that.
+    pub map: Option<Map>,
     /// The longest that a sync, an execution or a signature check takes.
     pub job_max: Duration,
     pub segment_bytes: u32,
@@ -62,6 +64,7 @@ impl Setup {
             snapshot_period: Duration::from_secs(1),
             snapshot_every_transfers: 25,
             retain: None,
+            map: None,
             is_cramped: false,
         }
     }
@@ -116,7 +119,12 @@ impl Cluster {
             witness: Witness::new(&genesis, &accounts),
             overheard: Overheard::default(),
             liars_rest: false,
-            network: Network::new(dice.fork(), setup.validators + committee.liars_max(), setup.delay_max),
+            network: Network::new(
+                dice.fork(),
+                setup.validators + committee.liars_max(),
+                setup.delay_max,
+                setup.map.clone(),
+            ),
             network_id: genesis.id(),
             clients: clients::Clients::new(keys),
             agenda: Agenda::new(),

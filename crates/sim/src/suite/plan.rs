@@ -12,6 +12,8 @@ use crate::*;
 /// One seed in this many runs a network of the full size. It is prime, so those seeds cover every pair.
 const FULL_SIZE_EVERY: u64 = 499;
 const FULL_SIZE: usize = 49;
+/// Likewise for networks that are just large enough for relays and panels.
+const MIDDLING_EVERY: u64 = 11;
 const USUAL_SIZE_MAX: usize = 7;
 const GLUT_EVERY: usize = 200;
 const MINUTES_EVERY: usize = 50;
@@ -72,7 +74,12 @@ impl Plan {
         let (first, second) =
             (names[case % names.len()], (case / names.len()).checked_sub(1).map(|i| names[i]));
         let usual = dice.pick(&[4, 4, 4, 5, 5, 6, 7]);
-        let drawn = if seed % FULL_SIZE_EVERY == FULL_SIZE_EVERY - 1 { FULL_SIZE } else { usual };
+        let middling = dice.pick(&[13, 13, 16, 19]);
+        let drawn = match seed.wrapping_add(1) {
+            count if count.is_multiple_of(FULL_SIZE_EVERY) => FULL_SIZE,
+            count if count.is_multiple_of(MIDDLING_EVERY) => middling,
+            _ => usual,
+        };
         let validators = validators.unwrap_or(drawn);
         let muted_percent = dice.pick(&[0, 0, 0, 40, 70]);
         // Muted rounds end by timeout, so few fit in a second.
@@ -150,9 +157,11 @@ fn millis(dice: &mut Dice, choices: &[u64]) -> Duration {
 
 /// Segments, snapshots and history are tiny, so that a short run fills, takes and prunes them.
 fn machines(dice: &mut Dice, setup: Setup) -> Setup {
+    let map = (setup.validators > USUAL_SIZE_MAX && dice.percent(90)).then(|| Map::draw(dice));
     Setup {
-        delay_max: millis(dice, &[2, 20, 20, 100]),
-        job_max: millis(dice, &[1, 4, 40]),
+        delay_max: millis(dice, if map.is_some() { &[1] } else { &[2, 20, 20, 100] }),
+        job_max: millis(dice, if map.is_some() { &[1, 1, 4] } else { &[1, 4, 40] }),
+        map,
         segment_bytes: dice.pick(&[4 << 10, 32 << 10]),
         snapshot_period: millis(dice, &[200, 1_000]),
         snapshot_every_transfers: dice.pick(&[1, 25]),
