@@ -15,6 +15,8 @@ cd "$(dirname "$0")/.."
 lies=(equivocate silent mute shy censor slow usurp withhold-from-followers withhold-from-leader forge
     flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients
     censor-all+junk+pad+late+rejoin slow+junk+rekey two-faced+usurp+withhold-from-leader shy+parrot+rejoin scheme)
+# These need a network that is large enough for relays and panels.
+neighbourly_lies=(dead-relay fickle-relay forging-relay)
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute
 full="--validators 49 --accounts 2000000 --rate 20000 --wan wan5.toml --compare-last 200"
@@ -31,6 +33,9 @@ list() {
         echo "small/$protocol-busy --protocol $protocol --cpus 0 --faults overload --overload-ratio-min 2"
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
+    for lie in "${neighbourly_lies[@]}"; do
+        echo "small/liars-$lie --validators 16 --wan wan5.toml --liars $lie --liar-count 4 --faults kill-leader --seconds 10"
+    done
     echo "small/turncoats --protocol raft --validators 10 --liars turncoat+scheme --faults leave-pilot --seconds 10"
     echo "small/pruning --rate 20000 --prune-after-seconds 5 --faults mix,wipe --mix-seconds 130 --compare-last 200"
     echo "small/history --rate 20000 --lead-in-seconds 60 --faults flip,flip,wipe,flip,flip"
@@ -54,7 +59,7 @@ list() {
     for protocol in pbft hotstuff; do
         local bounds="--protocol $protocol --seconds 20 --p99-max-ms 1000"
         echo "full/$protocol-liars-mixed $full $bounds --liars $mixed"
-        for lie in "${lies[@]}"; do
+        for lie in "${lies[@]}" "${neighbourly_lies[@]}"; do
             echo "long/$protocol-liars-$lie $full $bounds --liars $lie"
         done
     done

@@ -54,6 +54,12 @@ pub enum Kind {
     TwoFaced,
     /// Builds true quorums from all that it overhears, and sends them by every route
     Parrot,
+    /// Passes on no parcel and no quorum
+    DeadRelay,
+    /// Passes them on late or not at all, but never so often that it is dropped
+    FickleRelay,
+    /// Alters or replays the parcels and quorums that it passes on
+    ForgingRelay,
     /// Behaves in a crash epoch, and then shows a rival end of it to those who missed the switch
     Turncoat,
     /// Combines a few lawful moves, and picks others every few seconds
@@ -79,6 +85,8 @@ impl Kind {
         Self::Late,
         Self::TwoFaced,
         Self::Parrot,
+        Self::DeadRelay,
+        Self::FickleRelay,
     ];
 
     /// None for the kinds that misuse sockets or clients, and tell no lie in frames.
@@ -107,6 +115,9 @@ impl Kind {
             Self::Late => Box::new(Late),
             Self::TwoFaced => Box::<TwoFaced>::default(),
             Self::Parrot => Box::<Parrot>::default(),
+            Self::DeadRelay => Box::new(DeadRelay),
+            Self::FickleRelay => Box::new(FickleRelay),
+            Self::ForgingRelay => Box::<ForgingRelay>::default(),
             Self::Turncoat => Box::<Turncoat>::default(),
             Self::Scheme => Box::<Scheme>::default(),
             Self::Hoard | Self::Deaf | Self::CheatClients => return None,

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Parcel};
 use switchyard_engine::{Engine, Recipient};
 use switchyard_types::*;
 
 use crate::lies::{Lie, Medley, TICK};
 use crate::pen::{Ballot, Cast, Letter, Pen};
-use crate::{Dice, Kind};
+use crate::{Dice, Kind, repack};
 
 pub struct Liar {
     lie: Medley,
@@ -36,12 +36,21 @@ impl Liar {
     /// What the engine gets of a peer's frame.
     pub fn receive(&mut self, from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
         let mut message = Message::decode(frame).ok()?;
+        let (author, contents) = match &message {
+            Message::Parcel(parcel) => (parcel.label.author, parcel.messages().collect()),
+            _ => (from, Vec::new()),
+        };
         self.lie.watch(&self.pen, from, &message);
+        contents.iter().for_each(|inner| self.lie.watch(&self.pen, author, inner));
         if !self.is_lying {
             return Some(Bytes::copy_from_slice(frame));
         }
         if let Message::Heartbeat(heartbeat) = &mut message {
             heartbeat.reach_us = u32::MAX;
+        }
+        // Another's parcel cannot be changed, so it is taken or left as its last message would be.
+        if let Some(last) = contents.last() {
+            self.lie.hear(&mut self.pen, author, last.clone())?;
         }
         self.lie.hear(&mut self.pen, from, message).map(|message| message.encode())
     }
@@ -61,7 +70,25 @@ impl Liar {
             Recipient::One(peer) => vec![peer],
             Recipient::Others => pen.others(),
         };
-        self.lie.say(pen, &to, message);
+        match message {
+            Message::Parcel(parcel) if parcel.label.author == pen.cast.me => {
+                to.into_iter().for_each(|peer| self.send_parcel(peer, &parcel))
+            }
+            _ => self.lie.say(pen, &to, message),
+        }
+    }
+
+    /// The parcel leaves as late as the latest of its messages would.
+    fn send_parcel(&mut self, peer: ValidatorId, parcel: &Parcel) {
+        let (first_new, pen) = (self.pen.drafts.len(), &mut self.pen);
+        parcel.messages().for_each(|inner| self.lie.say(pen, &[peer], inner));
+        let drafts: Vec<_> = pen.drafts.extract_if(first_new.., |draft| draft.to == [peer]).collect();
+        let delay = drafts.iter().map(|draft| draft.delay).max().unwrap_or_default();
+        for message in
+            repack(parcel, &pen.network, &pen.key, drafts.into_iter().map(|draft| draft.message).collect())
+        {
+            pen.send_after(delay, &[peer], &message);
+        }
     }
 
     /// Call it after each flush of the engine, with the engine's clock, and by [`Self::deadline`].

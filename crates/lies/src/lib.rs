@@ -6,8 +6,10 @@ mod kind;
 mod liar;
 mod lies;
 mod pen;
+mod repack;
 
 pub use dice::Dice;
 pub use kind::Kind;
 pub use liar::Liar;
 pub use pen::{Cast, Letter};
+pub use repack::repack;

@@ -60,6 +60,9 @@ struct Totals {
     blocks: u64,
     epochs: u64,
     downloads: u64,
+    /// Runs in which relays were used, and in which a panel was narrow.
+    relayed: u64,
+    narrowed: u64,
     simulated: Duration,
 }
 
@@ -70,6 +73,8 @@ impl Totals {
             blocks: cluster.newest().height.0,
             epochs: cluster.epoch().config.number.0,
             downloads: cluster.machines.iter().map(|machine| machine.downloads).sum(),
+            relayed: u64::from(cluster.overheard.quorums_relayed > 0),
+            narrowed: u64::from(cluster.overheard.narrow_votes > 0),
             simulated: Duration::from_micros(cluster.now().0),
         }
     }
@@ -79,6 +84,8 @@ impl Totals {
         self.blocks += more.blocks;
         self.epochs += more.epochs;
         self.downloads += more.downloads;
+        self.relayed += more.relayed;
+        self.narrowed += more.narrowed;
         self.simulated += more.simulated;
     }
 }
@@ -100,9 +107,10 @@ fn main() -> ExitCode {
         thread::spawn(move || work(&args, &next_run, &progress));
     }
     drop(progress);
-    let (Totals { runs, blocks, epochs, downloads, simulated }, failed) = follow(&news, args.failures_max);
+    let (Totals { runs, blocks, epochs, downloads, relayed, narrowed, simulated }, failed) =
+        follow(&news, args.failures_max);
     print_line(format!(
-        "{runs} passed, {failed} failed in {:.1?}: {blocks} blocks, {epochs} epochs, {downloads} downloads, {simulated:.0?} simulated",
+        "{runs} passed, {failed} failed in {:.1?}: {blocks} blocks, {epochs} epochs, {downloads} downloads, {relayed} runs with relays, {narrowed} with narrow panels, {simulated:.0?} simulated",
         began.elapsed(),
     ));
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -1,4 +1,4 @@
-//! Holds its heartbeats back, so that the round trips by which honest validators set their waits look long.
+//! Holds its heartbeats and its answers to pings back, so that the round trips by which honest validators set their waits look long.
 
 use std::time::Duration;
 
@@ -15,8 +15,8 @@ pub struct Late;
 impl Lie for Late {
     /// The delay wanders, so that it passes for queueing as well as for distance.
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
-        let is_heartbeat = matches!(message, Message::Heartbeat(_));
-        let delay = if is_heartbeat { DELAY_MAX / 4 + pen.dice.tail(DELAY_MAX) } else { Duration::ZERO };
+        let is_timed = matches!(message, Message::Heartbeat(_) | Message::Pong { .. });
+        let delay = if is_timed { DELAY_MAX / 4 + pen.dice.tail(DELAY_MAX) } else { Duration::ZERO };
         pen.send_after(delay, to, &message);
     }
 }

@@ -90,10 +90,18 @@ impl Lie for Parrot {
                 self.notes.truncate(NOTES_KEPT);
                 note.votes.clone()
             }
+            Message::Quorum { epoch, quorum: Quorum { statement, signatures } }
+                if *epoch == self.epoch && pen.cast.honest.contains(from) =>
+            {
+                signatures
+                    .iter()
+                    .map(|&(signer, signature)| Vote { statement: *statement, signer, signature })
+                    .collect()
+            }
             _ => Vec::new(),
         };
         for vote in votes {
-            if self.add(vote) {
+            if self.add(vote) && vote.statement.may_be_signed_by(pen.cast.me) {
                 self.add(pen.sign(vote.statement));
                 if let Some(ballot) = pen.ballot {
                     pen.send(&pen.accomplices(), &pen.vote(Ballot { statement: vote.statement, ..ballot }));

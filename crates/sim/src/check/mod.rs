@@ -68,6 +68,12 @@ impl Witness {
                     note.votes.iter().copied().chain(in_quorums).filter(|vote| vote.signer == sender);
                 own.try_for_each(|vote| self.saw_vote(*epoch, vote, saved))
             }
+            Message::Quorum { epoch, quorum } => votes_of(quorum)
+                .filter(|vote| vote.signer == sender)
+                .try_for_each(|vote| self.saw_vote(*epoch, vote, saved)),
+            Message::Parcel(parcel) if parcel.label.author == sender => {
+                parcel.messages().try_for_each(|inner| self.saw_sent(sender, saved, &inner))
+            }
             _ => Ok(()),
         }
     }

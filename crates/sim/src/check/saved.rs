@@ -74,7 +74,7 @@ impl Saved {
             checkpoint.mark.epoch > epoch
                 || checkpoint.mark.epoch == epoch && high_water_of(checkpoint).iter().any(covers)
         };
-        let backs_proposal = *claim == Claim::None && slot.sequence > Sequence(0);
+        let backs_proposal = matches!(claim, Claim::None | Claim::Panel(_)) && slot.sequence > Sequence(0);
         let missing = if !self.checkpoint.as_ref().is_some_and(is_recorded) {
             "a checkpoint of it"
         } else if backs_proposal && !self.proposals.contains_key(subject) {

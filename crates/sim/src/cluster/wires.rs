@@ -88,7 +88,15 @@ impl Cluster {
             heartbeat.reach_us = 0;
         }
         let mut liar = self.machines[machine].liar.take().expect("only a liar lies");
-        for message in liar(&mut self.pen(machine), to, truth) {
+        let (network, mut pen) = (self.network_id, self.pen(machine));
+        let lies = match truth {
+            Message::Parcel(parcel) if parcel.label.author == pen.me => {
+                let contents = parcel.messages().flat_map(|inner| liar(&mut pen, to, inner)).collect();
+                switchyard_lies::repack(&parcel, &network, pen.key, contents)
+            }
+            _ => liar(&mut pen, to, truth),
+        };
+        for message in lies {
             self.inject(machine, to, &message);
         }
         self.machines[machine].liar = Some(liar);

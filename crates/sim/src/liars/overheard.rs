@@ -19,12 +19,28 @@ pub struct Overheard {
     pub closing: Height,
     /// When a vote or a seal was last sent.
     pub last_vote: Time,
+    /// Frames so far, by which a test shows that panels and relays were really used.
+    pub narrow_votes: u64,
+    pub parcels_relayed: u64,
+    pub quorums_relayed: u64,
 }
 
 impl Overheard {
     pub(crate) fn saw_sent(&mut self, now: Time, sender: ValidatorId, message: &Message) {
-        if let Message::Vote { .. } = message {
-            self.last_vote = now;
+        match message {
+            Message::Vote { statement, .. } => {
+                self.last_vote = now;
+                self.narrow_votes += u64::from(matches!(statement.claim, Claim::Panel(_)));
+            }
+            Message::Parcel(parcel) if parcel.label.author == sender => {
+                return parcel.messages().for_each(|inner| self.saw_sent(now, sender, &inner));
+            }
+            Message::Parcel(_) => self.parcels_relayed += 1,
+            Message::Quorum { .. } => self.quorums_relayed += 1,
+            _ => {}
+        }
+        if matches!(message, Message::Parcel(_) | Message::Quorum { .. }) {
+            return self.keep(Topic::Other, message);
         }
         if let Message::Note { epoch, note, .. } = message
             && let Some(proposal) = note.proposals.first().filter(|proposal| proposal.proposer == sender)
@@ -32,7 +48,11 @@ impl Overheard {
         {
             self.leader = (*epoch, proposal.round, sender);
         }
-        let kept = &mut self.messages[Topic::of(message) as usize];
+        self.keep(Topic::of(message), message);
+    }
+
+    fn keep(&mut self, topic: Topic, message: &Message) {
+        let kept = &mut self.messages[topic as usize];
         if kept.back() != Some(message) {
             if kept.len() == KEPT_OF_EACH_TOPIC {
                 kept.pop_front();

@@ -107,7 +107,7 @@ impl Plan {
             plan.liars = liars(&mut dice, Committee::new(validators));
         }
         if plan.liars.iter().any(|(_, lie)| *lie == Lie::Conspire) {
-            plan.conspiracy = conspiracy(&mut dice);
+            plan.conspiracy = conspiracy(&mut dice, &plan.setup);
             plan.siege = millis(&mut dice, &[2_000, 6_000]);
         }
         if validators <= USUAL_SIZE_MAX && seed % HOURS_EVERY == HOURS_EVERY - 1 {
@@ -187,9 +187,17 @@ fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
     machines.into_iter().map(|machine| (machine, dice.pick(lies))).collect()
 }
 
-fn conspiracy(dice: &mut Dice) -> Vec<Kind> {
+fn conspiracy(dice: &mut Dice, setup: &Setup) -> Vec<Kind> {
     let count = 1 + dice.below(5);
     let mut kinds = dice.sample(Kind::LAWFUL.iter().copied(), count);
     kinds.extend(dice.percent(30).then(|| dice.pick(UNLAWFUL)));
+    if setup.map.is_some() {
+        kinds.extend(dice.pick(&[
+            None,
+            Some(Kind::DeadRelay),
+            Some(Kind::FickleRelay),
+            Some(Kind::ForgingRelay),
+        ]));
+    }
     kinds
 }

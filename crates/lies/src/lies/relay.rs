@@ -1,0 +1,110 @@
+//! Relays that fail the neighbours who rely on them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use switchyard_engine::wire::{Message, Parcel};
+use switchyard_types::*;
+
+use super::Lie;
+use crate::pen::Pen;
+
+/// Just under the share of its turns for which a relay is dropped.
+const MISSED_PERCENT: u32 = 30;
+const DELAY_MAX: Duration = Duration::from_millis(150);
+const PARCELS_KEPT: usize = 256;
+
+/// Whether the liar only passes this on. Its own parcels have been opened by now.
+fn is_relayed(message: &Message) -> bool {
+    matches!(message, Message::Parcel(_) | Message::Quorum { .. })
+}
+
+/// Passes nothing on.
+pub struct DeadRelay;
+
+impl Lie for DeadRelay {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
+        if !is_relayed(&message) {
+            pen.send(to, &message);
+        }
+    }
+}
+
+/// Passes things on late, and leaves each neighbour out as often as it can without being dropped. It also tells
+/// each peer of another circle of its own.
+pub struct FickleRelay;
+
+impl Lie for FickleRelay {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
+        let is_relayed = is_relayed(&message);
+        for &peer in to {
+            if let Message::Heartbeat(heartbeat) = &mut message {
+                let size = pen.dice.below(pen.cast.committee.size());
+                heartbeat.circle = pen.dice.sample(pen.others(), size).into_iter().collect();
+            }
+            if !is_relayed {
+                pen.send(&[peer], &message);
+            } else if !pen.dice.percent(MISSED_PERCENT) {
+                let delay = pen.dice.up_to(DELAY_MAX);
+                pen.send_after(delay, &[peer], &message);
+            }
+        }
+    }
+}
+
+/// Alters what it passes on, or plays back something old, and sends that ahead of the truth or in its place.
+#[derive(Default)]
+pub struct ForgingRelay {
+    /// Oldest first.
+    passed: VecDeque<Parcel>,
+}
+
+impl ForgingRelay {
+    fn forge_parcel(&mut self, pen: &mut Pen, parcel: &mut Parcel) {
+        if self.passed.back() != Some(parcel) {
+            self.passed.push_back(parcel.clone());
+        }
+        let old = if self.passed.len() > PARCELS_KEPT {
+            self.passed.pop_front()
+        } else {
+            self.passed.front().cloned()
+        };
+        let old = old.expect("one has just been added");
+        match pen.dice.below(6) {
+            0 => *parcel = old,
+            1 => parcel.contents = old.contents,
+            2 => parcel.label.serial += pen.dice.pick(&[1, 1_000_000]),
+            3 => parcel.label.author = ValidatorId(pen.dice.pick(&[0, 1, pen.cast.me.0, u16::MAX])),
+            4 => parcel.label.epoch = parcel.label.epoch.next(),
+            _ => *parcel = Parcel::sign(&pen.network, &pen.key, parcel.label, old.contents),
+        }
+    }
+}
+
+fn forge_quorum(pen: &mut Pen, Quorum { statement, signatures }: &mut Quorum) {
+    let me = pen.cast.me;
+    match pen.dice.below(4) {
+        0 => drop(signatures.pop()),
+        1 => statement.subject = pen.random_digest(),
+        2 => statement.slot.sequence = statement.slot.sequence.next(),
+        _ => {
+            statement.claim = Claim::Panel([me].into_iter().collect());
+            *signatures = vec![(me, pen.sign(*statement).signature)];
+        }
+    }
+}
+
+impl Lie for ForgingRelay {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], truth: Message) {
+        let mut lie = truth.clone();
+        match &mut lie {
+            Message::Parcel(parcel) => self.forge_parcel(pen, parcel),
+            Message::Quorum { quorum, .. } => forge_quorum(pen, quorum),
+            _ => return pen.send(to, &truth),
+        }
+        pen.send(to, &lie);
+        if pen.dice.percent(50) {
+            pen.send(to, &truth);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Networks of sites, in which proposals, batches and quorums travel through relays that fail or lie.
+
+use std::time::Duration;
+
+use crate::fixture::*;
+
+const SITES: usize = 3;
+const VALIDATORS: usize = 19;
+/// A payment takes about 150 ms here, so this leaves room for one wait on a relay, and none for a change of leader.
+const PROMPTLY: Duration = millis(700);
+
+/// Runs the scenario under each protocol that has relays, once they are in use.
+fn among_relays(models: &[FaultModel], scenario: impl Fn(&mut Cluster)) {
+    let protocols = switchyard_modules::all().into_iter();
+    for protocol in protocols.filter(|protocol| protocol.steady_leader && models.contains(&protocol.model)) {
+        let map = Some(Map::new(vec![vec![1, 20, 70], vec![20, 1, 60], vec![70, 60, 1]]));
+        run(Setup { seed: seed(), map, ..lean(protocol.name, VALIDATORS) }, |cluster| {
+            cluster.serve(&cluster.everyone(), seconds(3), SOON);
+            assert!(cluster.overheard.parcels_relayed > 0 && cluster.overheard.quorums_relayed > 0);
+            scenario(cluster);
+        });
+    }
+}
+
+/// Two at each site, which is as many as may lie.
+fn followers_at_every_site(cluster: &Cluster) -> Vec<MachineId> {
+    let followers = cluster.others(&[cluster.leader().unwrap()]);
+    let at_site = |site| followers.iter().copied().filter(move |machine| machine % SITES == site).take(2);
+    (0..SITES).flat_map(at_site).collect()
+}
+
+/// Once the first shock is over, the others must be served promptly, under one leader, and still through relays.
+fn expect_prompt_service(cluster: &mut Cluster, payers: &[MachineId]) {
+    cluster.serve(payers, seconds(3), SOON);
+    let relayed = |cluster: &Cluster| -> u64 {
+        payers.iter().map(|&payer| cluster.status(payer).unwrap().counters.quorums_relayed).sum()
+    };
+    let before = relayed(cluster);
+    cluster.serve(payers, seconds(4), PROMPTLY);
+    assert!(relayed(cluster) > before);
+}
+
+#[test]
+fn frozen_relays_delay_their_neighbours_only_at_first() {
+    among_relays(&[FaultModel::Crash, FaultModel::Byzantine], |cluster| {
+        let frozen = followers_at_every_site(cluster);
+        frozen.iter().for_each(|&machine| cluster.pause(machine));
+        expect_prompt_service(cluster, &cluster.others(&frozen));
+    });
+}
+
+fn withstand(kind: Kind) {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        cluster.conspire(&followers_at_every_site(cluster), &[kind]);
+        expect_prompt_service(cluster, &cluster.honest());
+    });
+}
+
+#[test]
+fn relays_that_pass_nothing_on_delay_their_neighbours_only_at_first() {
+    withstand(Kind::DeadRelay);
+}
+
+#[test]
+fn relays_that_pass_things_on_late_or_to_some_delay_nobody_for_long() {
+    withstand(Kind::FickleRelay);
+}
+
+/// The cluster fails the test if an honest author is blamed for a forgery.
+#[test]
+fn relays_that_forge_are_convicted_and_delay_nobody_for_long() {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        let liars = followers_at_every_site(cluster);
+        cluster.conspire(&liars, &[Kind::ForgingRelay]);
+        let honest = cluster.honest();
+        expect_prompt_service(cluster, &honest);
+        let convicts =
+            |judge: &MachineId, liar: MachineId| cluster.status(*judge).unwrap().peers[liar].offences > 0;
+        assert!(liars.into_iter().all(|liar| honest.iter().any(|judge| convicts(judge, liar))));
+    });
+}
+
+#[test]
+fn a_leader_that_sends_rival_parcels_or_keeps_batches_out_of_them_holds_nobody_up_for_long() {
+    for kind in [Kind::Equivocate, Kind::WithholdFromFollowers, Kind::CensorAll] {
+        among_relays(&[FaultModel::Byzantine], |cluster| {
+            cluster.conspire(&[cluster.leader().unwrap()], &[kind]);
+            expect_prompt_service(cluster, &cluster.honest());
+        });
+    }
+}
