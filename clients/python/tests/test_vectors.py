@@ -10,6 +10,7 @@ import pytest
 from switchyard import (
     Account,
     Content,
+    Epochs,
     Genesis,
     Name,
     ProofError,
@@ -18,8 +19,8 @@ from switchyard import (
     Transfer,
     check_receipt,
 )
-from switchyard.chain import Epochs, Finality, Handoff
-from switchyard.crypto import Purpose, signed_bytes, verifies
+from switchyard.chain import Finality, Handoff, Header
+from switchyard.crypto import Purpose, digest, signed_bytes, verifies
 from switchyard.encoding import decode
 from switchyard.state import check_account
 
@@ -38,12 +39,13 @@ def each(cases: list[Case]) -> pytest.MarkDecorator:
 GENESIS = Genesis(vectors("genesis")["test"]["genesis"])
 
 
+@pytest.mark.parametrize("file", ["genesis", "1/genesis"])
 @pytest.mark.parametrize("kind", ["test", "founded"])
-def test_a_genesis_gives_its_ids(kind: str) -> None:
-    case = vectors("genesis")[kind]
+def test_a_genesis_gives_its_ids(file: str, kind: str) -> None:
+    case = vectors(file)[kind]
     genesis = Genesis(case["genesis"])
     assert genesis.network_id.hex() == case["network_id"]
-    assert Epochs(genesis).get(1)[0].hex() == case["first_epoch_id"]
+    assert digest("epoch", Header.of_genesis(genesis).hash).hex() == case["first_epoch_id"]
 
 
 @each(vectors("submissions")["transfers"])
@@ -74,9 +76,23 @@ def test_signatures_get_the_validators_verdict(case: Case) -> None:
     assert verifies(key, signed, signature) == case["valid"]
 
 
-@each(vectors("receipts")["good"])
+def receipts(kind: str) -> list[Case]:
+    """Those of the newest version, and those that release 0.3 published."""
+    return [
+        {
+            **case,
+            "about": folder + case["about"],
+            "genesis": Genesis(vectors(folder + "genesis")["test"]["genesis"]),
+        }
+        for folder in ("", "1/")
+        for case in vectors(folder + "receipts")[kind]
+    ]
+
+
+@each(receipts("good"))
 def test_a_good_receipt_proves_its_outcomes(case: Case) -> None:
-    proved = check_receipt(GENESIS, bytes.fromhex(case["receipt"]))
+    proved = check_receipt(case["genesis"], bytes.fromhex(case["receipt"]))
+    assert proved.receipt.hex() == case["receipt"]
     assert case["proves"] == {
         "id": str(proved.submission.content.id),
         "height": proved.height,
@@ -88,10 +104,10 @@ def test_a_good_receipt_proves_its_outcomes(case: Case) -> None:
     }
 
 
-@each(vectors("receipts")["bad"])
+@each(receipts("bad"))
 def test_a_bad_receipt_is_refused(case: Case) -> None:
     with pytest.raises(ProofError):
-        check_receipt(GENESIS, bytes.fromhex(case["receipt"]))
+        check_receipt(case["genesis"], bytes.fromhex(case["receipt"]))
 
 
 def test_every_byte_of_a_receipt_matters() -> None:

@@ -134,9 +134,8 @@ impl Client {
 
     /// The receipt in the form that anyone can check from the genesis alone.
     pub fn export(&self, confirmation: &Confirmation) -> Receipt {
-        let earlier_epochs = confirmation.header().epoch.0.saturating_sub(1) as usize;
         Receipt {
-            handoffs: self.epochs().handoffs()[..earlier_epochs].to_vec(),
+            handoffs: self.epochs().handoffs().between(EpochNumber(1), confirmation.header().epoch).to_vec(),
             finality: Finality::clone(&confirmation.sealed.finality),
             inclusion: Inclusion::clone(&confirmation.inclusion),
         }

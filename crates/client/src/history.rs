@@ -51,14 +51,14 @@ impl Client {
         self.read(self.validator_for(scope), |link| receipt(link, scope, lookup.clone())).await
     }
 
-    /// Proves the chain of epochs as far as `epoch`.
-    pub async fn epoch(&self, epoch: EpochNumber) -> Result<Epoch, Error> {
+    /// Proves the chain of epochs as far as `epoch`, and says whose signatures count in it.
+    pub async fn epoch(&self, epoch: EpochNumber) -> Result<Signers, Error> {
         if self.epochs().current().config.number < epoch {
             self.read(None, |link| async move { link.chain.learn_epoch(epoch, &link.api).await }).await?;
         }
         let not_found =
             |error: ProofError| Error::Refused { cause: Cause::NotFound, detail: error.to_string() };
-        self.epochs().get(epoch).cloned().map_err(not_found)
+        self.epochs().signers(epoch).map_err(not_found)
     }
 
     /// The last block before `time` among those up to `newest`, or 0.
@@ -104,6 +104,7 @@ async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confir
     Ok(confirmation)
 }
 
+/// It asks for no handoffs, since [`crate::chain::Chain`] fetches each only once.
 fn receipt_request(scope: Scope, lookup: &Lookup) -> ReceiptRequest {
     let scope = match scope {
         Scope::Account(account) => receipt_request::Scope::Account(account.0),
@@ -113,5 +114,5 @@ fn receipt_request(scope: Scope, lookup: &Lookup) -> ReceiptRequest {
         Lookup::Id(id) => (receipt_request::Lookup::Id(Bytes::copy_from_slice(&id.0)), 0),
         Lookup::Name { label, part } => (receipt_request::Lookup::Name(label.clone()), *part),
     };
-    ReceiptRequest { scope: Some(scope), lookup: Some(lookup), part }
+    ReceiptRequest { scope: Some(scope), lookup: Some(lookup), part, known_epoch: u64::MAX }
 }

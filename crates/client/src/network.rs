@@ -115,8 +115,9 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
     let text = read_text(path)?;
     let not_genesis = |error| FileError::new(path, format!("not a genesis file: {error}"));
     let Versioned { version } = serde_json::from_str(&text).map_err(not_genesis)?;
-    if version != GENESIS_VERSION {
-        let reason = format!("its version is {version}, and this release reads version {GENESIS_VERSION}");
+    if FormatVersion::of(version).is_none() {
+        let reason =
+            format!("its version is {version}, and this release reads versions 1 to {GENESIS_VERSION}");
         return Err(FileError::new(path, reason));
     }
     let genesis: Genesis = serde_json::from_str(&text).map_err(not_genesis)?;

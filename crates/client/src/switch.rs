@@ -32,12 +32,8 @@ impl Client {
     /// Asks every validator about its peers. One is able if most of those that answer say so.
     /// Enough must be able twice in a row.
     pub async fn support(&self, switch: &Switch, newest: &Header) -> Result<Support, Error> {
-        let committee = self.network().committee();
-        let current = match &newest.next_epoch {
-            Some(next) => next.model,
-            None => self.epoch(newest.epoch).await?.config.model,
-        };
-        let needed = committee.quorum(current.max(switch.model));
+        let epoch = newest.next_epoch.as_ref().map_or(newest.epoch, |next| next.number);
+        let needed = self.epoch(epoch).await?.sealers_needed(switch.model);
         let (began, mut was_enough) = (Instant::now(), false);
         loop {
             let support = Support { able: self.able_to_run(&switch.protocol).await, needed };

@@ -37,7 +37,7 @@ impl Context {
         let history = sources.reader.history();
         Self {
             network: sources.genesis.id(),
-            view: View::new(history.tip().height, &history.handoffs()),
+            view: View::new(history.tip().height, history.handoffs()),
             allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),

@@ -22,6 +22,8 @@ pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// A stream is closed when its client takes no message for this long.
 pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(10);
+/// How often a large reply looks for room.
+pub const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub const SUBMIT_STREAMS_MAX: usize = 512;
 /// More than fit in a message, unless they are too short to be submissions.

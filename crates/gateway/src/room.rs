@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::allowance::{Allowance, Held};
 use crate::limits::*;
@@ -121,6 +122,24 @@ impl Caller {
     /// Rule 2, if its calls held `bytes` more.
     pub fn is_greedy(&self, bytes: usize) -> bool {
         self.calls.held_bytes() + bytes > self.room.allowance.free_bytes() / 2
+    }
+
+    /// Waits until rule 2 leaves room for a reply of `bytes`, and sets it aside for the reply's making. None if
+    /// the connection's earlier replies do not leave in time.
+    pub async fn reserve_reply(&self, bytes: usize) -> Option<Held> {
+        // The encoder makes a copy.
+        let (bytes, deadline) = (2 * bytes, Instant::now() + UNREAD_TIME_MAX);
+        loop {
+            let held = self.calls.charge(bytes);
+            if bytes <= CODEC_BUFFER_BYTES || !self.is_greedy(0) {
+                return Some(held);
+            }
+            drop(held);
+            if Instant::now() >= deadline {
+                return None;
+            }
+            tokio::time::sleep(REPLY_POLL_INTERVAL).await;
+        }
     }
 
     /// See [`Room::enforce`].

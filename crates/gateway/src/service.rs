@@ -31,7 +31,7 @@ impl Validator for Service {
     type FollowMovementsStream = Replies<Movements>;
 
     async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
-        reply(submit::call::one(&self.0, &caller(&request), request.into_inner().submission).await)
+        reply(submit::call::one(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
@@ -47,7 +47,7 @@ impl Validator for Service {
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        reply(read::receipt(&self.0, request.into_inner()).await)
+        reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
@@ -55,7 +55,7 @@ impl Validator for Service {
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
-        reply(read::handoffs(&self.0, request.into_inner()).await)
+        reply(read::handoffs(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {

@@ -9,7 +9,9 @@ use switchyard_api::{Cause, ReceiptReply, Refusal};
 use switchyard_replica::ReadError;
 use switchyard_types::*;
 
+use crate::allowance::Held;
 use crate::context::Context;
+use crate::room::Caller;
 use crate::view::{EncodedFinality, View};
 
 /// A receipt without its handoffs.
@@ -20,9 +22,33 @@ pub struct Proof {
     pub finality: Arc<EncodedFinality>,
 }
 
+/// An encoded [`Receipt`], which counts against its connection until the encoder has copied it.
+struct ChargedReceipt(Vec<u8>, #[expect(dead_code, reason = "it is held to be dropped")] Held);
+
+impl AsRef<[u8]> for ChargedReceipt {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl Proof {
-    pub fn receipt(&self, view: &View) -> ReceiptReply {
-        ReceiptReply { receipt: view.receipt(&self.finality, &self.inclusion), height: self.height.0 }
+    /// For a caller that knows the epochs up to `known`. None if its connection has no room for the reply.
+    pub async fn receipt(&self, view: &View, caller: &Caller, known: EpochNumber) -> Option<ReceiptReply> {
+        const INFALLIBLE: &str = "writing to memory cannot fail";
+        let kept = view.handoffs();
+        let handoffs = kept.between(known, self.finality.epoch);
+        let bytes = borsh::object_length(handoffs).expect(INFALLIBLE)
+            + self.finality.bytes.len()
+            + self.inclusion.len();
+        let held = caller.reserve_reply(bytes).await?;
+        let mut receipt = Vec::with_capacity(bytes);
+        borsh::to_writer(&mut receipt, handoffs).expect(INFALLIBLE);
+        receipt.extend_from_slice(&self.finality.bytes);
+        receipt.extend_from_slice(&self.inclusion);
+        Some(ReceiptReply {
+            receipt: Bytes::from_owner(ChargedReceipt(receipt, held)),
+            height: self.height.0,
+        })
     }
 }
 

@@ -30,18 +30,20 @@ impl EncodedFinality {
 /// Nothing above its height is sent to a client, so its handoffs cover every proof that is sent.
 pub struct View {
     height: watch::Sender<Height>,
-    handoffs: Mutex<Vec<Bytes>>,
+    handoffs: Mutex<Arc<Handoffs>>,
     recent: Mutex<VecDeque<Arc<EncodedFinality>>>,
 }
 
 impl View {
-    pub fn new(height: Height, handoffs: &[Handoff]) -> Self {
-        let handoffs = Mutex::new(handoffs.iter().map(|handoff| encode(handoff).into()).collect());
+    pub fn new(height: Height, handoffs: Handoffs) -> Self {
+        let handoffs = Mutex::new(Arc::new(handoffs));
         Self { height: watch::Sender::new(height), handoffs, recent: Mutex::default() }
     }
 
     pub fn advance(&self, finality: Arc<EncodedFinality>, handoff: Option<Handoff>) {
-        self.handoffs.lock().extend(handoff.map(|handoff| encode(&handoff).into()));
+        if let Some(handoff) = handoff {
+            Arc::make_mut(&mut self.handoffs.lock()).extend([handoff]);
+        }
         let mut recent = self.recent.lock();
         if recent.len() == RECENT_FINALITIES_MAX {
             recent.pop_front();
@@ -63,17 +65,7 @@ impl View {
         self.recent.lock().iter().rfind(covers).cloned()
     }
 
-    /// Up to `count` handoffs from the one that ends `epoch`, and the current epoch.
-    pub fn handoffs(&self, epoch: EpochNumber, count: usize) -> (Vec<Bytes>, EpochNumber) {
-        let handoffs = self.handoffs.lock();
-        let wanted = handoffs.iter().skip(epoch.0.saturating_sub(1) as usize).take(count);
-        (wanted.cloned().collect(), EpochNumber(handoffs.len() as u64 + 1))
-    }
-
-    /// The encoding of a [`Receipt`], from those of its parts.
-    pub fn receipt(&self, finality: &EncodedFinality, inclusion: &[u8]) -> Bytes {
-        let (handoffs, _) = self.handoffs(EpochNumber(1), finality.epoch.0 as usize - 1);
-        let count = (handoffs.len() as u32).to_le_bytes();
-        [&count[..], &handoffs.concat(), &finality.bytes, inclusion].concat().into()
+    pub fn handoffs(&self) -> Arc<Handoffs> {
+        self.handoffs.lock().clone()
     }
 }

@@ -204,7 +204,8 @@ impl<'a> Cutter<'a> {
 
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
-        let epoch = self.state.governance.epoch.number;
+        let EpochConfig { number: epoch, version, ref protocol, .. } = self.state.governance.epoch;
+        let protocol = (version >= FormatVersion::V2).then(|| protocol.clone());
         let parent = newest(self.versions).hash();
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
             || last_of_proposal && (self.upgrading || self.proposal.round.is_decided());
@@ -234,6 +235,7 @@ impl<'a> Cutter<'a> {
             motions: governance.motions,
             pending_switch: governance.pending_switch.clone(),
             epoch_ending: governance.is_ending(),
+            protocol,
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
         self.execution.headers.push(header.clone());

@@ -71,7 +71,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
         None => {
             let accounts = accounts.take().expect("only one start asks for the accounts");
-            (Listed::genesis(genesis), Vec::new(), Ledger::new(genesis, accounts(), protocols))
+            (Listed::genesis(genesis), Handoffs::default(), Ledger::new(genesis, accounts(), protocols))
         }
     };
     listed.retain(|snapshot| snapshot.height <= start.height);

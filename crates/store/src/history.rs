@@ -53,8 +53,8 @@ impl History {
         self.0.view.lock().durable_point
     }
 
-    /// Every handoff since the genesis, pruned or not.
-    pub fn handoffs(&self) -> Vec<Handoff> {
+    /// Those that prove the newest epoch from the genesis, pruned or not.
+    pub fn handoffs(&self) -> Handoffs {
         self.0.view.lock().handoffs.clone()
     }
 

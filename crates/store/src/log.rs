@@ -235,7 +235,7 @@ impl Log {
         if view.index.len() < self.state.index.len() {
             view.index.extend_from_slice(&self.state.index[view.index.len()..]);
             view.tip = self.state.carried.tip.clone();
-            view.handoffs.append(&mut self.state.handoffs);
+            view.handoffs.extend(self.state.handoffs.drain(..));
         }
         Ok(())
     }

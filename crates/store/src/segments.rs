@@ -71,7 +71,7 @@ pub(crate) struct View {
     /// The current segment's. Those of the others stay on disk, so memory does not grow with history.
     pub index: Vec<IndexEntry>,
     pub tip: Tip,
-    pub handoffs: Vec<Handoff>,
+    pub handoffs: Handoffs,
     pub durable_point: Point,
     pub durable_mark: Mark,
     /// Of the current segment.
@@ -82,14 +82,14 @@ pub(crate) struct View {
 
 impl View {
     /// At a start, when all of `state` is durable.
-    pub fn new(first: Segment, current: Segment, state: &State, handoffs: &[Handoff]) -> Self {
+    pub fn new(first: Segment, current: Segment, state: &State, handoffs: &Handoffs) -> Self {
         Self {
             first,
             pruned_to: Point::default(),
             current,
             index: Vec::new(),
             tip: state.carried.tip.clone(),
-            handoffs: handoffs.to_vec(),
+            handoffs: handoffs.clone(),
             durable_point: Point::of(&state.carried.tip),
             durable_mark: state.mark(),
             written_bytes: 0,

@@ -21,8 +21,8 @@ const HELLO_BYTES_MAX: usize = 1 << 10;
 const TLS_BYTES_MAX: usize = 6 << 10;
 /// An estimate of the keys and the transcript that TLS keeps.
 const TLS_STATE_BYTES: usize = 4 << 10;
-/// Covers a validator's key, its rejoin and its seal.
-const HANDOFF_BYTES_PER_VALIDATOR: usize = 128;
+/// Covers a member's two keys, its rejoin and its seal.
+const HANDOFF_BYTES_PER_VALIDATOR: usize = 160;
 
 /// A socket from which only a set number of bytes can be read.
 pub(crate) type Metered<'a> = Join<Take<ReadHalf<'a>>, WriteHalf<'a>>;
@@ -183,8 +183,10 @@ impl Greeting<'_> {
     }
 
     async fn prove_epochs(&mut self, from: EpochNumber, to: EpochNumber) -> Result<(), LinkError> {
-        for epoch in from.0.max(1)..to.0 {
-            let handoff = self.epochs.lock().handoffs()[epoch as usize - 1].clone();
+        let mut proved = from;
+        while proved < to {
+            let Some(handoff) = self.epochs.lock().handoffs().after(proved).first().cloned() else { break };
+            proved = handoff.header.epoch.next();
             self.write(&handoff).await?;
         }
         Ok(())
@@ -193,15 +195,14 @@ impl Greeting<'_> {
     /// What it learns is kept, so a chain too long for one handshake is finished by the next.
     async fn learn_epochs(&mut self, from: EpochNumber, to: EpochNumber) -> Result<(), LinkError> {
         let bytes_max = handoff_bytes_max(self.epochs.lock().current().committee());
-        for epoch in from.0..to.0 {
+        let mut proved = from;
+        while proved < to {
             let handoff: Handoff = self.read(bytes_max).await?;
-            if handoff.header.epoch.0 != epoch {
+            if handoff.header.epoch < proved {
                 return Err(LinkError::OutOfTurn);
             }
-            let mut epochs = self.epochs.lock();
-            if epochs.current().config.number.0 == epoch {
-                epochs.extend(&handoff)?;
-            }
+            proved = handoff.header.epoch.next();
+            self.epochs.lock().extend(&handoff)?;
         }
         Ok(())
     }

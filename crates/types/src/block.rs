@@ -1,9 +1,9 @@
 //! Blocks: submissions in order, with what became of them.
 
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
 use switchyard_crypto::{HashDomain, hash_all};
 
 use crate::*;
@@ -13,7 +13,7 @@ const ENTRY: HashDomain = HashDomain::new("switchyard 1 entry");
 /// Enough entries to fill the lanes, in few enough bytes to stay in the cache.
 const UNHASHED_ENTRIES_MAX: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     pub height: Height,
     pub parent: Digest,
@@ -35,8 +35,58 @@ pub struct Header {
     pub pending_switch: Option<Switch>,
     /// A rejoin or a new key is waiting for the epoch to end.
     pub epoch_ending: bool,
+    /// The protocol that ordered it. Block 0 and the blocks of version 1 do not say.
+    pub protocol: Option<String>,
     /// Present in an epoch's last header only.
     pub next_epoch: Option<Box<EpochConfig>>,
+}
+
+/// The bits of a header's byte of flags. Version 1 has only the first.
+const EPOCH_ENDING: u8 = 1;
+const NAMES_PROTOCOL: u8 = 2;
+
+impl BorshSerialize for Header {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { height, parent, epoch, time, sequence, part, entries, transfers, .. } = self;
+        (height, parent, epoch, time, sequence, part, entries, transfers).serialize(writer)?;
+        let flags =
+            u8::from(self.epoch_ending) * EPOCH_ENDING + u8::from(self.protocol.is_some()) * NAMES_PROTOCOL;
+        (self.entries_root, self.state_root, self.motions, &self.pending_switch, flags).serialize(writer)?;
+        self.protocol.iter().try_for_each(|protocol| protocol.serialize(writer))?;
+        self.next_epoch.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (height, parent, epoch, time, sequence, part, entries, transfers) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (entries_root, state_root, motions, pending_switch) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let flags = u8::deserialize_reader(reader)?;
+        if flags > EPOCH_ENDING | NAMES_PROTOCOL {
+            return Err(io::Error::other("the header has an unknown flag"));
+        }
+        Ok(Self {
+            height,
+            parent,
+            epoch,
+            time,
+            sequence,
+            part,
+            entries,
+            transfers,
+            entries_root,
+            state_root,
+            motions,
+            pending_switch,
+            epoch_ending: flags & EPOCH_ENDING != 0,
+            protocol: (flags & NAMES_PROTOCOL != 0)
+                .then(|| String::deserialize_reader(reader))
+                .transpose()?,
+            next_epoch: BorshDeserialize::deserialize_reader(reader)?,
+        })
+    }
 }
 
 impl Header {
@@ -51,7 +101,7 @@ impl Header {
 }
 
 /// The ledger's final word on one transfer or order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Settled,

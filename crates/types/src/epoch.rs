@@ -1,5 +1,8 @@
 //! Stretches of the chain under one protocol and one set of keys.
 
+use std::ops::Deref;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::{Context, HashDomain, Purpose};
@@ -77,117 +80,83 @@ impl Committee {
     }
 }
 
+/// Whose signatures count in an epoch, and how many: all that it takes to check its statements.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signers {
+    pub epoch: EpochNumber,
+    pub version: FormatVersion,
+    pub model: FaultModel,
+    pub keys: Arc<[PublicKey]>,
+    scope: Digest,
+}
+
+impl Signers {
+    /// Those of another epoch of the same `era`.
+    pub(crate) fn in_epoch(&self, era: Era, epoch: EpochNumber) -> Self {
+        Self { epoch, scope: SCOPE.hash_value(&(era.id, epoch)), ..self.clone() }
+    }
+
+    pub fn committee(&self) -> Committee {
+        Committee::new(self.keys.len())
+    }
+
+    pub fn quorum(&self) -> usize {
+        self.committee().quorum(self.model)
+    }
+
+    /// What the epoch's statements are signed under. From version 2 on, whoever knows the era can work it out.
+    pub fn scope(&self) -> Digest {
+        self.scope
+    }
+
+    pub(crate) fn context(&self) -> Context {
+        Context::new(Purpose::Statement, &self.scope)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Epoch {
     /// Hashes the last header before it, which holds its configuration and descends from the genesis.
     pub id: Digest,
     pub config: EpochConfig,
     pub first_height: Height,
+    signers: Signers,
+}
+
+impl Deref for Epoch {
+    type Target = Signers;
+
+    fn deref(&self) -> &Signers {
+        &self.signers
+    }
 }
 
 impl Epoch {
+    pub fn new(id: Digest, config: EpochConfig, first_height: Height) -> Self {
+        let EpochConfig { number: epoch, version, model, era, .. } = config;
+        let under_id = Signers { epoch, version, model, keys: config.validators[..].into(), scope: id };
+        let signers = era.map(|era| under_id.in_epoch(era, epoch)).unwrap_or(under_id);
+        Self { id, config, first_height, signers }
+    }
+
     /// The epoch that follows `last`, if that header ends one.
     pub fn after(last: &Header) -> Option<Self> {
         let config = last.next_epoch.as_deref()?.clone();
-        Some(Self { id: EPOCH.hash(&last.hash().0), config, first_height: last.height.next() })
+        Some(Self::new(EPOCH.hash(&last.hash().0), config, last.height.next()))
     }
 
-    pub fn committee(&self) -> Committee {
-        Committee::new(self.config.validators.len())
-    }
-
-    /// The first leader, and then the others as the epoch's id shuffles them.
+    /// The first leader, and then the others as the epoch's scope shuffles them. Within an era no proposer can
+    /// sway that.
     pub fn succession(&self) -> Vec<ValidatorId> {
         let mut order: Vec<_> = self.committee().validators().collect();
-        order.sort_by_cached_key(|&v| (v != self.config.first_leader, SUCCESSION.hash_value(&(self.id, v))));
+        order.sort_by_cached_key(|&v| {
+            (v != self.config.first_leader, SUCCESSION.hash_value(&(self.scope(), v)))
+        });
         order
-    }
-
-    pub fn quorum(&self) -> usize {
-        self.committee().quorum(self.config.model)
     }
 
     /// The parent of the epoch's first proposal.
     pub fn origin(&self) -> Anchor {
         Anchor { id: self.id, sequence: Sequence(0), round: Round(0), memo: Vec::new() }
-    }
-
-    /// What its statements are signed under. From version 2 on, whoever knows the era can work it out.
-    pub fn scope(&self) -> Digest {
-        self.config.era.map_or(self.id, |era| SCOPE.hash_value(&(era, self.config.number)))
-    }
-
-    pub(crate) fn context(&self) -> Context {
-        Context::new(Purpose::Statement, &self.scope())
-    }
-}
-
-/// An epoch's last header with its certificate.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Handoff {
-    pub header: Header,
-    pub certificate: Certificate,
-}
-
-/// Every epoch so far, each proved by the one before, back to the genesis.
-#[derive(Clone, Debug)]
-pub struct EpochChain {
-    network: NetworkId,
-    founding_operators: Vec<PublicKey>,
-    epochs: Vec<Epoch>,
-    handoffs: Vec<Handoff>,
-}
-
-impl EpochChain {
-    pub fn new(genesis: &Genesis) -> Self {
-        let header = genesis.header();
-        let first = Epoch::after(&header).expect("the genesis names the first epoch");
-        let founding_operators = genesis.members.iter().map(|member| member.operator_key).collect();
-        Self { network: header.parent, founding_operators, epochs: vec![first], handoffs: Vec::new() }
-    }
-
-    pub fn network(&self) -> &NetworkId {
-        &self.network
-    }
-
-    pub fn current(&self) -> &Epoch {
-        self.epochs.last().expect("there is always a first epoch")
-    }
-
-    /// The members' operator keys in the current epoch.
-    pub fn operators(&self) -> &[PublicKey] {
-        match &self.current().config {
-            EpochConfig { version: FormatVersion::V1, .. } => &self.founding_operators,
-            EpochConfig { operators, .. } => operators,
-        }
-    }
-
-    pub fn get(&self, epoch: EpochNumber) -> Result<&Epoch, ProofError> {
-        let index = epoch.0.checked_sub(1).and_then(|index| usize::try_from(index).ok());
-        index.and_then(|index| self.epochs.get(index)).ok_or(ProofError::UnknownEpoch { epoch })
-    }
-
-    /// The handoff at index `i` ends epoch `i + 1`.
-    pub fn handoffs(&self) -> &[Handoff] {
-        &self.handoffs
-    }
-
-    /// Checks `handoff`, and adds the next epoch unless it is known already.
-    pub fn extend(&mut self, handoff: &Handoff) -> Result<(), ProofError> {
-        let Handoff { header, certificate } = handoff;
-        self.get(header.epoch)?.check_certificate(header, certificate)?;
-        let next = Epoch::after(header)
-            .filter(|next| next.config.number == header.epoch.next())
-            .filter(|next| next.config.validators.len() == self.current().config.validators.len())
-            .ok_or(ProofError::NotClosing { height: header.height })?;
-        match self.get(next.config.number) {
-            Ok(known) if *known == next => {}
-            Ok(_) => return Err(ProofError::BrokenChain),
-            Err(_) => {
-                self.epochs.push(next);
-                self.handoffs.push(handoff.clone());
-            }
-        }
-        Ok(())
     }
 }

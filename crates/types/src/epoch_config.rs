@@ -24,9 +24,15 @@ pub struct EpochConfig {
     pub rejoined: Vec<Rejoin>,
     /// Empty in version 1, where they are those of the genesis.
     pub operators: Vec<PublicKey>,
-    /// Names an era: a run of epochs with the same keys and fault model. None in version 1, where each epoch
-    /// is an era of its own.
-    pub era: Option<Digest>,
+    /// None in version 1, where each epoch is an era of its own.
+    pub era: Option<Era>,
+}
+
+/// A run of epochs with the same keys and fault model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Era {
+    pub first: EpochNumber,
+    pub id: Digest,
 }
 
 impl EpochConfig {
@@ -39,7 +45,12 @@ impl EpochConfig {
     /// Makes this epoch the first of an era. `parent` is that of the header that will hold it.
     pub fn begin_era(&mut self, parent: &Digest) {
         let identity = (parent, self.number, self.model, &self.validators, &self.operators);
-        self.era = (self.version >= FormatVersion::V2).then(|| ERA.hash_value(&identity));
+        self.era = (self.version >= FormatVersion::V2)
+            .then(|| Era { first: self.number, id: ERA.hash_value(&identity) });
+    }
+
+    pub fn begins_era(&self) -> bool {
+        self.era.is_none_or(|era| era.first == self.number)
     }
 }
 
@@ -49,7 +60,8 @@ impl BorshSerialize for EpochConfig {
             self;
         version.write_added(&(VERSION_FOLLOWS, version), writer)?;
         (number, protocol, model, validators, first_leader, rejoined).serialize(writer)?;
-        version.write_added(&(operators, era.unwrap_or(Digest::ZERO)), writer)
+        version.write_added(operators, writer)?;
+        era.iter().try_for_each(|era| era.serialize(writer))
     }
 }
 
@@ -64,7 +76,7 @@ impl BorshDeserialize for EpochConfig {
         let (protocol, model, validators, first_leader, rejoined) =
             BorshDeserialize::deserialize_reader(reader)?;
         let operators = version.read_added(reader)?;
-        let era = (version >= FormatVersion::V2).then(|| Digest::deserialize_reader(reader)).transpose()?;
+        let era = (version >= FormatVersion::V2).then(|| Era::deserialize_reader(reader)).transpose()?;
         Ok(Self { version, number, protocol, model, validators, first_leader, rejoined, operators, era })
     }
 }

@@ -159,6 +159,7 @@ impl Genesis {
             motions: 0,
             pending_switch: None,
             epoch_ending: false,
+            protocol: None,
             next_epoch: Some(Box::new(first)),
         }
     }

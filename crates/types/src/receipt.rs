@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits::ID_EARLY_MAX;
 use crate::*;
 
 /// Consecutive headers of one epoch, the last of which is sealed.
@@ -17,7 +18,7 @@ impl Finality {
         if !self.headers.is_sorted_by(|a, b| b.parent == a.hash() && b.epoch == a.epoch) {
             return Err(ProofError::BrokenChain);
         }
-        epochs.get(sealed.epoch)?.check_certificate(sealed, &self.certificate)?;
+        epochs.check_header(sealed, &self.certificate)?;
         Ok(Verified::new(self))
     }
 
@@ -41,8 +42,11 @@ impl Inclusion {
         let root = |header: &Header| {
             MerkleTree::root_from(self.entry.hash(), self.position, header.entries, &self.path)
         };
+        // Keys that have retired can then vouch for no later submission, even in a block of their own time.
+        let is_timely =
+            |header: &Header| self.entry.submission.content.id.time() <= header.time + ID_EARLY_MAX;
         match finality.header(self.height) {
-            Some(header) if root(header) == Some(header.entries_root) => Ok(()),
+            Some(header) if root(header) == Some(header.entries_root) && is_timely(header) => Ok(()),
             _ => Err(ProofError::NotIncluded { height: self.height }),
         }
     }
@@ -51,18 +55,30 @@ impl Inclusion {
 /// All that it takes, beside the genesis, to prove a submission's outcomes final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
+    /// Those that begin an era, up to the block's.
     pub handoffs: Vec<Handoff>,
     pub finality: Finality,
     pub inclusion: Inclusion,
 }
 
+/// Who vouches for a receipt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Provenance {
+    pub signers: Signers,
+    pub protocol: String,
+}
+
 impl Receipt {
-    /// Returns the epoch whose validators vouch for it.
-    pub fn check(&self, genesis: &Genesis) -> Result<Epoch, ProofError> {
-        let mut epochs = EpochChain::new(genesis);
+    pub fn check(&self, genesis: &Genesis) -> Result<Provenance, ProofError> {
+        self.check_from(EpochChain::new(genesis))
+    }
+
+    /// Takes what the checker knows already, such as a checkpoint.
+    pub fn check_from(&self, mut epochs: EpochChain) -> Result<Provenance, ProofError> {
         self.handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
         let finality = self.finality.clone().check(&epochs)?;
         self.inclusion.check(&finality)?;
-        epochs.get(finality.headers[0].epoch).cloned()
+        let header = &finality.headers[0];
+        Ok(Provenance { signers: epochs.signers(header.epoch)?, protocol: epochs.protocol_of(header).into() })
     }
 }

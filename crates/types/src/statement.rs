@@ -109,6 +109,10 @@ pub enum ProofError {
     WrongBlock { height: Height },
     #[error("epoch {epoch} is not proved from this genesis")]
     UnknownEpoch { epoch: EpochNumber },
+    #[error("block {height} does not lie within epoch {epoch}")]
+    OutsideEpoch { height: Height, epoch: EpochNumber },
+    #[error("epoch {epoch} had older keys than those of the checkpoint")]
+    BeforeCheckpoint { epoch: EpochNumber },
     #[error("block {height} does not end the epoch")]
     NotClosing { height: Height },
     #[error("its headers do not form a chain")]
@@ -121,7 +125,7 @@ pub enum ProofError {
     NoConflict,
 }
 
-impl Epoch {
+impl Signers {
     pub fn sign(&self, signer: ValidatorId, key: &SecretKey, statement: Statement) -> Verified<Vote> {
         Verified::new(Vote { statement, signer, signature: key.sign(&self.context(), &encode(&statement)) })
     }
@@ -131,7 +135,7 @@ impl Epoch {
         let messages: Vec<_> = votes.iter().map(|vote| encode(&vote.statement)).collect();
         let mut batch = SignatureBatch::new(self.context(), votes.len());
         for (vote, message) in votes.iter().zip(&messages) {
-            batch.push(key_of(&self.config.validators, vote.signer)?, message, &vote.signature);
+            batch.push(key_of(&self.keys, vote.signer)?, message, &vote.signature);
         }
         if !batch.all_valid() {
             return Err(ProofError::BadSignature);
@@ -143,9 +147,18 @@ impl Epoch {
     pub fn signers_needed(&self, statement: &Statement) -> usize {
         let committee = self.committee();
         match statement.claim {
-            Claim::Block { needs, .. } => committee.quorum(needs.max(self.config.model)),
+            Claim::Block { needs, .. } => self.sealers_needed(needs),
             Claim::Panel(panel) if statement.slot.kind != SEAL => committee.panel_quorum(panel.len()),
             _ => self.quorum(),
+        }
+    }
+
+    /// How many must seal a block after which the fault model is `next`.
+    pub fn sealers_needed(&self, next: FaultModel) -> usize {
+        if next > self.model && self.version >= FormatVersion::V2 {
+            self.committee().handover_quorum()
+        } else {
+            self.committee().quorum(next.max(self.model))
         }
     }
 
@@ -156,14 +169,14 @@ impl Epoch {
             return Err(ProofError::UnknownSigner { signer });
         }
         let needed = self.signers_needed(statement);
-        check_signatures(self.context(), &encode(statement), signatures, &self.config.validators, needed)?;
+        check_signatures(self.context(), &encode(statement), signatures, &self.keys, needed)?;
         Ok(Verified::new(quorum))
     }
 
     /// What a seal of this epoch claims when `newest` is the newest block.
     pub fn claim_of(&self, newest: &Header) -> Claim {
-        let next = newest.next_epoch.as_ref().filter(|_| newest.epoch == self.config.number);
-        let needs = next.map_or(self.config.model, |next| next.model.max(self.config.model));
+        let next = newest.next_epoch.as_ref().filter(|_| newest.epoch == self.epoch);
+        let needs = next.map_or(self.model, |next| next.model.max(self.model));
         Claim::Block { height: newest.height, hash: newest.hash(), needs }
     }
 

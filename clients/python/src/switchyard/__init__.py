@@ -3,6 +3,7 @@
 from .client import Client, Refused, Unanswered
 from .crypto import SecretKey
 from .encoding import ProofError
+from .epochs import Epochs
 from .genesis import Account, Genesis
 from .network import Network
 from .receipt import Confirmation, check_receipt
@@ -13,6 +14,7 @@ __all__ = [
     "Client",
     "Confirmation",
     "Content",
+    "Epochs",
     "Genesis",
     "Name",
     "Network",

@@ -1,16 +1,24 @@
-"""Headers, certificates, and the chain of epochs that says whose signatures count."""
+"""Headers and certificates, as they are encoded."""
 
 from dataclasses import dataclass
-from itertools import pairwise
 from typing import Self
 
-from .crypto import Purpose, digest, signed_bytes, verifies
-from .encoding import ProofError, Reader, decode, listed, optional, require, string, uint
+from .crypto import digest
+from .encoding import Reader, decode, listed, optional, require, string, uint
 from .genesis import Genesis, Model
 from .submission import read_rejoin, read_switch
 
 SEAL = 0
 BLOCK_CLAIM = 2
+NAMES_PROTOCOL = 2
+
+
+@dataclass(frozen=True)
+class Era:
+    """A run of epochs with the same keys and fault model."""
+
+    first: int
+    id: bytes
 
 
 @dataclass(frozen=True)
@@ -20,8 +28,8 @@ class Epoch:
     model: Model
     validator_keys: tuple[bytes, ...]
     operator_keys: tuple[bytes, ...]
-    era: bytes | None
-    """None in version 1."""
+    era: Era | None
+    """None in version 1, where each epoch is an era of its own."""
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -34,7 +42,10 @@ class Epoch:
         _first_leader, _rejoined = reader.uint(2), reader.listed(read_rejoin)
         if is_version_1:
             return cls(*epoch, (), None)
-        return cls(*epoch, reader.listed(Reader.digest), reader.digest())
+        return cls(*epoch, reader.listed(Reader.digest), Era(reader.uint(8), reader.digest()))
+
+    def begins_era(self) -> bool:
+        return self.era is None or self.era.first == self.number
 
 
 @dataclass(frozen=True)
@@ -46,6 +57,7 @@ class Header:
     entries: int
     entries_root: bytes
     state_root: bytes
+    protocol: str | None
     next_epoch: Epoch | None
     hash: bytes
 
@@ -55,10 +67,11 @@ class Header:
         height, parent, epoch, time_us = reader.uint(8), reader.digest(), reader.uint(8), reader.uint(8)
         _sequence, _part, entries, _transfers = reader.uint(8), reader.uint(4), reader.uint(4), reader.uint(4)
         roots = reader.digest(), reader.digest()
-        _motions, _pending_switch, _ending = reader.uint(8), reader.optional(read_switch), reader.flag()
+        _motions, _pending_switch, flags = reader.uint(8), reader.optional(read_switch), reader.variant(4)
+        protocol = reader.string() if flags & NAMES_PROTOCOL else None
         next_epoch = reader.optional(Epoch.read)
         block_hash = digest("header", reader.since(start))
-        return cls(height, parent, epoch, time_us, entries, *roots, next_epoch, block_hash)
+        return cls(height, parent, epoch, time_us, entries, *roots, protocol, next_epoch, block_hash)
 
     @classmethod
     def of_genesis(cls, genesis: Genesis) -> Self:
@@ -66,7 +79,7 @@ class Header:
         first_epoch += listed(genesis.validator_keys) + uint(0, 2) + listed([])
         if genesis.version > 1:
             keys = listed(genesis.validator_keys) + listed(genesis.operator_keys)
-            era = digest("era", genesis.network_id + uint(1, 8) + uint(genesis.model, 1) + keys)
+            era = uint(1, 8) + digest("era", genesis.network_id + uint(1, 8) + uint(genesis.model, 1) + keys)
             first_epoch = uint(0, 8) + uint(2, 1) + first_epoch + listed(genesis.operator_keys) + era
         head = uint(0, 8) + genesis.network_id + uint(0, 8) + uint(genesis.time_us, 8)
         return decode(head + bytes(8 + 4 + 4 + 4 + 32 + 32 + 8 + 1 + 1) + optional(first_epoch), cls.read)
@@ -93,10 +106,12 @@ class Certificate:
 class Handoff:
     header: Header
     certificate: Certificate
+    encoding: bytes
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(Header.read(reader), Certificate.read(reader))
+        start = reader.position
+        return cls(Header.read(reader), Certificate.read(reader), reader.since(start))
 
 
 @dataclass(frozen=True)
@@ -107,59 +122,3 @@ class Finality:
     @classmethod
     def read(cls, reader: Reader) -> Self:
         return cls(reader.listed(Header.read), Certificate.read(reader))
-
-
-class Epochs:
-    """Every epoch proved so far, each by the one before."""
-
-    def __init__(self, genesis: Genesis) -> None:
-        self._validators = len(genesis.validator_keys)
-        self._known: dict[int, tuple[bytes, Epoch]] = {}
-        self._add_after(Header.of_genesis(genesis))
-
-    def newest(self) -> int:
-        return len(self._known)
-
-    def get(self, number: int) -> tuple[bytes, Epoch]:
-        """The epoch's id and its configuration."""
-        require(number in self._known, f"epoch {number} is not proved from this genesis")
-        return self._known[number]
-
-    def extend(self, handoff: Handoff) -> None:
-        self._check(handoff.header, handoff.certificate)
-        self._add_after(handoff.header)
-
-    def final_header(self, finality: Finality, height: int) -> Header:
-        headers = finality.headers
-        header = next((header for header in headers if header.height == height), None)
-        if header is None:
-            raise ProofError(f"the proof has no block {height}")
-        linked = all(
-            (child.parent, child.epoch) == (parent.hash, parent.epoch) for parent, child in pairwise(headers)
-        )
-        require(linked, "the headers do not form a chain")
-        self._check(headers[-1], finality.certificate)
-        return header
-
-    def _add_after(self, last: Header) -> None:
-        epoch = last.next_epoch
-        if epoch is None or (epoch.number, len(epoch.validator_keys)) != (last.epoch + 1, self._validators):
-            raise ProofError(f"block {last.height} does not end its epoch")
-        proved = digest("epoch", last.hash), epoch
-        require(
-            self._known.setdefault(epoch.number, proved) == proved, f"epoch {last.epoch} ends in two ways"
-        )
-
-    def _check(self, header: Header, certificate: Certificate) -> None:
-        epoch_id, epoch = self.get(header.epoch)
-        needs = max(epoch.model, (header.next_epoch or epoch).model)
-        claim = certificate.height, certificate.block_hash, certificate.needs
-        require(claim == (header.height, header.hash, needs), f"block {header.height} is not what is sealed")
-        signers = [signer for signer, _ in certificate.signatures]
-        ascending = all(a < b for a, b in pairwise([*signers, self._validators]))
-        require(ascending, "the signers are repeated, unknown or out of order")
-        require(len(signers) >= needs.quorum(self._validators), "the certificate has too few signatures")
-        scope = digest("epoch scope", epoch.era + uint(epoch.number, 8)) if epoch.era else epoch_id
-        signed = signed_bytes(Purpose.STATEMENT, scope, certificate.statement)
-        for signer, signature in certificate.signatures:
-            require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")

@@ -8,9 +8,10 @@ from typing import Any, Self, TypeVar
 import grpc
 from google.protobuf.message import DecodeError
 
-from .chain import Epochs, Finality, Handoff
+from .chain import Finality, Handoff
 from .crypto import SecretKey
 from .encoding import ProofError, decode, require
+from .epochs import Epochs
 from .genesis import Account, liars_max
 from .network import Network
 from .receipt import Confirmation, check_receipt

@@ -3,12 +3,14 @@
 from dataclasses import dataclass
 from typing import Self
 
-from .chain import Epoch, Epochs, Finality, Handoff, Header
+from .chain import Epoch, Finality, Handoff, Header
 from .crypto import digest
-from .encoding import Reader, decode, require
+from .encoding import Reader, decode, listed, require
+from .epochs import Epochs
 from .genesis import Genesis
 from .submission import Submission
 
+ID_EARLY_US = 5_000_000
 OUTCOMES = (
     "settled",
     "insufficient_funds",
@@ -42,6 +44,7 @@ class Confirmation:
     epoch: Epoch
     signatures: int
     receipt: bytes
+    """The whole `Receipt`, which anyone can check from the genesis."""
 
 
 @dataclass(frozen=True)
@@ -82,23 +85,31 @@ def _read_outcome(reader: Reader) -> str:
     return outcome
 
 
-def check_receipt(genesis: Genesis, receipt: bytes) -> Confirmation:
-    """Raises `ProofError` unless the receipt follows from the genesis. It needs no network."""
+def check_receipt(known: Genesis | Epochs, receipt: bytes) -> Confirmation:
+    """Raises `ProofError` unless the receipt follows from the genesis, or from `Epochs`, which learn from it.
+
+    It needs no network.
+    """
     handoffs, finality, inclusion = decode(
         receipt, lambda reader: (reader.listed(Handoff.read), Finality.read(reader), _Inclusion.read(reader))
     )
-    epochs = Epochs(genesis)
+    epochs = Epochs(known) if isinstance(known, Genesis) else known
     for handoff in handoffs:
         epochs.extend(handoff)
     header = epochs.final_header(finality, inclusion.height)
     require(inclusion.is_in(header), f"the submission and its outcomes are not in block {header.height}")
+    is_timely = (
+        int.from_bytes(inclusion.submission.content.id.bytes[:6]) * 1000 <= header.time_us + ID_EARLY_US
+    )
+    require(is_timely, f"the submission was made after block {header.height}")
     return Confirmation(
         submission=inclusion.submission,
         outcomes=inclusion.outcomes,
         height=header.height,
         index=inclusion.index,
         time_us=header.time_us,
-        epoch=epochs.get(header.epoch)[1],
+        epoch=epochs.epoch_of(header),
         signatures=len(finality.certificate.signatures),
-        receipt=receipt,
+        receipt=listed(epochs.proof_of(header.epoch))
+        + receipt[len(listed([h.encoding for h in handoffs])) :],
     )

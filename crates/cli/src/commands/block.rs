@@ -18,8 +18,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let FinalBlock { block: Block { header, entries }, hash, finality } = client.block(args.height).await?;
-    let EpochConfig { protocol, model, validators, .. } =
-        client.epoch(header.epoch.max(EpochNumber(1))).await?.config;
+    let Signers { model, keys: validators, .. } = client.epoch(header.epoch.max(EpochNumber(1))).await?;
+    let protocol = client.epochs().protocol_of(&header).to_owned();
     let signatures = finality.iter().flat_map(|finality| &finality.certificate.signatures);
     let signers: Vec<_> = signatures.map(|(signer, _)| *signer).collect();
     let transfers: usize = entries.iter().map(|entry| entry.submission.content.transfers().len()).sum();

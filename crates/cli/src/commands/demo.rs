@@ -178,14 +178,14 @@ impl Demo {
         let submission = self.client.sign(&self.test.key(TestKey::Account(from)), None, payment);
         let confirmation = self.client.submit(&submission, None).await?;
         let (receipt, genesis) = (self.client.export(&confirmation), &self.client.network().genesis);
-        let epoch = receipt.check(genesis).map_err(|error| Failure::refused("wrong", error))?;
+        let provenance = receipt.check(genesis).map_err(|error| Failure::refused("wrong", error))?;
         let (signatures, bytes) = (confirmation.signatures(), encode(&receipt).len());
         say(format!(
             "A receipt of {bytes} bytes checks offline, from the genesis alone: {} in block {}, sealed by \
              {signatures} validators under {}.",
             confirmation.outcomes()[0].name(),
             confirmation.height(),
-            epoch.config.protocol,
+            provenance.protocol,
         ));
         Ok(signatures)
     }

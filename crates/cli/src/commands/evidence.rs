@@ -119,6 +119,6 @@ fn prove(genesis: &Genesis, file: &EvidenceFile) -> Result<(), Box<dyn std::erro
     for handoff in &file.handoffs {
         epochs.extend(&borsh::from_slice(&hex::decode(handoff)?)?)?;
     }
-    file.evidence.iter().try_for_each(|piece| epochs.get(piece.epoch)?.check_equivocation(piece))?;
+    file.evidence.iter().try_for_each(|piece| epochs.signers(piece.epoch)?.check_equivocation(piece))?;
     if file.evidence.is_empty() { Err("it is empty".into()) } else { Ok(()) }
 }

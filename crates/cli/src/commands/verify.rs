@@ -23,7 +23,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let genesis = read_genesis(&args.genesis)?;
     let file = ReceiptFile::read(&args.receipt)?;
-    let (receipt, epoch) = check(&file, &genesis).map_err(|reason| {
+    let (receipt, provenance) = check(&file, &genesis).map_err(|reason| {
         let message = format!("the receipt proves nothing on this network: {reason}");
         Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
     })?;
@@ -31,32 +31,35 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let header = finality.header(inclusion.height).expect("the inclusion has been checked");
     let mut summary = Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
     let crash_epochs = crash_epochs(&genesis, handoffs, header.epoch);
-    summary.text = format!("valid\n{}{}", summary.text, backing(&genesis, &epoch, crash_epochs));
+    summary.text = format!("valid\n{}{}", summary.text, backing(&genesis, &provenance, crash_epochs));
     let json = &mut summary.json;
     json["valid"] = json!(true);
-    json["protocol"] = json!(epoch.config.protocol);
-    json["model"] = json!(epoch.config.model);
+    json["protocol"] = json!(provenance.protocol);
+    json["model"] = json!(provenance.signers.model);
     json["crash_epochs"] = json!(crash_epochs);
     json["network"] = json!(genesis.id());
     Ok(summary.report())
 }
 
-fn check(file: &ReceiptFile, genesis: &Genesis) -> Result<(Receipt, Epoch), Box<dyn std::error::Error>> {
+fn check(file: &ReceiptFile, genesis: &Genesis) -> Result<(Receipt, Provenance), Box<dyn std::error::Error>> {
     let receipt: Receipt = borsh::from_slice(&hex::decode(&file.receipt)?)?;
-    let epoch = receipt.check(genesis)?;
-    Ok((receipt, epoch))
+    let provenance = receipt.check(genesis)?;
+    Ok((receipt, provenance))
 }
 
-/// How many of the epochs before `epoch` trusted every member.
+/// How many of the epochs before `epoch` trusted every member. Each era lasts until the next handoff.
 fn crash_epochs(genesis: &Genesis, handoffs: &[Handoff], epoch: EpochNumber) -> usize {
     let later = handoffs.iter().filter_map(|handoff| handoff.header.next_epoch.as_deref());
-    let models = later.filter(|config| config.number < epoch).map(|config| config.model);
-    let first = Some(genesis.model).filter(|_| epoch > EpochNumber(1));
-    first.into_iter().chain(models).filter(|model| *model == FaultModel::Crash).count()
+    let mut eras = vec![(EpochNumber(1), genesis.model)];
+    eras.extend(later.map(|config| (config.number.min(epoch), config.model)));
+    let ends = eras.iter().skip(1).map(|(first, _)| *first).chain([epoch]);
+    let crash_eras = eras.iter().zip(ends).filter(|((_, model), _)| *model == FaultModel::Crash);
+    crash_eras.map(|((first, _), end)| end.0.saturating_sub(first.0) as usize).sum()
 }
 
-fn backing(genesis: &Genesis, epoch: &Epoch, crash_epochs: usize) -> String {
-    let (EpochConfig { number, protocol, model, .. }, committee) = (&epoch.config, epoch.committee());
+fn backing(genesis: &Genesis, provenance: &Provenance, crash_epochs: usize) -> String {
+    let Provenance { signers, protocol } = provenance;
+    let (number, model, committee) = (signers.epoch, signers.model, signers.committee());
     let (size, liars) = (committee.size(), committee.liars_max());
     let mut text = match model {
         FaultModel::Byzantine => format!(

@@ -50,7 +50,7 @@ impl<'a> Chain<'a> {
         let digest = hash("header", header);
         self.hashes.push(digest);
         let scope = |next: &EpochConfig| {
-            next.era.map_or_else(|| hash("epoch", &digest), |era| hash("epoch scope", &(era, next.number)))
+            next.era.map_or_else(|| hash("epoch", &digest), |era| hash("epoch scope", &(era.id, next.number)))
         };
         self.epochs.extend(header.next_epoch.as_deref().map(|next| (scope(next), next.clone())));
     }

@@ -38,7 +38,8 @@ impl Scene {
     }
 
     pub async fn submit_at(&self, validator: ValidatorId, submission: &Submission) -> Answer {
-        let (began, request) = (self.recorder.now(), SubmitRequest { submission: encode(submission).into() });
+        let (began, request) =
+            (self.recorder.now(), SubmitRequest { submission: encode(submission).into(), known_epoch: 0 });
         let judge = |reply| self.receipt(reply, submission.content.id);
         let answer = answer_to(self.api(validator).submit(request), judge).await;
         let (route, span) = (Route::Direct(validator), self.recorder.since(began));
@@ -64,7 +65,7 @@ impl Scene {
             }
             Question::Receipt { payer, id } => {
                 let (scope, lookup) = (Some(Scope::Account(payer.0)), Some(Lookup::Id(id.0.to_vec().into())));
-                let call = api.get_receipt(ReceiptRequest { scope, lookup, part: 0 });
+                let call = api.get_receipt(ReceiptRequest { scope, lookup, part: 0, known_epoch: 0 });
                 answer_to(call, |reply| self.receipt(reply, *id)).await
             }
         };

@@ -8,6 +8,7 @@ use switchyard_types::*;
 
 use super::turns::Source;
 use crate::context::Context;
+use crate::room::Caller;
 use crate::stored::{self, StoredBlock, behind};
 
 /// A block counts as this many reads.
@@ -32,10 +33,20 @@ pub fn block_reply(stored: &StoredBlock) -> BlockReply {
     BlockReply { height: stored.height().0, block, finality }
 }
 
-pub async fn handoffs(context: &Context, request: HandoffsRequest) -> Result<HandoffsReply, Refusal> {
+pub async fn handoffs(
+    context: &Context,
+    caller: &Caller,
+    request: HandoffsRequest,
+) -> Result<HandoffsReply, Refusal> {
     let _turn = context.turns.handoffs.turn(context, 1).await?;
-    let (handoffs, epoch) = context.view.handoffs(EpochNumber(request.known_epoch), REPLY_HANDOFFS_MAX);
-    Ok(HandoffsReply { handoffs, epoch: epoch.0, height: context.view.height().0 })
+    let kept = context.view.handoffs();
+    let page =
+        kept.after(EpochNumber(request.known_epoch)).chunks(REPLY_HANDOFFS_MAX).next().unwrap_or_default();
+    let held = caller.reserve_reply(borsh::object_length(page).expect("counting cannot fail")).await;
+    let _held =
+        held.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the handoffs"))?;
+    let handoffs = page.iter().map(|handoff| encode(handoff).into()).collect();
+    Ok(HandoffsReply { handoffs, epoch: kept.epoch().0, height: context.view.height().0 })
 }
 
 /// An answer that a later block could change is given only from a fresh state.

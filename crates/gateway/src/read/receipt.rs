@@ -11,13 +11,19 @@ use switchyard_types::*;
 use super::names::{first_uses, member};
 use super::turns::Source;
 use crate::context::Context;
+use crate::room::Caller;
 use crate::stored::{self, StoredBlock, behind, pruned};
 
 /// A receipt counts as this many reads.
 const RECEIPT_TURNS: usize = 8;
 
 /// Only a fresh state can show that there is none.
-pub async fn receipt(context: &Arc<Context>, request: ReceiptRequest) -> Result<ReceiptReply, Refusal> {
+pub async fn receipt(
+    context: &Arc<Context>,
+    caller: &Caller,
+    request: ReceiptRequest,
+) -> Result<ReceiptReply, Refusal> {
+    let known = EpochNumber(request.known_epoch);
     let (scope, lookup) = parse(request).map_err(|detail| context.refusal(Cause::Malformed, detail))?;
     let _turn = context.turns.reads.turn(context, RECEIPT_TURNS).await?;
     let locate = |needed| {
@@ -42,9 +48,11 @@ pub async fn receipt(context: &Arc<Context>, request: ReceiptRequest) -> Result<
             refusal
         })?;
         let position = stored.find(scope, lookup.clone()).expect("it was found there");
-        Ok(stored.prove(position).receipt(&context.view))
+        Ok(stored.prove(position))
     };
-    context.read(Source::Disk, prove).await
+    let proof = context.read(Source::Disk, prove).await?;
+    let receipt = proof.receipt(&context.view, caller, known).await;
+    receipt.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the receipt"))
 }
 
 fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_types::Height;
 use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_types::{EpochNumber, Height};
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tonic::{Status, Streaming};
 
@@ -18,11 +18,18 @@ use crate::limits::*;
 use crate::outlet::{Outlet, Replies};
 use crate::room::Caller;
 
-pub async fn one(context: &Context, caller: &Caller, submission: Bytes) -> Result<ReceiptReply, Refusal> {
+pub async fn one(
+    context: &Context,
+    caller: &Caller,
+    request: SubmitRequest,
+) -> Result<ReceiptReply, Refusal> {
     let (replies, mut received) = mpsc::unbounded_channel();
-    Entrance::new(context, caller, replies).admit(vec![submission]);
+    Entrance::new(context, caller, replies).admit(vec![request.submission]);
     let stopping = || context.refusal(Cause::OutcomeUnknown, "this validator is stopping");
-    Ok(received.recv().await.ok_or_else(stopping)?.result?.receipt(&context.view))
+    let reply = received.recv().await.ok_or_else(stopping)?;
+    let receipt = reply.result?.receipt(&context.view, caller, EpochNumber(request.known_epoch)).await;
+    receipt
+        .ok_or_else(|| context.refusal(Cause::OutcomeUnknown, "this connection has no room for the receipt"))
 }
 
 pub fn stream(

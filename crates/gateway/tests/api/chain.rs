@@ -148,7 +148,7 @@ impl Chain {
     }
 }
 
-pub fn certify(epoch: &Epoch, statement: Statement, signers: usize) -> Certificate {
+pub fn certify(epoch: &Signers, statement: Statement, signers: usize) -> Certificate {
     let seal =
         |signer| (signer, epoch.sign(signer, &TEST.key(TestKey::Validator(signer)), statement).signature);
     Certificate { statement, signatures: epoch.committee().validators().take(signers).map(seal).collect() }

@@ -54,7 +54,7 @@ async fn bad_submissions_are_refused_and_their_neighbours_settle() {
 #[tokio::test]
 async fn an_oversized_message_ends_only_its_own_call() {
     let mut validator = Validator::new();
-    let request = SubmitRequest { submission: vec![0; REQUEST_BYTES_MAX].into() };
+    let request = SubmitRequest { submission: vec![0; REQUEST_BYTES_MAX].into(), known_epoch: 0 };
     assert_eq!(validator.api().submit(request).await.unwrap_err().code(), Code::OutOfRange);
     let mut stream = validator.stream().await;
     stream.send_bytes(vec![Vec::new(); 100_000]);

@@ -86,7 +86,12 @@ async fn each_height_has_its_own_balance_and_old_ones_have_no_proof() {
 
 pub fn by_id(submission: &Submission) -> ReceiptRequest {
     let lookup = receipt_request::Lookup::Id(Bytes::copy_from_slice(&submission.content.id.0));
-    ReceiptRequest { scope: Some(receipt_request::Scope::Account(1)), lookup: Some(lookup), part: 0 }
+    ReceiptRequest {
+        scope: Some(receipt_request::Scope::Account(1)),
+        lookup: Some(lookup),
+        part: 0,
+        known_epoch: 0,
+    }
 }
 
 #[tokio::test]

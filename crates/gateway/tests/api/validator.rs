@@ -112,7 +112,7 @@ impl Validator {
     }
 
     pub async fn submit(&mut self, submission: &Submission) -> Result<Receipt, Status> {
-        let request = SubmitRequest { submission: encode(submission).into() };
+        let request = SubmitRequest { submission: encode(submission).into(), known_epoch: 0 };
         let reply = self.run(self.api().submit(request)).await?;
         Ok(self.check(reply.get_ref()))
     }

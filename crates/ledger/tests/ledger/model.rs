@@ -152,6 +152,7 @@ impl Model {
         (header.height, header.time) = (header.height.next(), header.time.max(proposal.time));
         (header.epoch, header.sequence, header.part) = (self.epoch.number, proposal.sequence, part);
         (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
+        header.protocol = Some(self.epoch.protocol.clone());
         self.ids.forget(header.time.0, 65 * SECOND);
         self.unapproved.clear();
     }

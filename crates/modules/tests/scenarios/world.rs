@@ -77,7 +77,7 @@ impl World {
             operators: Vec::new(),
             era: None,
         };
-        let epoch = Epoch { id: Digest([7; 32]), config, first_height: Height(1) };
+        let epoch = Epoch::new(Digest([7; 32]), config, Height(1));
         let core = |key| {
             let (ready, events, must_save, signed) = Default::default();
             Core { key, anchor: epoch.origin(), ready, events, must_save, signed }

@@ -183,8 +183,9 @@ impl Download {
 
     fn install(&self, Transfer { proof, landing, .. }: Transfer) -> Result<Phase, StoreError> {
         let (epoch, height) = (proof.point().epoch, proof.header.height);
-        let handoffs =
-            self.epochs.handoffs().iter().filter(|handoff| handoff.header.epoch < epoch).cloned().collect();
+        let (mut handoffs, opening) = (Handoffs::default(), proof.opening.as_deref());
+        let earlier = self.epochs.handoffs().iter().filter(|handoff| handoff.header.epoch.next() < epoch);
+        handoffs.extend(earlier.chain(opening).cloned());
         let transfers = self.catalog.newest_up_to(height).map_or(0, |own| own.transfers);
         landing.finish(&Manifest { proof, handoffs, transfers, downloaded: true })?;
         tracing::info!(%height, "downloaded and checked a snapshot");

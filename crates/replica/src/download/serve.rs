@@ -32,16 +32,16 @@ fn offer(catalog: &Catalog, known: EpochNumber) -> Result<Option<Reply>, StoreEr
     let Some(newest) = catalog.newest_up_to(Height(u64::MAX)) else { return Ok(None) };
     let manifest = catalog.read(newest.height, |file| file.manifest())?;
     let Some(Manifest { proof, handoffs, .. }) = manifest else { return Ok(None) };
-    if proof.header.epoch <= known {
-        return Ok(Some(Reply::Offer(Box::new(proof))));
+    let unknown = handoffs.between(known, proof.header.epoch);
+    if unknown.is_empty() {
+        return Ok(Some(Reply::Offer(handoffs.last().cloned().map(Box::new), Box::new(proof))));
     }
     let mut bytes = 0;
     let fits = |handoff: &Handoff| {
         bytes += encode(handoff).len();
         bytes <= BATCH_BYTES_MAX
     };
-    let unknown = handoffs.into_iter().filter(|handoff| handoff.header.epoch >= known);
-    Ok(Some(Reply::Handoffs(unknown.take_while(fits).collect())))
+    Ok(Some(Reply::Handoffs(unknown.iter().cloned().take_while(fits).collect())))
 }
 
 fn piece(catalog: &Catalog, height: Height, number: u32) -> Result<Option<Reply>, StoreError> {

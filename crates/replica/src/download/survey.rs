@@ -63,7 +63,10 @@ impl Survey {
                     self.ask(peer, epochs, outbox);
                 }
             }
-            Reply::Offer(proof) if proof.check(epochs).is_ok() => drop(self.offers.insert(peer, *proof)),
+            Reply::Offer(opening, proof) => {
+                let proof = TipProof { opening, ..*proof };
+                self.offers.extend(proof.check(epochs).is_ok().then_some((peer, proof)));
+            }
             _ => {}
         }
     }

@@ -27,9 +27,10 @@ pub(crate) enum Ask {
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Reply {
-    /// The newest snapshot is of a later epoch, and these lead towards it.
+    /// The newest snapshot is of a later era, and these lead towards it.
     Handoffs(Vec<Handoff>),
-    Offer(Box<TipProof>),
+    /// With the handoff that began the snapshot's epoch.
+    Offer(Option<Box<Handoff>>, Box<TipProof>),
     /// Empty past the last piece.
     Piece {
         height: Height,

@@ -160,8 +160,8 @@ impl Mender {
         job.turn.is_asked = false;
         job.turn.bytes += page.bytes.len();
         self.paid_until = self.paid_until.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);
-        let unknown = self.history.handoffs().split_off(self.epochs.handoffs().len());
-        unknown.iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
+        let (handoffs, known) = (self.history.handoffs(), self.epochs.current().config.number);
+        handoffs.after(known).iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
         let before = job.patch.reach().point;
         match self.add(&mut job, page) {
             Ok(()) if job.patch.reach().point == before => self.job = Some(job),

@@ -10,6 +10,9 @@ pub(crate) struct TipProof {
     pub header: Header,
     pub proposal: Proposal,
     pub certificate: Certificate,
+    /// In an offer, the handoff that began the tip's epoch. A manifest lists it with the others.
+    #[borsh(skip)]
+    pub opening: Option<Box<Handoff>>,
 }
 
 impl TipProof {
@@ -20,6 +23,7 @@ impl TipProof {
             header: header.clone(),
             proposal: step.proposal.clone(),
             certificate: commit.certificate.clone(),
+            opening: None,
         })
     }
 
@@ -32,24 +36,30 @@ impl TipProof {
         Point::of(&self.tip())
     }
 
-    /// If the header ends its epoch, `epochs` gains the next.
+    /// `epochs` gains the tip's epoch, unless it knows a later one.
     pub fn check(&self, epochs: &mut EpochChain) -> Result<(), ProofError> {
-        let Self { header, proposal, certificate } = self;
+        let Self { header, proposal, certificate, opening } = self;
+        let epoch = self.point().epoch;
         if certificate.statement.subject != proposal.id() {
-            Err(ProofError::WrongBlock { height: header.height })
-        } else if header.next_epoch.is_some() {
-            epochs.extend(&Handoff { header: header.clone(), certificate: certificate.clone() })
-        } else {
-            epochs.get(header.epoch)?.check_certificate(header, certificate)
+            return Err(ProofError::WrongBlock { height: header.height });
         }
+        let is_opening = |handoff: &Handoff| header.next_epoch.is_none() || handoff.header == *header;
+        match opening.as_deref() {
+            Some(handoff) if handoff.header.epoch.next() == epoch && is_opening(handoff) => {
+                epochs.extend(handoff)?
+            }
+            None if epoch == EpochNumber(1) => {}
+            _ => return Err(ProofError::UnknownEpoch { epoch }),
+        }
+        epochs.check_header(header, certificate)
     }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     pub proof: TipProof,
-    /// All from the genesis to the tip's epoch.
-    pub handoffs: Vec<Handoff>,
+    /// They prove the tip's epoch.
+    pub handoffs: Handoffs,
     /// The transfers that this validator has executed so far, which spaces the snapshots that it keeps.
     pub transfers: u64,
     /// It came from peers, so the log is not expected to reach it.

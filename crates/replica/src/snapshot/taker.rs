@@ -31,7 +31,7 @@ enum Handover {
 pub(crate) struct Schedule {
     settings: Settings,
     handover: Arc<Mutex<Handover>>,
-    handoffs: Vec<Handoff>,
+    handoffs: Handoffs,
     turn: u64,
     transfers: u64,
     transfers_at_last: u64,
@@ -39,7 +39,7 @@ pub(crate) struct Schedule {
 
 impl Schedule {
     /// At the genesis or a snapshot, whose block has `time`.
-    pub fn new(settings: Settings, handoffs: Vec<Handoff>, time: Timestamp, transfers: u64) -> Self {
+    pub fn new(settings: Settings, handoffs: Handoffs, time: Timestamp, transfers: u64) -> Self {
         let (handover, turn) = (Arc::default(), turn_at(&settings, time));
         Self { settings, handover, handoffs, turn, transfers, transfers_at_last: transfers }
     }

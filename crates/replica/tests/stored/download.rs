@@ -75,8 +75,12 @@ impl Peers {
             (Manner::Garbling, _) | (Manner::Forging, true) => bytes[spoilt] ^= 1,
             (Manner::Uncertified, false) if bytes[0] == REPLY_OFFER => *bytes.last_mut().unwrap() ^= 1,
             (Manner::Misplacing, false) if bytes[0] == REPLY_OFFER => {
-                let (kind, header, proposal, certificate): (u8, Header, ProposalContent, Certificate) =
-                    borsh::from_slice(&bytes).unwrap();
+                let (kind, header, proposal, certificate): (
+                    (u8, Option<Handoff>),
+                    Header,
+                    ProposalContent,
+                    Certificate,
+                ) = borsh::from_slice(&bytes).unwrap();
                 bytes = encode(&(kind, header, ProposalContent { round: Round(9), ..proposal }, certificate));
             }
             (Manner::Trickling, true) => {
@@ -121,7 +125,7 @@ fn a_laggard_jumps_ahead_and_keeps_its_checkpoint_and_its_old_history() {
     machine.crash(None);
     let recovered = machine.recover();
     let landed_at = recovered.tip.header.height;
-    assert!(recovered.epochs.handoffs().len() > 1 && landed_at.0 > left_at.0 + 100);
+    assert!(recovered.epochs.current().epoch > EpochNumber(2) && landed_at.0 > left_at.0 + 100);
     assert_eq!((recovered.amnesia, recovered.checkpoint), (None, checkpoint));
 
     let process = machine.run_to(usize::MAX);

@@ -35,7 +35,7 @@ fn every_block_is_found_by_height_and_by_time() {
         }
     }
     assert_eq!(history.height_at(Timestamp(0)).unwrap(), Height(1));
-    assert_eq!(history.handoffs(), chain.epochs.handoffs());
+    assert_eq!(history.handoffs(), *chain.epochs.handoffs());
     assert!(matches!(history.commit(chain.tip.header.height.next()), Err(ReadError::Behind { .. })));
     assert!(matches!(history.height_at(chain.tip.header.time.next()), Err(ReadError::Behind { .. })));
 }
@@ -84,7 +84,7 @@ fn a_pruned_submission_is_never_called_absent() {
 fn a_peer_gets_the_rest_of_the_epoch_and_each_proposals_batches() {
     let chain = Chain::new(3, 100);
     let (_machine, process) = Machine::at_tip(&chain, SETTINGS);
-    assert!(chain.epochs.handoffs().len() > 1);
+    assert!(chain.epochs.current().epoch > EpochNumber(2));
     for commits in chain.commits.chunk_by(|commit, next| commit.epoch == next.epoch) {
         let (last, steps) = (commits.last().unwrap(), commits.iter().flat_map(|commit| &commit.steps));
         let epoch = last.epoch;

@@ -133,8 +133,10 @@ impl<'a> Process<'a> {
         let Recovered { tip, epochs, .. } = &replica.recovered;
         let is_done = |turn: &Turn| matches!(turn, Turn::Commit(commit) if end_of(commit) <= Point::of(tip));
         let next_turn = chain.turns.iter().rposition(is_done).map_or(0, |done| done + 1);
-        assert_eq!(epochs.current(), chain.epochs.get(Point::of(tip).epoch).unwrap());
-        assert_eq!(replica.reader.history().handoffs(), epochs.handoffs());
+        let mut begun = chain.commits.iter().filter_map(|commit| Epoch::after(&commit.handoff()?.header));
+        let expected = begun.find(|epoch| epoch.config.number == Point::of(tip).epoch);
+        assert_eq!(*epochs.current(), expected.or(Epoch::after(&chain.genesis.header())).unwrap());
+        assert_eq!(replica.reader.history().handoffs(), *epochs.handoffs());
         let height = tip.header.height;
         let process = Self { replica, chain, next_turn, now: Time(0) };
         process.check_accounts(height).unwrap();

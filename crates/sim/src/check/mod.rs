@@ -149,7 +149,7 @@ impl Witness {
         }
         let seen = |vote: &Vote| self.signed.get(&(epoch, vote.signer, vote.statement.slot)) == Some(vote);
         let unseen = votes_of(certificate).filter(|vote| !seen(vote)).collect();
-        self.chain.epochs().get(epoch).and_then(|epoch| epoch.check_votes(unseen)).map(drop).map_err(bad)
+        self.chain.epochs().signers(epoch).and_then(|epoch| epoch.check_votes(unseen)).map(drop).map_err(bad)
     }
 
     fn check_durable(&self, epoch: EpochNumber, seal: &Statement) -> Result<(), Violation> {
@@ -165,9 +165,13 @@ impl Witness {
     /// The arithmetic is done afresh here, so that a mistake in the production code's shows.
     fn signers_needed(&self, epoch: EpochNumber, seal: &Statement) -> usize {
         let epoch =
-            self.chain.epochs().get(epoch).expect("an epoch starts only after its handoff is committed");
+            self.chain.epochs().signers(epoch).expect("an epoch starts only after its handoff is committed");
         let ends_in_byzantine = matches!(seal.claim, Claim::Block { needs: FaultModel::Byzantine, .. });
-        let byzantine = ends_in_byzantine || epoch.config.model == FaultModel::Byzantine;
+        if ends_in_byzantine && epoch.model == FaultModel::Crash && epoch.version >= FormatVersion::V2 {
+            let (all, majority) = (self.validators, self.validators / 2 + 1);
+            return (all + self.liars_max() - majority + 1).max((all + self.liars_max()) / 2 + 1);
+        }
+        let byzantine = ends_in_byzantine || epoch.model == FaultModel::Byzantine;
         (self.validators + if byzantine { self.liars_max() } else { 0 }) / 2 + 1
     }
 

@@ -77,8 +77,8 @@ impl Cluster {
                 .witness
                 .chain
                 .epochs()
-                .get(*epoch)
-                .is_ok_and(|epoch| epoch.config.model == FaultModel::Byzantine),
+                .signers(*epoch)
+                .is_ok_and(|epoch| epoch.model == FaultModel::Byzantine),
             _ => self.tolerates_lies(),
         }
     }

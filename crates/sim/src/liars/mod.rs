@@ -29,9 +29,9 @@ pub struct Pen<'a> {
 }
 
 impl Pen<'_> {
-    /// Signs for the newest epoch if `epoch` has not begun.
+    /// Signs as if the era will last, if `epoch` has not begun.
     pub fn sign(&self, epoch: EpochNumber, statement: Statement) -> Vote {
-        let epoch = self.epochs.get(epoch).unwrap_or(self.epochs.current());
+        let epoch = self.epochs.signers(epoch).unwrap_or_else(|_| Signers::clone(self.epochs.current()));
         epoch.sign(self.me, self.key, statement).into_inner()
     }
 

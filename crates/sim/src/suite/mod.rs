@@ -31,6 +31,11 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     cluster.set_load(None);
     stand_still(&mut cluster, plan);
 
+    let sealers = cluster.epoch().sealers_needed(plan.model());
+    if sealers > plan.quorum() && !operators.are_done(&cluster) {
+        let sealers = heal_sealers(&mut cluster, sealers);
+        demand_switch(&mut cluster, &sealers, &mut operators);
+    }
     let quorum = heal_quorum(&mut cluster, plan);
     demand_progress(&mut cluster, &quorum);
     if !operators.are_done(&cluster) {
@@ -69,6 +74,17 @@ fn stand_still(cluster: &mut Cluster, plan: &Plan) {
     cluster.liars_rest = true;
     cluster.run_for(plan.standstill);
     cluster.liars_rest = false;
+}
+
+/// Heals as many as it takes to leave a crash epoch, sound ones first.
+fn heal_sealers(cluster: &mut Cluster, count: usize) -> Vec<MachineId> {
+    let mut sealers = cluster.dice.sample(cluster.everyone(), cluster.setup.validators);
+    sealers.sort_by_key(|&machine| (cluster.machines[machine].is_harmed(), !cluster.is_honest(machine)));
+    let outside = sealers.split_off(count);
+    cluster.heal_network();
+    cluster.impose(Rule::between(&outside, &cluster.others(&[]), Effect::Disconnect));
+    sealers.iter().for_each(|&machine| cluster.revive(machine));
+    sealers
 }
 
 /// The other honest validators stay cut off. In half the runs the liars do not.

@@ -69,16 +69,17 @@ fn votes_of_an_old_epoch_count_for_nothing_under_the_new_ones_number() {
 }
 
 #[test]
-fn a_switch_out_of_a_crash_epoch_waits_for_a_byzantine_quorum() {
+fn a_switch_out_of_a_crash_epoch_waits_for_a_handover_quorum() {
     run(Setup::new("raft", 7), |cluster| {
-        cluster.isolate(&[4, 5, 6]);
+        cluster.isolate(&[5, 6]);
         let (order, last) = (cluster.switch_order("pbft", 4), Height(cluster.newest().height.0 + 3));
         cluster.submit(0, &order);
         cluster.run_for(seconds(10));
         assert!(cluster.is_final(&order) && cluster.newest().height < last);
         cluster.heal_network();
-        cluster.isolate(&[5, 6]);
+        cluster.isolate(&[6]);
         cluster.expect("it switches", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+        cluster.isolate(&[5]);
         all_settle(cluster, &[0, 1, 2, 3, 4]);
     });
 }

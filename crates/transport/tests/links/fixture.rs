@@ -52,11 +52,12 @@ impl Network {
         for number in 1..newest {
             let epoch = chain.current();
             let key = |validator: ValidatorId, epoch| SecretKey::from_seed(&key_seed(validator.0, epoch));
-            let next = EpochConfig {
+            let mut next = EpochConfig {
                 number: EpochNumber(number + 1),
                 validators: validators.clone().map(|id| key(id, number + 1).public_key()).collect(),
                 ..epoch.config.clone()
             };
+            next.begin_era(&epoch.id);
             let (height, next_epoch) = (Height(number), Some(Box::new(next)));
             let header = Header { height, epoch: EpochNumber(number), next_epoch, ..self.genesis.header() };
             let slot = Slot { kind: SEAL, round: Round(0), sequence: Sequence(0) };

@@ -36,16 +36,31 @@ fn a_block_needs_33_of_49_seals_or_25_in_a_crash_epoch() {
 }
 
 #[test]
-fn a_handoff_needs_the_larger_of_the_two_quorums() {
-    for (old, new) in [(Crash, Byzantine), (Byzantine, Crash)] {
-        let network = Network::new(49, old);
+fn a_handoff_needs_the_larger_quorum_and_from_version_2_more_to_leave_a_crash_epoch() {
+    use FormatVersion::*;
+    let cases = [
+        (V1, Crash, Byzantine, 33),
+        (V1, Byzantine, Crash, 33),
+        (V2, Crash, Byzantine, 41),
+        (V2, Byzantine, Crash, 33),
+    ];
+    for (version, old, new, needed) in cases {
+        let network = Network::in_version(version, 49, old);
         let header = network.first_header(Some(new));
         let handoff =
             |signers| Handoff { header: header.clone(), certificate: seal(&network.epoch, &header, signers) };
         let mut epochs = network.epochs();
-        assert_eq!(epochs.extend(&handoff(32)), too_few(32, 33));
-        assert_eq!(epochs.extend(&handoff(33)), Ok(()));
+        assert_eq!(epochs.extend(&handoff(needed - 1)), too_few(needed - 1, needed));
+        assert_eq!(epochs.extend(&handoff(needed)), Ok(()));
         assert_eq!(epochs.current().config.model, new);
+    }
+}
+
+#[test]
+fn those_who_miss_a_handover_make_no_majority_with_the_liars() {
+    for committee in (1..=limits::VALIDATORS_MAX).map(Committee::new) {
+        let misled = committee.size() - committee.handover_quorum();
+        assert!(misled + committee.liars_max() < committee.quorum(Crash), "{committee:?}");
     }
 }
 
@@ -160,7 +175,10 @@ fn a_chain_of_epochs_takes_no_rival_and_no_ordinary_block() {
         [epochs.extend(&handoff(Some(Crash))), epochs.extend(&handoff(Some(Crash)))],
         [Ok(()), Ok(())]
     );
-    assert_eq!(epochs.extend(&handoff(Some(Byzantine))), Err(ProofError::BrokenChain));
+    assert_eq!(
+        epochs.extend(&handoff(Some(Byzantine))),
+        Err(ProofError::OutsideEpoch { height: Height(1), epoch: EpochNumber(1) })
+    );
     assert_eq!(epochs.handoffs().len(), 1);
 }
 
@@ -168,12 +186,12 @@ fn a_chain_of_epochs_takes_no_rival_and_no_ordinary_block() {
 fn a_receipt_with_any_byte_changed_or_any_link_missing_proves_nothing() {
     let network = Network::new(4, Crash);
     let receipt = network.receipt();
-    assert_eq!(receipt.check(&network.genesis).unwrap().config.number, EpochNumber(2));
+    assert_eq!(receipt.check(&network.genesis).unwrap().signers.epoch, EpochNumber(2));
     for (place, changed) in with_one_byte_changed(&receipt) {
         assert!(changed.check(&network.genesis).is_err(), "byte {place} is not covered");
     }
     let unproved = Receipt { handoffs: Vec::new(), ..receipt.clone() };
-    assert_eq!(unproved.check(&network.genesis), Err(ProofError::UnknownEpoch { epoch: EpochNumber(2) }));
+    assert_eq!(unproved.check(&network.genesis), Err(ProofError::WrongBlock { height: Height(3) }));
     for kept in [0..0, 0..1, 1..2] {
         let finality =
             Finality { headers: receipt.finality.headers[kept].to_vec(), ..receipt.finality.clone() };

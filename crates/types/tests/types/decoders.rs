@@ -101,7 +101,7 @@ fn evidence() {
     let claim = Claim::Lock { round: Round(1), sequence: Sequence(2) };
     let second = vote(epoch, 1, Statement { claim, ..first.statement });
     fuzz(&Equivocation { epoch: EpochNumber(1), first, second }, |evidence| {
-        network.epochs().get(evidence.epoch).and_then(|epoch| epoch.check_equivocation(evidence)).is_ok()
+        network.epochs().signers(evidence.epoch).and_then(|epoch| epoch.check_equivocation(evidence)).is_ok()
     });
 }
 

@@ -11,7 +11,12 @@ pub struct Network {
 
 impl Network {
     pub fn new(validators: usize, model: FaultModel) -> Self {
+        Self::in_version(FormatVersion::NEWEST, validators, model)
+    }
+
+    pub fn in_version(version: FormatVersion, validators: usize, model: FaultModel) -> Self {
         let genesis = KEYS.genesis(Committee::new(validators), "first", model, Timestamp(1 << 50));
+        let genesis = Genesis { version: version as u32, ..genesis };
         Self { epoch: EpochChain::new(&genesis).current().clone(), genesis }
     }
 
@@ -42,7 +47,11 @@ impl Network {
 
     /// Block 1, which ends the first epoch if `next` gives the model of the second.
     pub fn first_header(&self, next: Option<FaultModel>) -> Header {
-        let config = |model| EpochConfig { number: EpochNumber(2), model, ..self.epoch.config.clone() };
+        let config = |model| {
+            let mut config = EpochConfig { number: EpochNumber(2), model, ..self.epoch.config.clone() };
+            config.begin_era(&self.epoch.id);
+            config
+        };
         Header { next_epoch: next.map(config).map(Box::new), ..child_of(&self.genesis.header(), &self.epoch) }
     }
 
@@ -60,7 +69,7 @@ impl Network {
         let (path, sealed) = (block.tree().path(1), child_of(&block.header, &epoch));
         Receipt {
             handoffs: vec![Handoff {
-                certificate: seal(&self.epoch, &closing, epoch.quorum()),
+                certificate: seal(&self.epoch, &closing, epoch.committee().handover_quorum()),
                 header: closing,
             }],
             finality: Finality {

@@ -15,7 +15,7 @@ const PACE_BLOCKS: u64 = 200;
 pub async fn running(client: &Client, newest: &Header) -> Result<String, Failure> {
     Ok(match &newest.next_epoch {
         Some(next) => next.protocol.clone(),
-        None => client.epoch(newest.epoch).await?.config.protocol,
+        None => client.epochs().protocol_of(newest).to_owned(),
     })
 }
 

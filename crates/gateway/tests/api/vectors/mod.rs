@@ -62,7 +62,7 @@ fn transfers_case(about: &Value, genesis: &Genesis, content: Content) -> Value {
 /// None if it proves nothing.
 fn proves(genesis: &Genesis, receipt: &[u8]) -> Option<Value> {
     let receipt: Receipt = borsh::from_slice(receipt).ok()?;
-    let (epoch, entry) = (receipt.check(genesis).ok()?.config, &receipt.inclusion.entry);
+    let (epoch, entry) = (receipt.check(genesis).ok()?, &receipt.inclusion.entry);
     Some(json!({
         "id": entry.submission.content.id.to_string(),
         "height": receipt.inclusion.height,
@@ -71,7 +71,7 @@ fn proves(genesis: &Genesis, receipt: &[u8]) -> Option<Value> {
             Outcome::Opened(_) => "opened",
             _ => outcome.name(),
         }).collect::<Vec<_>>(),
-        "epoch": epoch.number,
+        "epoch": epoch.signers.epoch,
         "protocol": epoch.protocol,
         "signatures": receipt.finality.certificate.signatures.len(),
     }))

@@ -83,7 +83,7 @@ fn signatures(genesis: &Genesis) -> Value {
 
 /// Commits each list of submissions as a proposal, and returns the receipt of the first block's entry at `position`.
 fn settle(chain: &mut Chain, proposals: &[&[Submission]], position: u32) -> Receipt {
-    let handoffs = chain.epochs.handoffs().to_vec();
+    let handoffs = chain.epochs.handoffs().between(EpochNumber(1), chain.epochs.current().epoch).to_vec();
     let commit = chain.commit(proposals.iter().map(|submissions| vec![batch(submissions)]).collect());
     let block = commit.steps[0].blocks().remove(0);
     let (height, entry) = (block.header.height, block.entries[position as usize].clone());
@@ -124,7 +124,7 @@ fn forgeries(chain: &Chain, closing: &Receipt, good: &Receipt) -> Vec<Value> {
         forge(&mut receipt);
         json!({"about": about, "receipt": hex_of(&receipt)})
     };
-    let epoch = |number| chain.epochs.get(EpochNumber(number)).unwrap();
+    let epoch = |number| chain.epochs.signers(EpochNumber(number)).unwrap();
     let statement = good.finality.certificate.statement;
     let vote = Statement { slot: Slot { kind: 1, ..statement.slot }, ..statement };
     let Claim::Block { height, hash, .. } = statement.claim else { unreachable!("it is a seal") };
@@ -136,10 +136,10 @@ fn forgeries(chain: &Chain, closing: &Receipt, good: &Receipt) -> Vec<Value> {
         }),
         forge("an unknown signer", &|r| r.finality.certificate.signatures[2].0 = ValidatorId(4)),
         forge("another's signature", &|r| r.finality.certificate.signatures[2].0 = ValidatorId(3)),
-        forge("signed in another epoch", &|r| r.finality.certificate = certify(epoch(1), statement, 4)),
-        forge("votes that are not seals", &|r| r.finality.certificate = certify(epoch(2), vote, 4)),
+        forge("signed in another epoch", &|r| r.finality.certificate = certify(&epoch(1), statement, 4)),
+        forge("votes that are not seals", &|r| r.finality.certificate = certify(&epoch(2), vote, 4)),
         forge("a crash claim in a Byzantine epoch", &|r| {
-            r.finality.certificate = certify(epoch(2), weaker, 4)
+            r.finality.certificate = certify(&epoch(2), weaker, 4)
         }),
         forge("another block's certificate", &|r| {
             r.finality.certificate = closing.finality.certificate.clone()

@@ -1,0 +1,131 @@
+"""The chain of handoffs that says whose signatures count."""
+
+import json
+from bisect import bisect_right
+from dataclasses import replace
+from itertools import pairwise
+from pathlib import Path
+from typing import Self
+
+from .chain import Certificate, Epoch, Finality, Handoff, Header
+from .crypto import Purpose, digest, signed_bytes, verifies
+from .encoding import ProofError, decode, require, uint
+from .genesis import Genesis, Model, liars_max
+
+
+class Epochs:
+    """The first epoch of every era proved so far, and the newest epoch that is known."""
+
+    def __init__(self, genesis: Genesis) -> None:
+        self._validators = len(genesis.validator_keys)
+        self._origin = Header.of_genesis(genesis)
+        self._epochs = [self._epoch_after(self._origin)]
+        # The handoff at index `i` begins the epoch at index `i + 1`.
+        self._handoffs: list[Handoff] = []
+        self._trusted_from = 0
+
+    @classmethod
+    def from_checkpoint(cls, genesis: Genesis, path: Path) -> Self:
+        """Reads a file of `switchyard checkpoint`. Keys older than the checkpoint's then prove nothing."""
+        fields = json.loads(path.read_text(encoding="utf-8"))
+        if (fields.get("format"), fields.get("version")) != ("switchyard checkpoint", 1):
+            raise ValueError(f"{path} is not a switchyard checkpoint of version 1")
+        epochs = cls(genesis)
+        for handoff in fields["handoffs"]:
+            epochs.extend(decode(bytes.fromhex(handoff), Handoff.read))
+        newest = epochs._epochs[-1]
+        epochs._trusted_from = newest.era.first if newest.era else newest.number
+        return epochs
+
+    def newest(self) -> int:
+        return self._epochs[-1].number
+
+    def get(self, number: int) -> tuple[bytes, Epoch]:
+        """What the epoch's statements are signed under, and the configuration of an epoch of its era."""
+        index = self._index_of(number)
+        epoch = self._epochs[index]
+        if epoch.era:
+            return digest("epoch scope", epoch.era.id + uint(number, 8)), epoch
+        require(epoch.number == number, f"epoch {number} is not proved from this genesis")
+        return digest("epoch", self._opening(index).hash), epoch
+
+    def epoch_of(self, header: Header) -> Epoch:
+        epoch = self.get(header.epoch)[1]
+        return replace(epoch, number=header.epoch, protocol=header.protocol or epoch.protocol)
+
+    def proof_of(self, number: int) -> list[bytes]:
+        """The encoded handoffs that a receipt from this epoch holds."""
+        begun = zip(self._handoffs, self._epochs[1:], strict=True)
+        return [handoff.encoding for handoff, epoch in begun if epoch.number <= number and epoch.begins_era()]
+
+    def extend(self, handoff: Handoff) -> None:
+        header, newest = handoff.header, self._epochs[-1]
+        if header.epoch and self._opening(self._index_of(header.epoch + 1)) == header:
+            return
+        self._check(header, handoff.certificate)
+        epoch = self._epoch_after(header)
+        if epoch.number <= newest.number:
+            return
+        continues = replace(epoch, number=newest.number, protocol=newest.protocol) == newest
+        require(epoch.begins_era() or continues, f"epoch {epoch.number} does not continue its era")
+        if not newest.begins_era():
+            del self._epochs[-1], self._handoffs[-1]
+        self._epochs.append(epoch)
+        self._handoffs.append(handoff)
+
+    def final_header(self, finality: Finality, height: int) -> Header:
+        headers = finality.headers
+        header = next((header for header in headers if header.height == height), None)
+        if header is None:
+            raise ProofError(f"the proof has no block {height}")
+        linked = all(
+            (child.parent, child.epoch) == (parent.hash, parent.epoch) for parent, child in pairwise(headers)
+        )
+        require(linked, "the headers do not form a chain")
+        self._check(headers[-1], finality.certificate)
+        return header
+
+    def _index_of(self, number: int) -> int:
+        require(number >= 1, "there is no epoch 0")
+        return bisect_right(self._epochs, number, key=lambda epoch: epoch.number) - 1
+
+    def _opening(self, index: int) -> Header:
+        return self._handoffs[index - 1].header if index else self._origin
+
+    def _epoch_after(self, last: Header) -> Epoch:
+        epoch = last.next_epoch
+        if epoch is None or (epoch.number, len(epoch.validator_keys)) != (last.epoch + 1, self._validators):
+            raise ProofError(f"block {last.height} does not end its epoch")
+        return epoch
+
+    def _lies_within_its_epoch(self, header: Header) -> bool:
+        index = self._index_of(header.epoch)
+        if header.height <= self._opening(index).height:
+            return False
+        if index == len(self._handoffs) or header == (last := self._handoffs[index].header):
+            return True
+        is_rival = header.next_epoch and (header.next_epoch.begins_era() or header.epoch == last.epoch)
+        return header.height < last.height and header.time_us <= last.time_us and not is_rival
+
+    def _signers_needed(self, epoch: Epoch, needs: Model) -> int:
+        count = self._validators
+        if epoch.era and needs > epoch.model:
+            return max(needs.quorum(count), count + liars_max(count) - Model.CRASH.quorum(count) + 1)
+        return needs.quorum(count)
+
+    def _check(self, header: Header, certificate: Certificate) -> None:
+        scope, epoch = self.get(header.epoch)
+        require(
+            header.epoch >= self._trusted_from, f"epoch {header.epoch} had older keys than the checkpoint"
+        )
+        require(self._lies_within_its_epoch(header), f"block {header.height} lies outside its epoch")
+        needs = max(epoch.model, (header.next_epoch or epoch).model)
+        claim = certificate.height, certificate.block_hash, certificate.needs
+        require(claim == (header.height, header.hash, needs), f"block {header.height} is not what is sealed")
+        signers = [signer for signer, _ in certificate.signatures]
+        ascending = all(a < b for a, b in pairwise([*signers, self._validators]))
+        require(ascending, "the signers are repeated, unknown or out of order")
+        require(len(signers) >= self._signers_needed(epoch, needs), "the certificate has too few signatures")
+        signed = signed_bytes(Purpose.STATEMENT, scope, certificate.statement)
+        for signer, signature in certificate.signatures:
+            require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")

@@ -1,0 +1,182 @@
+//! The chain of handoffs by which anyone learns, from the genesis, whose signatures count.
+//!
+//! A statement of version 2 is signed under its era and its epoch's number. So the handoffs that begin eras are
+//! enough to check any certificate, and a forger who leaves one out finds no honest signature for the era before.
+
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+/// An epoch's last header with its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handoff {
+    pub header: Header,
+    pub certificate: Certificate,
+}
+
+impl Handoff {
+    pub fn begins_era(&self) -> bool {
+        self.header.next_epoch.as_ref().is_some_and(|next| next.begins_era())
+    }
+}
+
+/// The handoffs worth keeping, oldest first: those that begin an era, and the newest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handoffs(Vec<Handoff>);
+
+impl Deref for Handoffs {
+    type Target = [Handoff];
+
+    fn deref(&self) -> &[Handoff] {
+        &self.0
+    }
+}
+
+impl Extend<Handoff> for Handoffs {
+    fn extend<T: IntoIterator<Item = Handoff>>(&mut self, newer: T) {
+        for handoff in newer {
+            self.0.pop_if(|newest| !newest.begins_era());
+            self.0.push(handoff);
+        }
+    }
+}
+
+impl Handoffs {
+    /// The epoch that the newest begins.
+    pub fn epoch(&self) -> EpochNumber {
+        self.last().map_or(EpochNumber(1), |newest| newest.header.epoch.next())
+    }
+
+    /// Those that are news to whoever knows the epochs up to `known`.
+    pub fn after(&self, known: EpochNumber) -> &[Handoff] {
+        &self[self.partition_point(|handoff| handoff.header.epoch < known)..]
+    }
+
+    /// Those that whoever knows the epochs up to `known` needs to check a certificate of `epoch`.
+    pub fn between(&self, known: EpochNumber, epoch: EpochNumber) -> &[Handoff] {
+        let news = self.after(known);
+        &news[..news.partition_point(|handoff| handoff.header.epoch < epoch && handoff.begins_era())]
+    }
+}
+
+/// The first epoch of every era so far, each proved by the era before, and the newest epoch that is known.
+#[derive(Clone, Debug)]
+pub struct EpochChain {
+    network: NetworkId,
+    founding_operators: Vec<PublicKey>,
+    /// The handoff at index `i` begins the epoch at index `i + 1`.
+    epochs: Vec<Epoch>,
+    handoffs: Handoffs,
+    /// No header of an earlier epoch is accepted.
+    trusted_from: EpochNumber,
+}
+
+impl EpochChain {
+    pub fn new(genesis: &Genesis) -> Self {
+        let header = genesis.header();
+        Self {
+            network: header.parent,
+            founding_operators: genesis.members.iter().map(|member| member.operator_key).collect(),
+            epochs: vec![Epoch::after(&header).expect("the genesis names the first epoch")],
+            handoffs: Handoffs::default(),
+            trusted_from: EpochNumber(0),
+        }
+    }
+
+    /// Starts from handoffs that the checker knows to be the true ones. Keys from before the last era that they
+    /// begin then prove nothing, whoever has come to hold them.
+    pub fn from_checkpoint(genesis: &Genesis, handoffs: &[Handoff]) -> Result<Self, ProofError> {
+        let mut chain = Self::new(genesis);
+        handoffs.iter().try_for_each(|handoff| chain.extend(handoff))?;
+        let EpochConfig { number, era, .. } = chain.current().config;
+        Ok(Self { trusted_from: era.map_or(number, |era| era.first), ..chain })
+    }
+
+    pub fn network(&self) -> &NetworkId {
+        &self.network
+    }
+
+    pub fn current(&self) -> &Epoch {
+        self.epochs.last().expect("there is always a first epoch")
+    }
+
+    /// The members' operator keys in the current epoch.
+    pub fn operators(&self) -> &[PublicKey] {
+        match &self.current().config {
+            EpochConfig { version: FormatVersion::V1, .. } => &self.founding_operators,
+            EpochConfig { operators, .. } => operators,
+        }
+    }
+
+    /// They prove the current epoch.
+    pub fn handoffs(&self) -> &Handoffs {
+        &self.handoffs
+    }
+
+    /// The index of the last kept epoch that is not after `epoch`.
+    fn index_of(&self, epoch: EpochNumber) -> Result<usize, ProofError> {
+        let reached = self.epochs.partition_point(|kept| kept.config.number <= epoch);
+        reached.checked_sub(1).ok_or(ProofError::UnknownEpoch { epoch })
+    }
+
+    /// An epoch beyond the current one is taken to be of the current era. If it is not, nothing is signed so.
+    pub fn signers(&self, epoch: EpochNumber) -> Result<Signers, ProofError> {
+        let kept = &self.epochs[self.index_of(epoch)?];
+        match kept.config.era {
+            _ if kept.config.number == epoch => Ok(Signers::clone(kept)),
+            Some(era) => Ok(kept.in_epoch(era, epoch)),
+            None => Err(ProofError::UnknownEpoch { epoch }),
+        }
+    }
+
+    /// The protocol that ordered the block of a header that has been checked. For block 0, the first epoch's.
+    pub fn protocol_of<'a>(&'a self, header: &'a Header) -> &'a str {
+        let of_epoch = || &self.epochs[self.index_of(header.epoch).unwrap_or(0)].config.protocol;
+        header.protocol.as_ref().unwrap_or_else(of_epoch)
+    }
+
+    /// Checks that `certificate` makes `header` final, and that no known handoff rules it out.
+    pub fn check_header(&self, header: &Header, certificate: &Certificate) -> Result<(), ProofError> {
+        let Header { epoch, height, time, .. } = *header;
+        let (signers, index) = (self.signers(epoch)?, self.index_of(epoch)?);
+        if epoch < self.trusted_from {
+            return Err(ProofError::BeforeCheckpoint { epoch });
+        }
+        let is_up_to = |Handoff { header: last, .. }: &Handoff| {
+            let is_rival =
+                header.next_epoch.as_ref().is_some_and(|next| next.begins_era() || epoch == last.epoch);
+            header == last || height < last.height && time <= last.time && !is_rival
+        };
+        if height < self.epochs[index].first_height || !self.handoffs.get(index).is_none_or(is_up_to) {
+            return Err(ProofError::OutsideEpoch { height, epoch });
+        }
+        signers.check_certificate(header, certificate)
+    }
+
+    /// Checks `handoff`, and goes on to the epoch that it begins unless a later one is known.
+    pub fn extend(&mut self, handoff: &Handoff) -> Result<(), ProofError> {
+        let Handoff { header, certificate } = handoff;
+        if self.handoffs.after(header.epoch).first().is_some_and(|kept| kept.header == *header) {
+            return Ok(());
+        }
+        self.check_header(header, certificate)?;
+        let current = &self.current().config;
+        let next = Epoch::after(header)
+            .filter(|next| {
+                next.config.number == header.epoch.next() && next.keys.len() == current.validators.len()
+            })
+            .ok_or(ProofError::NotClosing { height: header.height })?;
+        if next.config.number <= current.number {
+            return Ok(());
+        }
+        if !handoff.begins_era() && (next.config.era != current.era || !next.config.has_signers_of(current)) {
+            return Err(ProofError::BrokenChain);
+        }
+        self.handoffs.extend([handoff.clone()]);
+        self.epochs.truncate(self.handoffs.len());
+        self.epochs.push(next);
+        Ok(())
+    }
+}
