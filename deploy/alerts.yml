@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. If it stopped, the last line of its log says why."
 
+      - alert: SwitchyardHung
+        expr: switchyard_alive == 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}'s consensus thread has stopped running. Restart it."
+
       - alert: SwitchyardStalled
         expr: switchyard_waiting_seconds > 10 or switchyard_voters < switchyard_quorum
         for: 30s
@@ -21,6 +27,55 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} holds proof that a validator signed conflicting votes."
+
+      - alert: SwitchyardClone
+        expr: switchyard_cloned_peers > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Two processes hold one validator's key. `switchyard status` shows whose."
+
+      - alert: SwitchyardProtocolMissing
+        expr: switchyard_protocol_missing == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} halts at the pending switch unless it is upgraded."
+
+      - alert: SwitchyardCertificateInvalid
+        expr: switchyard_certificate_valid_seconds == 0
+        labels: { severity: page }
+        annotations:
+          summary: "No client can use {{ $labels.instance }}: its certificate has expired, or is not valid yet."
+
+      - alert: SwitchyardDiskFillsSoon
+        # A snapshot makes the free space dip, so the trend counts only once the disk is half full.
+        expr: >
+          switchyard_disk_free_bytes / switchyard_disk_size_bytes < 0.03
+          or (switchyard_disk_free_bytes / switchyard_disk_size_bytes < 0.5
+            and predict_linear(switchyard_disk_free_bytes[1h], 6 * 3600) < 0)
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}'s {{ $labels.folder }} disk is full, or will be within 6 hours."
+
+      - alert: SwitchyardDiskLow
+        expr: switchyard_disk_free_bytes / switchyard_disk_size_bytes < 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }}'s {{ $labels.folder }} disk has less than 10% free."
+
+      - alert: SwitchyardCertificateExpiresSoon
+        expr: 0 < switchyard_certificate_valid_seconds < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }}'s certificate expires within 30 days."
+
+      - alert: SwitchyardFilesNotInForce
+        expr: switchyard_files_not_in_force == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not taken a change to its files. `switchyard status` says why."
 
       - alert: SwitchyardNotReady
         expr: switchyard_ready == 0

@@ -161,10 +161,6 @@ crash alder
 rm -r alder/{config.toml,genesis.json,mark,data,api.key,api.pem,clients.pem,client}
 at alder init --net founding --dir . --replace 0 --tls >/dev/null
 exchange_certificates
-for member in birch cedar damson; do
-  crash "$member"
-  start "$member"
-done
 start alder
 await "$all_vote and .epoch >= 5"
 

@@ -31,17 +31,20 @@ pub enum Placement {
     New,
     /// As `New`, and only its owner can read it.
     Secret,
+    /// As `Replace`, and only its owner can read it.
+    ReplaceSecret,
 }
 
 /// The file appears whole or not at all, and is on the disk when this returns.
 pub fn write_file(path: &Path, contents: impl AsRef<[u8]>, placement: Placement) -> Result<(), FileError> {
     let write = || {
-        let mode = Permissions::from_mode(if placement == Placement::Secret { 0o600 } else { 0o666 });
+        let is_secret = matches!(placement, Placement::Secret | Placement::ReplaceSecret);
+        let mode = Permissions::from_mode(if is_secret { 0o600 } else { 0o666 });
         let mut draft = tempfile::Builder::new().permissions(mode).tempfile_in(folder_of(path))?;
         draft.write_all(contents.as_ref())?;
         draft.as_file().sync_all()?;
         match placement {
-            Placement::Replace => draft.persist(path)?,
+            Placement::Replace | Placement::ReplaceSecret => draft.persist(path)?,
             Placement::New | Placement::Secret => draft.persist_noclobber(path)?,
         };
         sync_folder_of(path)

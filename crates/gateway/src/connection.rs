@@ -5,36 +5,51 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, ready};
 
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tonic::service::Routes;
 
 use crate::limits::*;
-use crate::meter;
 use crate::room::Caller;
+use crate::{Tls, meter};
 
-pub async fn serve(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Routes, caller: Arc<Caller>) {
-    let clogged = Arc::new(AtomicBool::new(false));
-    let socket = Socket { stream, caller: caller.clone(), clogged: clogged.clone() };
-    match tls {
-        None => serve_calls(socket, routes, &caller, &clogged).await,
-        Some(tls) => {
-            if let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, tls)).await {
-                serve_calls(secured, routes, &caller, &clogged).await;
+pub async fn serve(
+    stream: TcpStream,
+    tls: Option<watch::Receiver<Tls>>,
+    routes: Routes,
+    caller: Arc<Caller>,
+) {
+    let flow = Arc::new(Flow { clogged: false.into(), turn_bytes_left: usize::MAX.into() });
+    let socket = Socket { stream, caller: caller.clone(), flow: flow.clone() };
+    let Some(mut tls) = tls else { return serve_calls(socket, routes, &caller, &flow).await };
+    let acceptor = tls.borrow_and_update().acceptor.clone();
+    let Ok(Some(secured)) = timeout(HANDSHAKE_TIME_MAX, secure(socket, acceptor)).await else { return };
+    let chain = secured.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+    let shut_out = async {
+        while tls.changed().await.is_ok() {
+            if !tls.borrow().admits(&chain) {
+                return true;
             }
         }
+        false
+    };
+    tokio::select! {
+        () = serve_calls(secured, routes, &caller, &flow) => {}
+        true = shut_out => tracing::info!("closed the connection of a client that is no longer admitted"),
     }
 }
 
-async fn secure(socket: Socket, tls: TlsAcceptor) -> Option<impl AsyncRead + AsyncWrite + Unpin> {
+async fn secure(socket: Socket, tls: TlsAcceptor) -> Option<TlsStream<Socket>> {
     let limit = |session: &mut rustls::ServerConnection| session.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     match tls.accept_with(socket, limit).into_fallible().await {
         Ok(secured) => Some(secured),
@@ -52,7 +67,7 @@ async fn serve_calls(
     io: impl AsyncRead + AsyncWrite + Unpin,
     routes: Routes,
     caller: &Arc<Caller>,
-    clogged: &AtomicBool,
+    flow: &Flow,
 ) {
     let service = hyper::service::service_fn(|request| {
         let response = meter::serve(routes.clone(), caller, request);
@@ -65,11 +80,16 @@ async fn serve_calls(
         .max_concurrent_streams(CONNECTION_CALLS_MAX)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
-        .keep_alive_interval(KEEPALIVE_INTERVAL);
+        .max_pending_accept_reset_streams(CANCELLED_UNSERVED_CALLS_MAX)
+        .max_local_error_reset_streams(PROTOCOL_ERRORS_MAX)
+        .max_header_list_size(HEADERS_BYTES_MAX)
+        .keep_alive_interval(KEEPALIVE_INTERVAL)
+        .keep_alive_timeout(KEEPALIVE_WAIT_MAX);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(io), service));
     let turn = |context: &mut Context| {
+        flow.turn_bytes_left.store(READ_TURN_BYTES, Relaxed);
         let ended = connection.as_mut().poll(context);
-        if !clogged.load(Relaxed) {
+        if !flow.clogged.load(Relaxed) {
             caller.hidden.lock().ended_calls = 0;
         }
         ended
@@ -82,29 +102,39 @@ async fn serve_calls(
 struct Socket {
     stream: TcpStream,
     caller: Arc<Caller>,
+    flow: Arc<Flow>,
+}
+
+/// What a socket and the task that drives it tell each other, past the libraries in between.
+struct Flow {
     /// The last write had to wait.
-    clogged: Arc<AtomicBool>,
+    clogged: AtomicBool,
+    /// What may be read before other tasks have had a turn.
+    turn_bytes_left: AtomicUsize,
 }
 
 impl Socket {
     fn wrote(&self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        self.clogged.store(result.is_pending(), Relaxed);
+        self.flow.clogged.store(result.is_pending(), Relaxed);
         result
     }
 }
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if !self.caller.enforce() {
-            // The connections that were closed need only a turn to give their bytes back.
+        let left = self.flow.turn_bytes_left.load(Relaxed);
+        if left == 0 || !self.caller.enforce() {
+            // Calls that have ended, and connections that were closed, need only a turn to give their bytes back.
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        let bytes = buffer.filled().len() - before;
+        self.flow.turn_bytes_left.store(left.saturating_sub(bytes), Relaxed);
         let hidden = &mut *self.caller.hidden.lock();
         if hidden.unread_calls > 0 {
-            hidden.unread.set(hidden.unread.bytes() + buffer.filled().len() - before);
+            hidden.unread.set(hidden.unread.bytes() + bytes);
         }
         Poll::Ready(Ok(()))
     }

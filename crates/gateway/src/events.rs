@@ -11,7 +11,6 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use crate::context::Context;
 use crate::limits::PENDING_TIME_MAX;
 use crate::read::Questions;
-use crate::server::Health;
 use crate::submit::{self, Retries};
 use crate::view::EncodedFinality;
 
@@ -19,23 +18,20 @@ pub enum Event {
     Committed { commit: Arc<Commit>, at: Instant },
     Dropped { batch: BatchId, reason: DropReason, sent: bool },
     ReadSettled { token: u64, height: Option<Height> },
-    Serving(bool),
     Stop,
 }
 
 pub struct Events {
     context: Arc<Context>,
     retries: Retries,
-    health: Health,
 }
 
 impl Events {
-    pub fn new(context: Arc<Context>, retries: Retries, health: Health) -> Self {
-        Self { context, retries, health }
+    pub fn new(context: Arc<Context>, retries: Retries) -> Self {
+        Self { context, retries }
     }
 
     pub async fn run(self, mut events: UnboundedReceiver<Event>, mut questions: Questions) {
-        self.health.set(false).await;
         let mut sweep = tokio::time::interval(PENDING_TIME_MAX / 10);
         loop {
             let event = tokio::select! {
@@ -53,7 +49,6 @@ impl Events {
                 Event::Committed { commit, at } => self.committed(&commit, at),
                 Event::Dropped { batch, reason, sent } => self.dropped(batch, reason, sent),
                 Event::ReadSettled { token, height } => questions.settle(token, height),
-                Event::Serving(serving) => self.health.set(serving).await,
                 Event::Stop => return,
             }
         }

@@ -9,30 +9,21 @@ use std::time::{Duration, Instant};
 use switchyard_engine::{DropReason, EngineStatus, Input};
 use switchyard_replica::Reader;
 use switchyard_types::*;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::limits::{DISK_READS_MAX, LEDGER_READS_MAX};
 use crate::submit::{Intake, Retries};
-use crate::{read, server};
+use crate::{Tls, read, server};
 
 pub struct Config {
     pub me: ValidatorId,
-    /// Required unless the listener is on loopback.
-    pub tls: Option<Tls>,
+    /// Required unless the listener is on loopback. Each new value takes the place of the last.
+    pub tls: Option<watch::Receiver<Tls>>,
     pub buffer_cap_bytes: usize,
     /// The part of it that clients' connections share.
     pub connections_bytes: usize,
-}
-
-/// The contents of three PEM files.
-#[derive(Clone)]
-pub struct Tls {
-    pub certificate: Vec<u8>,
-    pub key: Vec<u8>,
-    /// The authorities whose clients are admitted.
-    pub client_authority: Vec<u8>,
 }
 
 /// The rest of the validator. No callback may block.
@@ -43,6 +34,7 @@ pub struct Sources {
     pub engine: Box<dyn Fn(Input) + Send + Sync>,
     /// None until the engine has first run.
     pub status: Box<dyn Fn() -> Option<NodeStatus> + Send + Sync>,
+    pub health: Box<dyn Fn() -> Health + Send + Sync>,
     /// Told how long each batch spends in each stage.
     pub observe: Box<dyn Fn(Stage, Duration) + Send + Sync>,
 }
@@ -51,6 +43,17 @@ pub struct NodeStatus {
     pub engine: EngineStatus,
     /// The terms of the buffer cap that are neither the engine's nor the gateway's.
     pub buffers: Vec<(String, usize)>,
+}
+
+/// What the probes, the alerts and `switchyard status` all go by.
+#[derive(Clone, Debug, Default)]
+pub struct Health {
+    /// The consensus thread has stopped running, so its status is out of date.
+    pub hung: bool,
+    /// Why clients should not use this validator. It is ready if there is none.
+    pub problems: Vec<String>,
+    /// What else its operator should see to.
+    pub warnings: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,8 +70,8 @@ pub enum Stage {
 pub enum StartError {
     #[error("the client API may listen on {address}, which is not loopback, only with TLS: set [api_tls]")]
     TlsRequired { address: SocketAddr },
-    #[error("the client API's TLS certificate, key or client authority is unusable: {0}")]
-    Tls(Box<dyn std::error::Error + Send + Sync>),
+    #[error("the file that `api_tls.{setting}` names is unusable: {cause}")]
+    Tls { setting: &'static str, cause: Box<dyn std::error::Error + Send + Sync> },
     #[error("the client API cannot start: {0}")]
     Io(#[from] io::Error),
 }
@@ -85,9 +88,9 @@ impl Gateway {
     pub fn start(listener: TcpListener, config: Config, sources: Sources) -> Result<Self, StartError> {
         let (questions, asked) = read::freshness_channel();
         let context = Arc::new(Context::new(config, sources, questions));
-        let (serve, health) = server::prepare(listener, &context)?;
+        let serve = server::prepare(listener, &context)?;
         let (events, received) = mpsc::unbounded_channel();
-        let handler = Events::new(context.clone(), Retries::start(&context)?, health);
+        let handler = Events::new(context.clone(), Retries::start(&context)?);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_name("reads")
@@ -129,9 +132,7 @@ impl Gateway {
             Err(DropReason::Busy | DropReason::TimedOut) => Some(0),
             Err(DropReason::Behind) => None,
         };
-        if self.context.door.set_room(room).is_some() != room.is_some() {
-            self.tell(Event::Serving(room.is_some()));
-        }
+        self.context.door.set_room(room);
     }
 
     /// Its terms of the buffer cap.

@@ -22,6 +22,8 @@ mod server;
 mod service;
 mod stored;
 mod submit;
+mod tls;
 mod view;
 
-pub use handle::{Config, Gateway, NodeStatus, Sources, Stage, StartError, Tls};
+pub use handle::{Config, Gateway, Health, NodeStatus, Sources, Stage, StartError};
+pub use tls::Tls;

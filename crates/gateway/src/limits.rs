@@ -5,7 +5,18 @@ use std::time::Duration;
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
 
 pub const CONNECTIONS_MAX: usize = 512;
+/// Beyond the places of clients, one in so many more is for connections that have yet to make a call.
+pub const PLACES_PER_NEWCOMER: usize = 8;
+/// A connection without calls keeps its place at least this long.
+pub const IDLE_TIME_MIN: Duration = Duration::from_secs(1);
 pub const CONNECTION_CALLS_MAX: u32 = 4096;
+/// A connection reads this much and then lets its calls run. So the calls that a client opened and cancelled during
+/// a pause never add up to its room, or to the HTTP/2 library's limits on unserved frames.
+pub const READ_TURN_BYTES: usize = 8 << 10;
+/// HTTP/2's defences. A connection that passes one is closed, with `ENHANCE_YOUR_CALM` and the limit's name.
+pub const CANCELLED_UNSERVED_CALLS_MAX: usize = CONNECTION_CALLS_MAX as usize;
+pub const PROTOCOL_ERRORS_MAX: usize = CONNECTION_CALLS_MAX as usize;
+pub const HEADERS_BYTES_MAX: u32 = 16 << 10;
 pub const CONNECTION_WINDOW_BYTES: u32 = 1 << 20;
 /// The buffers of TLS and HTTP/2.
 pub const CONNECTION_OVERHEAD_BYTES: usize = 64 << 10;
@@ -20,6 +31,8 @@ pub const CODEC_BUFFER_BYTES: usize = 8 << 10;
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+pub const KEEPALIVE_WAIT_MAX: Duration = Duration::from_secs(20);
+pub const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
 /// A stream is closed when its client takes no message for this long.
 pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(10);
 /// How often a large reply looks for room.

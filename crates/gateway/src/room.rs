@@ -3,10 +3,9 @@
 //! 1. All that a connection makes the validator hold is charged to its [`Caller`].
 //! 2. A connection whose calls hold more than half of what is still free is answered `busy`.
 //! 3. While the room is overdrawn no socket is read, and the connections that hold the most are closed.
+//! 4. A connection takes a place with its first call: a free one, or else that of the one that has been idle longest.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
@@ -25,9 +24,17 @@ pub struct Room {
 /// It lasts until its connection's bytes are free.
 struct Place {
     all: Arc<Allowance>,
-    has_called: Arc<AtomicBool>,
+    standing: Arc<Mutex<Standing>>,
     /// None once the connection has been told to close.
     task: Option<AbortHandle>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    /// It has not been served yet, and may be a stranger's.
+    Newcomer,
+    IdleSince(Instant),
+    Calling,
 }
 
 /// One connection's account.
@@ -36,7 +43,7 @@ pub struct Caller {
     pub all: Arc<Allowance>,
     /// The part that rule 2 looks at. It leaves out this API's streams, which have limits of their own.
     pub calls: Arc<Allowance>,
-    has_called: Arc<AtomicBool>,
+    standing: Arc<Mutex<Standing>>,
     pub hidden: Mutex<Hidden>,
     _buffers: Held,
 }
@@ -61,27 +68,44 @@ impl Room {
         Arc::new(Self { allowance: Allowance::new(bytes), connections_max, places: Mutex::default() })
     }
 
-    /// Has `serve` start a connection's task, if there is a place. When all are taken, the oldest connection
-    /// that has made no call gives way, so that strangers cannot keep clients out by holding connections open.
+    /// Has `serve` start a connection's task. When there are too many, the oldest newcomer gives way, so that
+    /// strangers cannot keep clients out by holding connections open.
     pub fn admit(self: &Arc<Self>, serve: impl FnOnce(Arc<Caller>) -> AbortHandle) {
         let mut places = self.places.lock();
         places.retain(|place| place.all.held_bytes() > 0);
-        if places.iter().filter(|place| place.is_open()).count() >= self.connections_max {
-            let is_stranger = |place: &&mut Place| place.is_open() && !place.has_called.load(Relaxed);
-            let Some(stranger) = places.iter_mut().find(is_stranger) else { return };
-            stranger.close();
+        let open_max = self.connections_max + self.connections_max.div_ceil(PLACES_PER_NEWCOMER);
+        if places.iter().filter(|place| place.is_open()).count() >= open_max {
+            let oldest = places.iter_mut().find(|place| place.is_open() && place.is_newcomer());
+            oldest.expect("only so many have places").close();
         }
-        let (all, has_called) = (self.allowance.part(), Arc::<AtomicBool>::default());
+        let (all, standing) = (self.allowance.part(), Arc::new(Mutex::new(Standing::Newcomer)));
         let (unread, tables) = (all.charge(0), all.charge(0));
         let caller = Caller {
             room: self.clone(),
             all: all.clone(),
             calls: all.part(),
-            has_called: has_called.clone(),
+            standing: standing.clone(),
             hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
             _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
         };
-        places.push(Place { all, has_called, task: Some(serve(Arc::new(caller))) });
+        places.push(Place { all, standing, task: Some(serve(Arc::new(caller))) });
+    }
+
+    /// Rule 4. Returns whether there is a place now.
+    fn make_place(&self) -> bool {
+        let mut places = self.places.lock();
+        let taken: Vec<_> =
+            places.iter_mut().filter(|place| place.is_open() && !place.is_newcomer()).collect();
+        if taken.len() < self.connections_max {
+            return true;
+        }
+        let is_idle = |place: &&mut Place| matches!(*place.standing.lock(), Standing::IdleSince(since) if since.elapsed() >= IDLE_TIME_MIN);
+        taken
+            .into_iter()
+            .filter(is_idle)
+            .min_by_key(|place| *place.standing.lock())
+            .map(Place::close)
+            .is_some()
     }
 
     /// Rule 3. Returns whether the room is within its limit already.
@@ -108,15 +132,33 @@ impl Place {
         self.task.as_ref().is_some_and(|task| !task.is_finished())
     }
 
+    fn is_newcomer(&self) -> bool {
+        *self.standing.lock() == Standing::Newcomer
+    }
+
     fn close(&mut self) {
         self.task.take().inspect(AbortHandle::abort);
     }
 }
 
 impl Caller {
-    /// A call comes only after the TLS handshake, so it shows that the client is authorised.
-    pub fn keep_place(&self) {
-        self.has_called.store(true, Relaxed);
+    /// Rule 4. A call comes only after the TLS handshake, so it shows that the client is authorised. The error is
+    /// the number of places, when all are in use.
+    pub fn begin_call(&self) -> Result<(), usize> {
+        let is_newcomer = *self.standing.lock() == Standing::Newcomer;
+        if is_newcomer && !self.room.make_place() {
+            return Err(self.room.connections_max);
+        }
+        *self.standing.lock() = Standing::Calling;
+        Ok(())
+    }
+
+    /// Its last open call has ended.
+    pub fn rest(&self) {
+        let standing = &mut *self.standing.lock();
+        if *standing == Standing::Calling {
+            *standing = Standing::IdleSince(Instant::now());
+        }
     }
 
     /// Rule 2, if its calls held `bytes` more.
@@ -177,21 +219,22 @@ pub mod tests {
         room.places.lock().iter().map(Place::is_open).collect()
     }
 
-    #[tokio::test]
-    async fn a_connection_that_has_made_no_call_gives_way_and_one_that_has_does_not() {
+    #[tokio::test(start_paused = true)]
+    async fn strangers_give_way_to_anyone_and_idle_clients_only_to_a_call() {
         let room = Room::new(4 * CONNECTION_OVERHEAD_BYTES);
-        let [(first, first_task), (_stranger, stranger_task)] =
-            [(); 2].map(|()| connect_task(&room).unwrap());
-        first.keep_place();
-        let second = connect(&room).unwrap();
-        assert_eq!(open(&room), [true, false, true]);
+        let [(first, _), (second, _), (_stranger, stranger_task)] =
+            [(); 3].map(|()| connect_task(&room).unwrap());
+        assert_eq!([first.begin_call(), second.begin_call()], [Ok(()); 2]);
+        let last = connect(&room).unwrap();
+        assert_eq!(open(&room), [true, true, false, true]);
         tokio::task::yield_now().await;
-        assert_eq!([first_task.is_finished(), stranger_task.is_finished()], [false, true]);
+        assert!(stranger_task.is_finished());
 
-        second.keep_place();
-        assert!(connect(&room).is_none());
-        drop(first);
-        assert!(connect(&room).is_some());
+        second.rest();
+        assert_eq!(last.begin_call(), Err(2));
+        tokio::time::advance(IDLE_TIME_MIN).await;
+        assert_eq!(last.begin_call(), Ok(()));
+        assert_eq!(open(&room), [true, false, false, true]);
     }
 
     #[tokio::test]

@@ -1,17 +1,11 @@
 //! The listener: TLS, health and reflection around the service.
 
-use std::error::Error;
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use rustls::crypto::ring;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{RootCertStore, ServerConfig};
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
 use switchyard_api::{DESCRIPTORS, REQUEST_BYTES_MAX};
-use tokio_rustls::TlsAcceptor;
+use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::{HealthReporter, health_reporter};
@@ -22,36 +16,39 @@ use crate::room::Room;
 use crate::service::Service;
 use crate::{StartError, Tls, connection};
 
-pub struct Health(HealthReporter);
-
-impl Health {
-    pub async fn set(&self, serving: bool) {
-        let status = if serving { ServingStatus::Serving } else { ServingStatus::NotServing };
-        for service in ["", SERVICE_NAME] {
-            self.0.set_service_status(service, status).await;
-        }
-    }
-}
-
 /// Checks the settings, and returns the task that serves.
 pub fn prepare(
     listener: TcpListener,
     context: &Arc<Context>,
-) -> Result<(impl Future<Output = ()> + use<>, Health), StartError> {
-    let address = listener.local_addr()?;
-    let tls = match &context.config.tls {
-        Some(tls) => Some(mutual(tls).map_err(StartError::Tls)?),
-        None if address.ip().is_loopback() => None,
-        None => return Err(StartError::TlsRequired { address }),
-    };
+) -> Result<impl Future<Output = ()> + use<>, StartError> {
+    let (address, context) = (listener.local_addr()?, context.clone());
+    if context.config.tls.is_none() && !address.ip().is_loopback() {
+        return Err(StartError::TlsRequired { address });
+    }
     let (reporter, health_service) = health_reporter();
-    let routes = routes(context).add_service(health_service).prepare();
+    let routes = routes(&context).add_service(health_service).prepare();
     listener.set_nonblocking(true)?;
-    Ok((accept(listener, tls, routes, context.room.clone()), Health(reporter)))
+    Ok(async move {
+        let accepting = accept(listener, context.config.tls.clone(), routes, context.room.clone());
+        tokio::join!(biased; report_health(&context, reporter), accepting);
+    })
 }
 
-/// A connection that finds no place is closed at once, so that its client tries another validator.
-async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Routes, room: Arc<Room>) {
+async fn report_health(context: &Context, reporter: HealthReporter) {
+    let mut reported = None;
+    loop {
+        let is_ready = (context.sources.health)().problems.is_empty();
+        if reported.replace(is_ready) != Some(is_ready) {
+            let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+            for service in ["", SERVICE_NAME] {
+                reporter.set_service_status(service, status).await;
+            }
+        }
+        tokio::time::sleep(HEALTH_INTERVAL).await;
+    }
+}
+
+async fn accept(listener: TcpListener, tls: Option<watch::Receiver<Tls>>, routes: Routes, room: Arc<Room>) {
     let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
     loop {
         match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
@@ -66,20 +63,6 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Routes,
         // A connection that has given way is gone before the next comes.
         tokio::task::yield_now().await;
     }
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
-fn mutual(tls: &Tls) -> Result<TlsAcceptor, Box<dyn Error + Send + Sync>> {
-    let certificates = |pem| CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>();
-    let (provider, mut admitted) = (Arc::new(ring::default_provider()), RootCertStore::empty());
-    admitted.add_parsable_certificates(certificates(&tls.client_authority)?);
-    let verifier = WebPkiClientVerifier::builder_with_provider(admitted.into(), provider.clone()).build()?;
-    let mut config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(verifier)
-        .with_single_cert(certificates(&tls.certificate)?, PrivateKeyDer::from_pem_slice(&tls.key)?)?;
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config).into())
 }
 
 fn routes(context: &Arc<Context>) -> Routes {

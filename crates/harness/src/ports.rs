@@ -1,6 +1,6 @@
 //! Where a test network's validators listen.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::LazyLock;
@@ -75,9 +75,10 @@ impl Host {
     pub fn listen(&self) -> Listen {
         let ip = match self.bare_name().parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if self.name == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            // A name may have addresses of either family.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         let address = |offset| SocketAddr::new(ip, self.port + offset);
         Listen { peer: address(0), api: address(1), http: address(2) }
@@ -94,6 +95,6 @@ impl Host {
 
 /// The first of the addresses on which nothing new can listen, and why.
 pub fn busy_address(listen: &Listen) -> Option<(SocketAddr, std::io::Error)> {
-    let busy = |address| TcpListener::bind(address).err().map(|cause| (address, cause));
+    let busy = |address| switchyard_node::listen(address).err().map(|cause| (address, cause));
     [listen.peer, listen.api, listen.http].into_iter().find_map(busy)
 }

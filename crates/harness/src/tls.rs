@@ -35,7 +35,31 @@ impl rcgen::SigningKey for Repeatable<'_> {
     }
 }
 
-/// Writes a certificate that is valid for `hosts`, and its key for the owner alone. Never replaces a file.
+/// A certificate and its key, in PEM.
+pub struct Identity {
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Identity {
+    /// It is valid for `hosts`. Its subject ends in part of its key, since some clients trust only one certificate
+    /// for each subject.
+    pub fn new(subject: &str, hosts: &[&str], source: KeySource) -> Result<Self, Box<dyn std::error::Error>> {
+        let key = match source {
+            KeySource::Random => KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?,
+            KeySource::Seed(seed) => {
+                KeyPair::try_from(SigningKey::from_slice(&seed)?.to_pkcs8_der()?.as_bytes())?
+            }
+        };
+        let serial = u64::from_be_bytes(*key.der_bytes().last_chunk().expect("a public key is longer"));
+        let mut params = CertificateParams::new(hosts.iter().map(ToString::to_string).collect::<Vec<_>>())?;
+        params.distinguished_name.push(DnType::CommonName, format!("{subject} {serial:016x}"));
+        let signer = Repeatable(SigningKey::from_pkcs8_der(key.serialized_der())?, &key);
+        Ok(Self { certificate: params.self_signed(&signer)?.pem(), key: key.serialize_pem() })
+    }
+}
+
+/// Writes a new [`Identity`], with its key for the owner alone. Never replaces a file.
 pub fn write_identity(
     certificate_path: &Path,
     key_path: &Path,
@@ -43,21 +67,10 @@ pub fn write_identity(
     hosts: &[&str],
     source: KeySource,
 ) -> Result<(), FileError> {
-    let make = || -> Result<_, Box<dyn std::error::Error>> {
-        let mut params = CertificateParams::new(hosts.iter().map(ToString::to_string).collect::<Vec<_>>())?;
-        params.distinguished_name.push(DnType::CommonName, subject);
-        let key = match source {
-            KeySource::Random => KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?,
-            KeySource::Seed(seed) => {
-                KeyPair::try_from(SigningKey::from_slice(&seed)?.to_pkcs8_der()?.as_bytes())?
-            }
-        };
-        let signer = Repeatable(SigningKey::from_pkcs8_der(key.serialized_der())?, &key);
-        Ok((params.self_signed(&signer)?.pem(), key.serialize_pem()))
-    };
-    let (certificate, key) = make().map_err(|error| FileError::new(certificate_path, error))?;
-    write_file(key_path, key, Placement::Secret)?;
-    write_file(certificate_path, certificate, Placement::New)
+    let identity =
+        Identity::new(subject, hosts, source).map_err(|error| FileError::new(certificate_path, error))?;
+    write_file(key_path, identity.key, Placement::Secret)?;
+    write_file(certificate_path, identity.certificate, Placement::New)
 }
 
 #[cfg(test)]

@@ -17,6 +17,9 @@ pub const CONFIG_FILE: &str = "config.toml";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Where this was read from. A running validator follows changes to it.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
     pub validator: ValidatorId,
     pub genesis: PathBuf,
     pub key: PathBuf,
@@ -90,6 +93,7 @@ impl Config {
     /// The default settings, with the validator's own files beside `config.toml`.
     pub fn new(validator: ValidatorId, genesis: PathBuf, peers: Vec<String>, listen: Listen) -> Self {
         Self {
+            file: None,
             validator,
             genesis,
             key: "validator.key".into(),
@@ -111,7 +115,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, NodeError> {
         let text = std::fs::read_to_string(path).map_err(NodeError::file("read the configuration", path))?;
         let config: Self = toml::from_str(&text).map_err(NodeError::content("configuration", path))?;
-        Ok(config.within(path.parent().expect("a file has a folder")))
+        Ok(Self { file: Some(path.into()), ..config.within(path.parent().expect("a file has a folder")) })
     }
 
     /// Never replaces a file.

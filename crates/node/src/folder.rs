@@ -65,13 +65,24 @@ pub(crate) fn read_wan(path: &Path) -> Result<Wan, NodeError> {
     Wan::parse(&text).map_err(NodeError::content("wide-area network", path))
 }
 
-pub(crate) fn read_tls(files: &ApiTls) -> Result<Tls, NodeError> {
-    let read = |action, path: &Path| fs::read(path).map_err(NodeError::file(action, path));
-    Ok(Tls {
-        certificate: read("read the API's certificate", &files.certificate)?,
-        key: read("read the API's key", &files.key)?,
-        client_authority: read("read the API's client authority", &files.client_authority)?,
-    })
+/// The contents of the files of [`ApiTls`], in its order.
+#[derive(Clone, PartialEq)]
+pub(crate) struct TlsFiles([Vec<u8>; 3]);
+
+impl TlsFiles {
+    pub fn read(files: &ApiTls) -> Result<Self, NodeError> {
+        let read = |action, path: &Path| fs::read(path).map_err(NodeError::file(action, path));
+        Ok(Self([
+            read("read the API's certificate", &files.certificate)?,
+            read("read the API's key", &files.key)?,
+            read("read the API's client authority", &files.client_authority)?,
+        ]))
+    }
+
+    pub fn parse(&self) -> Result<Tls, NodeError> {
+        let [certificate, key, client_authority] = &self.0;
+        Ok(Tls::new(certificate, key, client_authority)?)
+    }
 }
 
 /// The accounts of the genesis, in order.

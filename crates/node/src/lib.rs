@@ -11,6 +11,7 @@
 //! | `chores` | the mark, snapshots, their download, and pruning |
 //! | `history` | answers peers from disk |
 //! | `monitor` | HTTP |
+//! | `watcher` | follows changes to files, and the room on the disks |
 //!
 //! The gateway has its own.
 
@@ -20,17 +21,20 @@ mod consensus;
 mod error;
 mod folder;
 mod fork;
+mod listen;
 mod mailbox;
 mod monitor;
 mod relay;
 mod replies;
 mod signals;
 mod start;
+mod watcher;
 mod workers;
 
 pub use config::*;
 pub use error::NodeError;
 pub use folder::set_up;
+pub use listen::listen;
 pub use monitor::allocations::Counting;
 pub use relay::Relay;
 pub use start::{run, run_with};

@@ -8,6 +8,7 @@ mod metrics;
 mod recorder;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -70,10 +71,29 @@ pub struct Snapshot {
     links: switchyard_transport::Counters,
     /// Why dialling failed, for each peer.
     link_failures: Vec<Option<String>>,
+    /// The peers whose keys two processes hold.
+    cloned: Vec<ValidatorId>,
     /// The terms of the buffer cap that are neither the engine's nor the gateway's.
     node_bytes: Vec<(&'static str, usize)>,
     client_bytes: [(&'static str, usize); 2],
     log_backlog_bytes: usize,
+}
+
+/// What the watcher last found.
+#[derive(Clone, Default)]
+pub struct Surroundings {
+    pub disks: Vec<DiskSpace>,
+    /// When the client API's certificate is valid, in seconds since 1970.
+    pub certificate: Option<Range<i64>>,
+    /// Why the validator's files say something else than it does.
+    pub file_trouble: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub struct DiskSpace {
+    pub folder: &'static str,
+    pub free_bytes: u64,
+    pub size_bytes: u64,
 }
 
 /// Since the engine started.
@@ -117,6 +137,7 @@ pub struct Monitor {
     allocations: Family<Label, Counter>,
     snapshot: Mutex<Option<Arc<Snapshot>>>,
     samples: Mutex<VecDeque<Sample>>,
+    surroundings: Mutex<Surroundings>,
 }
 
 impl Monitor {
@@ -133,6 +154,7 @@ impl Monitor {
             allocations: Family::default(),
             snapshot: Mutex::default(),
             samples: Mutex::default(),
+            surroundings: Mutex::default(),
         }
     }
 
@@ -143,6 +165,10 @@ impl Monitor {
     /// Counts those of the calling thread.
     pub fn allocations(&self, thread: &'static str) -> Allocations {
         Allocations::new(self.allocations.get_or_create_owned(&[("thread", thread)]))
+    }
+
+    pub fn set_surroundings(&self, surroundings: Surroundings) {
+        *self.surroundings.lock() = surroundings;
     }
 
     /// The engine has stopped, and a new one will start.

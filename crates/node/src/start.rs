@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use switchyard_engine::budget::Budget;
 use switchyard_engine::{Engine, Halt};
-use switchyard_gateway::{Gateway, Sources, Tls};
+use switchyard_gateway::{Gateway, Sources};
 use switchyard_replica::{Disks, Reader, Replica, Settings};
 use switchyard_transport::{Transport, Wan};
 use switchyard_types::*;
@@ -20,6 +20,7 @@ use crate::folder::{self, Tenancy};
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{self, Monitor, Recorder};
 use crate::relay::{Direct, Relay};
+use crate::watcher::Live;
 use crate::workers::{Storage, Workers};
 use crate::{Config, NodeError, fork, signals};
 
@@ -53,7 +54,7 @@ struct Validator {
     key_seed: [u8; 32],
     budget: Budget,
     wan: Option<Wan>,
-    api_tls: Option<Tls>,
+    live: Arc<Live>,
 }
 
 /// What outlasts an engine.
@@ -78,7 +79,7 @@ impl Validator {
             key_seed: folder::read_with(switchyard_client::key_file::read_seed, &config.key)?,
             budget: Budget::new(config.buffer_cap_bytes(), genesis.committee())?,
             wan: wan.map(folder::read_wan).transpose()?,
-            api_tls: config.api_tls.as_ref().map(folder::read_tls).transpose()?,
+            live: Arc::new(Live::new(&config)?),
             genesis: Arc::new(genesis),
             config,
         })
@@ -103,6 +104,7 @@ impl Validator {
         };
         let http_listener = listen("http", config.listen.http)?;
         let _server = monitor::serve(http_listener, premises.monitor.clone())?;
+        let _watcher = self.live.clone().watch(config.clone(), genesis.clone(), premises.monitor.clone())?;
         let mut vouched = self.vouched;
         while let Ending::SnapshotInstalled { was_voting } = self.run_engine(&premises, vouched, relay)? {
             // A process that was voting a moment ago knows that its disk is current.
@@ -122,6 +124,7 @@ impl Validator {
         let Premises { disks, peer_listener, api_listener, monitor, signalled } = premises;
         let Replica { recovered, executor, writer, reader, chores } = self.open_replica(disks)?;
         let transport = self.start_transport(peer_listener.try_clone()?, recovered.epochs.clone())?;
+        transport.connector().follow(self.live.peers.subscribe());
         let mailbox = Mailbox::new(transport.waker());
         let gateway = self.start_gateway(api_listener.try_clone()?, reader.clone(), &mailbox, monitor)?;
         let (storage, verifiers) =
@@ -182,16 +185,17 @@ impl Validator {
     ) -> Result<Gateway, NodeError> {
         let config = switchyard_gateway::Config {
             me: self.config.validator,
-            tls: self.api_tls.clone(),
+            tls: self.live.tls.as_ref().map(|tls| tls.subscribe()),
             buffer_cap_bytes: self.budget.cap_bytes,
             connections_bytes: self.budget.connections_bytes,
         };
-        let (mailbox, reporter, observer) = (mailbox.clone(), monitor.clone(), monitor.clone());
+        let (mailbox, [reporter, examiner, observer]) = (mailbox.clone(), [(); 3].map(|()| monitor.clone()));
         let sources = Sources {
             genesis: self.genesis.clone(),
             reader,
             engine: Box::new(move |input| mailbox.post(Letter::Input(input))),
             status: Box::new(move || reporter.snapshot().map(|snapshot| snapshot.node_status())),
+            health: Box::new(move || examiner.health()),
             observe: Box::new(move |stage, time| observer.observe(stage.into(), time)),
         };
         Ok(Gateway::start(listener, config, sources)?)
@@ -217,7 +221,7 @@ fn protocols() -> Vec<(&'static str, FaultModel)> {
 }
 
 fn listen(setting: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
-    TcpListener::bind(address).map_err(|cause| NodeError::Listen { setting, address, cause })
+    crate::listen(address).map_err(|cause| NodeError::Listen { setting, address, cause })
 }
 
 /// The usual soft limit of 1,024 is less than peers and clients together may need.

@@ -6,17 +6,16 @@ use serde_json::json;
 use switchyard_client::{Credentials, Network, Placement, create_folder, key_file, write_file};
 use switchyard_harness::ports::Host;
 use switchyard_harness::testnet::buffer_cap_mib_for;
-use switchyard_harness::tls::{KeySource, write_identity};
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
 use switchyard_types::*;
 
 use super::genesis::Draft;
-use super::keygen::write_client_identity;
+use super::keygen::{write_api_identity, write_client_identity};
 use crate::failure::Failure;
 use crate::report::Report;
 
 /// Within the validator's folder: a `--net` folder for the member's own clients.
-const CLIENT_FOLDER: &str = "client";
+pub const CLIENT_FOLDER: &str = "client";
 
 /// Set up a member's validator from a genesis that every member has signed
 #[derive(clap::Args)]
@@ -137,12 +136,14 @@ fn write_credentials(home: &Path, member: ValidatorId, host: &Host) -> Result<Ap
         key: "api.key".into(),
         client_authority: "clients.pem".into(),
     };
-    let (certificate, clients) = (home.join(&tls.certificate), home.join(CLIENT_FOLDER));
-    let (subject, names) =
-        (format!("switchyard validator {member}"), [host.bare_name(), "localhost", "127.0.0.1"]);
-    write_identity(&certificate, &home.join(&tls.key), &subject, &names, KeySource::Random)?;
-    copy(&certificate, &Credentials::in_folder(&clients).ca)?;
-    copy(&write_client_identity(&clients)?, &home.join(&tls.client_authority))?;
+    let files = ApiTls { certificate: home.join(&tls.certificate), key: home.join(&tls.key), ..tls.clone() };
+    write_api_identity(home, &files, member, &[host.bare_name()])?;
+    // A set-up that was cut short may have made the client's identity already.
+    let Credentials { certificate, key, .. } = Credentials::in_folder(&home.join(CLIENT_FOLDER));
+    if !(certificate.exists() && key.exists()) {
+        write_client_identity(&home.join(CLIENT_FOLDER))?;
+    }
+    copy(&certificate, &home.join(&tls.client_authority))?;
     Ok(tls)
 }
 

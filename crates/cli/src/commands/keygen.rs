@@ -1,31 +1,55 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
-use switchyard_client::{Credentials, key_file};
-use switchyard_harness::tls::{KeySource, write_identity};
+use switchyard_client::{Credentials, Placement, key_file, write_file};
+use switchyard_harness::ports::Host;
+use switchyard_harness::tls::{Identity, KeySource, write_identity};
+use switchyard_node::{ApiTls, CONFIG_FILE, Config};
+use switchyard_types::ValidatorId;
 
+use super::init::CLIENT_FOLDER;
 use crate::failure::Failure;
 use crate::report::Report;
 
 /// Make a private key that only its owner can read, and print the public key
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[command(group(clap::ArgGroup::new("kind").required(true)))]
 pub struct Args {
     /// Write a key for a validator, an operator or an account. An existing file is never replaced
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "kind")]
     out: Option<PathBuf>,
     /// Only print the public key of this existing key
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", group = "kind")]
     show: Option<PathBuf>,
     /// Write client.key and client.pem, a client's TLS identity, into this --net folder
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", group = "kind")]
     client_tls: Option<PathBuf>,
+    /// Replace the TLS identity of the client API of the validator in this folder, which may be running
+    #[arg(long, value_name = "DIR", group = "kind", requires = "host")]
+    api_tls: Option<PathBuf>,
+    /// With --api-tls: a name or an IP address at which clients reach the validator. May be repeated
+    #[arg(long, value_name = "NAME", requires = "api_tls", value_parser = bare_host)]
+    host: Vec<String>,
 }
 
 pub fn run(args: Args) -> Result<Report, Failure> {
     let key = match args {
         Args { out: Some(path), .. } => key_file::generate(&path)?,
         Args { show: Some(path), .. } => key_file::read(&path)?,
+        Args { api_tls: Some(home), host, .. } => {
+            let config_path = home.join(CONFIG_FILE);
+            let Config { validator, api_tls, .. } = Config::load(&config_path)?;
+            let files = api_tls.ok_or_else(|| Failure::file(&config_path, "it has no [api_tls]"))?;
+            write_api_identity(
+                &home,
+                &files,
+                validator,
+                &host.iter().map(String::as_str).collect::<Vec<_>>(),
+            )?;
+            let certificate = files.certificate.display().to_string();
+            let text = format!("give {certificate} to each member whose clients use this validator");
+            return Ok(Report::new(text, json!({ "certificate": certificate })));
+        }
         Args { client_tls, .. } => {
             let certificate = write_client_identity(&client_tls.expect("one option is required"))?;
             let text =
@@ -39,7 +63,35 @@ pub fn run(args: Args) -> Result<Report, Failure> {
 /// Returns the certificate's path.
 pub fn write_client_identity(net: &Path) -> Result<PathBuf, Failure> {
     let Credentials { certificate, key, .. } = Credentials::in_folder(net);
-    let subject = format!("switchyard client {:016x}", rand::random::<u64>());
-    write_identity(&certificate, &key, &subject, &[], KeySource::Random)?;
+    write_identity(&certificate, &key, "switchyard client", &[], KeySource::Random)?;
     Ok(certificate)
+}
+
+/// Replaces any that is there. The clients in the validator's folder trust the new one before it is shown.
+pub fn write_api_identity(
+    home: &Path,
+    files: &ApiTls,
+    member: ValidatorId,
+    hosts: &[&str],
+) -> Result<(), Failure> {
+    let hosts = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
+    let Identity { certificate, key } =
+        Identity::new(&format!("switchyard validator {member}"), &hosts, KeySource::Random)
+            .map_err(|error| Failure::file(&files.certificate, error))?;
+    if home.join(CLIENT_FOLDER).exists() {
+        let path = Credentials::in_folder(&home.join(CLIENT_FOLDER)).ca;
+        let trusted = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
+            trusted => trusted.map_err(|error| Failure::file(&path, error))?,
+        };
+        write_file(&path, certificate.clone() + &trusted, Placement::Replace)?;
+    }
+    write_file(&files.key, key, Placement::ReplaceSecret)?;
+    Ok(write_file(&files.certificate, certificate, Placement::Replace)?)
+}
+
+fn bare_host(text: &str) -> Result<String, &'static str> {
+    let host = format!("{text}:1").parse::<Host>().ok().map(|host| host.bare_name().to_owned());
+    let has_no_port = |name: &String| !name.contains(':') || name.parse::<std::net::Ipv6Addr>().is_ok();
+    host.filter(has_no_port).ok_or("expected a name or an IP address, without a port")
 }

@@ -57,4 +57,5 @@ fn every_file_of_a_founding_is_on_the_disk_when_its_command_ends() {
     run("init --net new/draft --key validator --dir var/lib/first");
     run("init --net new/draft --key validator --dir second --replace 0");
     run("keygen --client-tls new/draft");
+    run("keygen --api-tls second --host b.invalid");
 }

@@ -4,6 +4,8 @@
 mod careless_clients;
 mod durability;
 mod endings;
+mod live_files;
+mod probes;
 
 use std::fs;
 use std::io::{Read, Write};
@@ -101,6 +103,14 @@ impl Validator {
         let mut command = Command::new(BINARY);
         command.args(["transfer", "--from", "0", "--to", "1", "--amount", "5", "--net"]).arg(self.net.path());
         Running(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// Runs a command in the network's folder, and returns its exit status and all that it printed.
+    fn run(&self, line: &str) -> (Option<i32>, String) {
+        let mut command = Command::new(BINARY);
+        let output =
+            command.args(line.split(' ')).current_dir(&self.net).env("SWITCHYARD_NET", ".").output().unwrap();
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
 
     fn ask(&self, request: &str) -> std::io::Result<String> {

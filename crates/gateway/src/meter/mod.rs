@@ -30,14 +30,15 @@ pub fn serve(
     let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/").unwrap_or_default();
     let (is_read, is_stream) =
         (method.starts_with("Get"), method == "SubmitStream" || method.starts_with("Follow"));
+    let place = caller.begin_call();
     let call = Call::open(caller, is_stream, &request);
     request.extensions_mut().insert(caller.clone());
-    let admitted = (is_stream || !caller.is_greedy(0)).then(|| {
+    let admitted = (place.is_ok() && (is_stream || !caller.is_greedy(0))).then(|| {
         // Boxed, so that a call that is refused never has room for it.
         Box::pin(routes.oneshot(request.map(|body| Body::new(RequestBody::new(body, &call)))))
     });
     async move {
-        let Some(response) = admitted else { return busy().into_http() };
+        let Some(response) = admitted else { return place.map_or_else(crowded, |()| busy()).into_http() };
         let Ok(response) = response.await;
         if is_read && call.caller.is_greedy(0) {
             return busy().into_http();
@@ -51,6 +52,15 @@ fn busy() -> Status {
     Refusal::new(Cause::Busy, 0, "too much is open, half sent or unread on this connection").into()
 }
 
+fn crowded(places: usize) -> Status {
+    Refusal::new(
+        Cause::Busy,
+        0,
+        format!("all {places} connections that this validator serves at once are in use"),
+    )
+    .into()
+}
+
 /// It lasts until the last of its reply has been written to the socket.
 struct Call {
     caller: Arc<Caller>,
@@ -62,7 +72,6 @@ struct Call {
 
 impl Call {
     fn open(caller: &Arc<Caller>, is_stream: bool, request: &Request<Incoming>) -> Arc<Self> {
-        caller.keep_place();
         let hidden = &mut *caller.hidden.lock();
         hidden.open_calls += 1;
         hidden.tables.raise_to((hidden.open_calls + hidden.ended_calls) * CALL_TABLES_BYTES);
@@ -87,6 +96,9 @@ impl Drop for Call {
         let hidden = &mut *self.caller.hidden.lock();
         hidden.open_calls -= 1;
         hidden.ended_calls += 1;
+        if hidden.open_calls == 0 {
+            self.caller.rest();
+        }
     }
 }
 

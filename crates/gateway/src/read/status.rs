@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use switchyard_api::{Cause, Refusal, StatusReply};
 
-use crate::NodeStatus;
 use crate::context::Context;
+use crate::{Health, NodeStatus};
 
 pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let _turn = context.turns.status.turn(context, 1).await?;
@@ -15,6 +15,7 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let own = context.buffered_bytes().map(|(owner, bytes)| (owner.to_owned(), bytes));
     let terms = engine.buffered_bytes.iter().cloned().chain(buffers).chain(own);
     let buffers: HashMap<_, _> = terms.map(|(owner, bytes)| (owner, bytes as u64)).collect();
+    let Health { hung, problems, warnings } = (context.sources.health)();
     Ok(StatusReply {
         validator: context.config.me.0.into(),
         network: Bytes::copy_from_slice(&context.network.0),
@@ -25,5 +26,8 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
         buffered_bytes: buffers.values().sum(),
         buffer_cap_bytes: context.config.buffer_cap_bytes as u64,
         buffers,
+        hung,
+        problems,
+        warnings,
     })
 }

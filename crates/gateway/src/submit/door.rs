@@ -64,8 +64,8 @@ impl Door {
     }
 
     /// Returns the room as it was.
-    pub fn set_room(&self, room: Option<usize>) -> Option<usize> {
-        std::mem::replace(&mut self.room.lock(), room)
+    pub fn set_room(&self, room: Option<usize>) {
+        *self.room.lock() = room;
     }
 
     /// Stands in until the engine next says how much room it has.

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use switchyard_api::*;
-use switchyard_engine::DropReason;
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
 use switchyard_gateway::{StartError, Tls};
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -118,8 +117,7 @@ async fn requests_that_are_never_finished_make_only_that_connection_busy() {
 #[test]
 fn off_loopback_it_does_not_start_without_tls() {
     assert!(matches!(Validator::start("0.0.0.0:0", None), Err(StartError::TlsRequired { .. })));
-    let tls = Tls { certificate: b"none".into(), key: b"none".into(), client_authority: b"none".into() };
-    assert!(matches!(Validator::start("127.0.0.1:0", Some(tls)), Err(StartError::Tls(_))));
+    assert!(matches!(Tls::new(b"none", b"none", b"none"), Err(StartError::Tls { .. })));
 }
 
 struct Authority(CertifiedIssuer<'static, KeyPair>);
@@ -147,9 +145,8 @@ impl Authority {
 async fn with_tls_only_authorised_clients_are_admitted() {
     let (servers, clients, strangers) = (Authority::new(), Authority::new(), Authority::new());
     let (certificate, key) = servers.issue();
-    let tls =
-        Tls { certificate: certificate.into(), key: key.into(), client_authority: clients.0.pem().into() };
-    let validator = Validator::start("127.0.0.1:0", Some(tls)).unwrap();
+    let tls = Tls::new(certificate.as_bytes(), key.as_bytes(), clients.0.pem().as_bytes()).unwrap();
+    let validator = Validator::start("127.0.0.1:0", Some(tokio::sync::watch::channel(tls).1)).unwrap();
     let anonymous = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(servers.0.pem()));
     let secure = |tls| {
         let endpoint = Channel::from_shared(format!("https://{}", validator.address)).unwrap();
@@ -167,16 +164,6 @@ async fn with_tls_only_authorised_clients_are_admitted() {
 
 async fn health(channel: Channel) -> Result<ServingStatus, Status> {
     Ok(HealthClient::new(channel).check(HealthCheckRequest::default()).await?.get_ref().status())
-}
-
-#[tokio::test]
-async fn health_follows_the_engine() {
-    let validator = Validator::new();
-    let watch = HealthClient::new(validator.channel()).watch(HealthCheckRequest::default()).await;
-    let mut changes = watch.unwrap().into_inner();
-    while changes.message().await.unwrap().unwrap().status() != ServingStatus::Serving {}
-    validator.gateway.set_intake(Err(DropReason::Behind));
-    assert_eq!(changes.message().await.unwrap().unwrap().status(), ServingStatus::NotServing);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! The gateway over real sockets, on a real ledger and log. Each test plays the engine.
 
 mod chain;
+mod crowds;
 mod guards;
 mod pruning;
 mod reads;

@@ -10,7 +10,7 @@ use switchyard_api::*;
 use switchyard_engine::Input;
 use switchyard_gateway::{Config, Gateway, Sources, StartError, Tls};
 use switchyard_types::*;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
@@ -32,11 +32,15 @@ impl Validator {
         Self::start("127.0.0.1:0", None).unwrap()
     }
 
-    pub fn start(address: &str, tls: Option<Tls>) -> Result<Self, StartError> {
+    pub fn start(address: &str, tls: Option<watch::Receiver<Tls>>) -> Result<Self, StartError> {
         Self::start_on(Chain::new(), address, tls)
     }
 
-    pub fn start_on(chain: Chain, address: &str, tls: Option<Tls>) -> Result<Self, StartError> {
+    pub fn start_on(
+        chain: Chain,
+        address: &str,
+        tls: Option<watch::Receiver<Tls>>,
+    ) -> Result<Self, StartError> {
         let listener = TcpListener::bind(address).unwrap();
         let (address, (engine, inputs)) = (listener.local_addr().unwrap(), mpsc::unbounded_channel());
         let config = Config {
@@ -50,6 +54,7 @@ impl Validator {
             reader: chain.replica.reader.clone(),
             engine: Box::new(move |input| drop(engine.send(input))),
             status: Box::new(|| None),
+            health: Box::new(Default::default),
             observe: Box::new(|_, _| {}),
         };
         let gateway = Gateway::start(listener, config, sources)?;

@@ -1,10 +1,13 @@
-//! Whether a validator is alive, and whether clients should use it.
+//! Whether a validator is alive, whether clients should use it, and what its operator should see to.
 
 use std::time::Duration;
 
 use switchyard_engine::Phase;
+use switchyard_gateway::Health;
+use switchyard_types::{Switch, ValidatorId};
 
-use super::Snapshot;
+use super::{DiskSpace, Monitor, Snapshot, Surroundings};
+use crate::clock::wall_clock;
 
 /// The consensus thread publishes a snapshot ten times a second.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -15,6 +18,73 @@ const LAG_BLOCKS_MAX: u64 = 200;
 const LAG_MAX: Duration = Duration::from_secs(2);
 /// An idle chain's tip is old, so its next blocks are no sign of a lag.
 const LAG_BLOCKS_IGNORED: u64 = 2;
+const FREE_PERCENT_MIN: u64 = 10;
+const DAY_SECONDS: i64 = 24 * 60 * 60;
+const CERTIFICATE_NOTICE_DAYS: i64 = 30;
+
+impl Monitor {
+    pub fn health(&self) -> Health {
+        let (snapshot, surroundings) = (self.snapshot(), self.surroundings.lock().clone());
+        let snapshot = snapshot.as_deref();
+        let mut problems = reasons(self.me, snapshot);
+        if surroundings.certificate_seconds() == Some(0) {
+            problems.push("certificate: that of its client API has expired, or is not valid yet".into());
+        }
+        let mut warnings = surroundings.warnings();
+        warnings.extend(snapshot.iter().flat_map(|snapshot| snapshot.warnings()));
+        Health { hung: fault(snapshot).is_some(), problems, warnings }
+    }
+}
+
+impl Surroundings {
+    /// For how long the certificate will be valid; zero if it is not.
+    pub(super) fn certificate_seconds(&self) -> Option<i64> {
+        let (validity, now) = (self.certificate.as_ref()?, (wall_clock().0 / 1_000_000) as i64);
+        Some(if validity.contains(&now) { validity.end - now } else { 0 })
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let is_low = |disk: &&DiskSpace| disk.free_bytes < disk.size_bytes / 100 * FREE_PERCENT_MIN;
+        let disks = self.disks.iter().filter(is_low).map(|disk| {
+            format!("the disk of the {} folder has less than {FREE_PERCENT_MIN}% free", disk.folder)
+        });
+        let expiry = self
+            .certificate_seconds()
+            .filter(|left| (1..CERTIFICATE_NOTICE_DAYS * DAY_SECONDS).contains(left));
+        let expiry = expiry.map(|left| {
+            format!("the client API's certificate expires within {} days", left / DAY_SECONDS + 1)
+        });
+        let files = self
+            .file_trouble
+            .iter()
+            .map(|trouble| format!("a change to its files is not in force: {trouble}"));
+        disks.chain(expiry).chain(files).collect()
+    }
+}
+
+impl Snapshot {
+    /// The pending switch, if this release cannot follow it.
+    pub(super) fn switch_too_new(&self) -> Option<&Switch> {
+        let is_known =
+            |switch: &&Switch| switchyard_modules::all().iter().any(|known| known.name == switch.protocol);
+        self.engine.pending_switch.as_ref().filter(|switch| !is_known(switch))
+    }
+
+    fn warnings(&self) -> impl Iterator<Item = String> {
+        let clones = self
+            .cloned
+            .iter()
+            .map(|peer| format!("two processes hold the key of validator {peer}: one must stop"));
+        let switch = self.switch_too_new().map(|Switch { protocol, height, .. }| {
+            format!("this release lacks {protocol:?}, and halts at height {height} unless it is upgraded")
+        });
+        let failures = self.link_failures.iter().enumerate();
+        let failures = failures.filter_map(|(peer, failure)| {
+            Some(format!("no link to validator {peer}: {}", failure.as_ref()?))
+        });
+        clones.chain(switch).chain(failures)
+    }
+}
 
 /// Why the process should be restarted, if it should.
 pub fn fault(snapshot: Option<&Snapshot>) -> Option<String> {
@@ -22,8 +92,7 @@ pub fn fault(snapshot: Option<&Snapshot>) -> Option<String> {
     (silence > SILENCE_MAX).then(|| format!("the consensus thread has not run for {} s", silence.as_secs()))
 }
 
-/// Empty when the validator is ready.
-pub fn reasons(snapshot: Option<&Snapshot>) -> Vec<String> {
+fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
     let Some(Snapshot { engine, tip_time, .. }) = snapshot else {
         return vec!["starting: reading its disk".into()];
     };
@@ -38,7 +107,10 @@ pub fn reasons(snapshot: Option<&Snapshot>) -> Vec<String> {
             reasons.push("recovering: fetching the blocks that its peers hold".into())
         }
         Phase::Following { reason } => reasons.push(format!("following until it is readmitted: {reason}")),
-        Phase::Voting => {}
+        Phase::Voting if engine.peers[me.index()].voting => {}
+        Phase::Voting => {
+            reasons.push("not voting: its disk hangs, or the epoch lists another key for it".into())
+        }
     }
     if engine.voters < engine.quorum {
         reasons.push(format!(

@@ -13,21 +13,22 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::json;
+use switchyard_transport::Lobby;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 
 use super::{Monitor, health, metrics};
 
-const CONNECTIONS_MAX: usize = 64;
+/// Beyond these the oldest is closed, so silent connections never make a probe wait.
+const CONNECTIONS_MAX: usize = 256;
 /// Each connection carries one request.
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(5);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 /// Bounds the processor time that a storm of requests can take.
-const ACCEPT_INTERVAL: Duration = Duration::from_millis(4);
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
 
 const TEXT: &str = "text/plain; charset=utf-8";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -44,13 +45,12 @@ pub fn serve(listener: std::net::TcpListener, monitor: Arc<Monitor>) -> io::Resu
 }
 
 async fn accept_all(listener: TcpListener, monitor: Arc<Monitor>) {
-    let mut connections = JoinSet::new();
+    let mut connections = Lobby::new(CONNECTIONS_MAX);
     loop {
-        if connections.len() == CONNECTIONS_MAX {
-            connections.join_next().await;
-        }
         match listener.accept().await {
-            Ok((socket, _)) => drop(connections.spawn(converse(socket, monitor.clone()))),
+            Ok((socket, from)) => {
+                connections.admit(from.ip(), tokio::spawn(converse(socket, monitor.clone())).abort_handle());
+            }
             Err(error) => tracing::debug!(%error, "cannot accept an HTTP connection"),
         }
         tokio::time::sleep(ACCEPT_INTERVAL).await;
@@ -75,9 +75,9 @@ fn answer<B>(monitor: &Monitor, request: &Request<B>) -> Response {
         "/page.css" => respond(StatusCode::OK, "text/css", include_str!("page/page.css")),
         "/page.js" => respond(StatusCode::OK, "text/javascript; charset=utf-8", include_str!("page/page.js")),
         "/status.json" => respond(StatusCode::OK, "application/json", status(monitor)),
-        "/metrics" => respond(StatusCode::OK, OPEN_METRICS, metrics::render(monitor)),
+        "/metrics" => respond(StatusCode::OK, METRICS, metrics::render(monitor)),
         "/livez" => verdict("alive\n", Vec::from_iter(health::fault(monitor.snapshot().as_deref()))),
-        "/readyz" => verdict("ready\n", health::reasons(monitor.snapshot().as_deref())),
+        "/readyz" => verdict("ready\n", monitor.health().problems),
         _ => respond(StatusCode::NOT_FOUND, TEXT, "not found: try /, /metrics, /livez or /readyz\n"),
     }
 }
@@ -92,13 +92,14 @@ fn verdict(good: &'static str, reasons: Vec<String>) -> Response {
 
 fn status(monitor: &Monitor) -> String {
     let (snapshot, samples) = (monitor.snapshot(), monitor.samples.lock().clone());
-    let snapshot = snapshot.as_deref();
+    let (snapshot, health) = (snapshot.as_deref(), monitor.health());
     let status = json!({
         "validator": monitor.me,
         "network": { "name": monitor.genesis.name, "id": monitor.network },
         "members": Vec::from_iter(monitor.genesis.members.iter().map(|member| &member.name)),
         "version": env!("CARGO_PKG_VERSION"),
-        "reasons": health::reasons(snapshot),
+        "reasons": health.problems,
+        "warnings": health.warnings,
         "engine": snapshot.map(|snapshot| &snapshot.engine),
         "link_failures": snapshot.map(|snapshot| &snapshot.link_failures),
         "buffers": snapshot.map(|snapshot| Vec::from_iter(snapshot.buffers())),

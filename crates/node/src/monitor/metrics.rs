@@ -11,18 +11,17 @@ use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_engine::{EngineStatus, PeerStatus, Phase};
 
-use super::{Monitor, Snapshot, health};
+use super::{Monitor, Snapshot, Surroundings};
 
 pub fn render(monitor: &Monitor) -> String {
     let mut registry = Registry::default();
     process(&mut registry);
     let mut page = Page(registry.sub_registry_with_prefix("switchyard"));
     let snapshot = monitor.snapshot();
-    page.gauge(
-        "ready",
-        "1 when /readyz answers 200",
-        u8::from(health::reasons(snapshot.as_deref()).is_empty()),
-    );
+    let health = monitor.health();
+    page.gauge("alive", "1 when /livez answers 200", u8::from(!health.hung));
+    page.gauge("ready", "1 when /readyz answers 200", u8::from(health.problems.is_empty()));
+    page.surroundings(&monitor.surroundings.lock().clone());
     page.gauge("buffer_cap_bytes", "The cap on buffered messages", monitor.buffer_cap_bytes as f64);
     page.0.register("stage_seconds", "Time in each stage of a transfer's path", monitor.stages.clone());
     page.0.register("consensus_turn_seconds", "Time from waking to sleeping", monitor.turns.clone());
@@ -37,11 +36,13 @@ pub fn render(monitor: &Monitor) -> String {
         page.0.register("validator", "Who this is, and what it runs", Info::new(labels));
         page.chain(&snapshot.engine);
         page.peers(&snapshot.engine.peers);
+        page.hazards(snapshot);
         page.work(snapshot);
         page.links(snapshot);
     }
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to memory cannot fail");
+    prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
+        .expect("writing to memory cannot fail");
     text
 }
 
@@ -61,6 +62,24 @@ fn resident_bytes() -> Option<usize> {
 struct Page<'a>(&'a mut Registry);
 
 impl Page<'_> {
+    fn surroundings(&mut self, surroundings: &Surroundings) {
+        let disks = surroundings.disks.iter();
+        let free = disks.clone().map(|disk| (disk.folder.into(), disk.free_bytes as f64));
+        self.gauges("disk_free_bytes", "Room left on a folder's disk", "folder", free);
+        let size = disks.map(|disk| (disk.folder.into(), disk.size_bytes as f64));
+        self.gauges("disk_size_bytes", "The size of a folder's disk", "folder", size);
+        let left = surroundings.certificate_seconds().map_or(f64::INFINITY, |left| left as f64);
+        self.gauge("certificate_valid_seconds", "How long the client API's certificate stays valid", left);
+        let trouble = u8::from(surroundings.file_trouble.is_some());
+        self.gauge("files_not_in_force", "1 if a change to its files has not been taken", trouble);
+    }
+
+    fn hazards(&mut self, snapshot: &Snapshot) {
+        self.gauge("cloned_peers", "Peers whose keys two processes hold", snapshot.cloned.len() as f64);
+        let too_new = u8::from(snapshot.switch_too_new().is_some());
+        self.gauge("protocol_missing", "1 if this release lacks the pending switch's protocol", too_new);
+    }
+
     fn chain(&mut self, engine: &EngineStatus) {
         let switch_height = engine.pending_switch.as_ref().map_or(0, |switch| switch.height.0);
         self.gauge("height", "The newest certified block", engine.height.0 as f64);

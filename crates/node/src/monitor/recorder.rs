@@ -29,6 +29,7 @@ pub struct Recorder {
     allocations: Allocations,
     own_batches: HashMap<BatchId, Journey>,
     tip_time: Timestamp,
+    motions: u64,
     totals: Totals,
     next_snapshot: Instant,
     /// When the last sample was taken, and the total of transfers then.
@@ -44,6 +45,7 @@ impl Recorder {
             monitor,
             own_batches: HashMap::new(),
             tip_time: tip.time,
+            motions: tip.motions,
             totals: Totals::default(),
             next_snapshot: now,
             sampled: (now, 0),
@@ -80,6 +82,12 @@ impl Recorder {
     pub fn committed(&mut self, commit: &Commit) {
         let now = Instant::now();
         for header in commit.headers() {
+            // Whoever has just seen a motion or an epoch's end must not be shown the state before it.
+            if std::mem::replace(&mut self.motions, header.motions) != header.motions
+                || header.next_epoch.is_some()
+            {
+                self.next_snapshot = now;
+            }
             self.tip_time = header.time;
             self.totals.blocks += 1;
             self.totals.transfers += u64::from(header.transfers);
@@ -103,14 +111,15 @@ impl Recorder {
     ) {
         self.next_snapshot = now + SNAPSHOT_INTERVAL;
         self.allocations.publish();
-        let peers = self.monitor.genesis.committee().validators();
+        let (peers, connector) = (self.monitor.genesis.committee().validators(), transport.connector());
         let snapshot = Arc::new(Snapshot {
             taken: now,
             engine,
             tip_time: self.tip_time,
             totals: self.totals,
             links: transport.counters(),
-            link_failures: peers.map(|peer| transport.connector().failure(peer)).collect(),
+            link_failures: peers.clone().map(|peer| connector.failure(peer)).collect(),
+            cloned: peers.filter(|&peer| connector.is_cloned(peer)).collect(),
             node_bytes: transport
                 .buffered_bytes()
                 .into_iter()

@@ -32,13 +32,20 @@ pub struct Diagnosis {
 }
 
 impl Diagnosis {
-    pub fn of(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> Self {
+    pub fn of(viewer: ValidatorId, committee: Committee, view: &EngineStatus, is_hung: bool) -> Self {
         let votes = |id| match view.peers.iter().find(|peer| peer.validator == id) {
-            _ if id == viewer => view.phase == Phase::Voting,
+            peer if id == viewer => {
+                view.phase == Phase::Voting && !is_hung && peer.is_none_or(|own| own.voting)
+            }
             peer => peer.is_some_and(|peer| peer.live && peer.voting),
         };
         let missing = committee.validators().filter(|id| !votes(*id)).collect();
-        let (state, explanation) = explain(viewer, committee, view);
+        let (state, explanation) = match is_hung {
+            true => {
+                (State::Stalled, format!("validator {viewer} has hung, and what it shows is old: restart it"))
+            }
+            false => explain(viewer, committee, view),
+        };
         Self { state, explanation, missing, may_fail: view.voters.saturating_sub(view.quorum) }
     }
 }
@@ -120,7 +127,7 @@ mod tests {
             counters: Default::default(),
         };
         change(&mut view);
-        Diagnosis::of(ValidatorId(0), Committee::new(49), &view)
+        Diagnosis::of(ValidatorId(0), Committee::new(49), &view, false)
     }
 
     #[test]

@@ -17,6 +17,9 @@ use crate::report::Report;
 
 /// A frozen validator must not hold up the view of the others.
 const SURVEY_PATIENCE_MAX: Duration = Duration::from_secs(2);
+/// Nor may a liar bury it in text.
+const WARNINGS_PER_VALIDATOR_MAX: usize = 8;
+const TEXT_CHARS_MAX: usize = 300;
 
 /// Show whether the network is idle, settling or stalled, and why. Exits with 0 only if a transfer could settle
 #[derive(clap::Args)]
@@ -55,6 +58,8 @@ struct Status {
     counters: Counters,
     /// From every validator that was asked, and checked here.
     evidence: Vec<Equivocation>,
+    /// What validators say that operators should see to, and who says it.
+    warnings: BTreeMap<String, Vec<ValidatorId>>,
     validators: Vec<Row>,
 }
 
@@ -66,7 +71,7 @@ struct Row {
     /// None if it was not asked.
     answered: Option<bool>,
     state: &'static str,
-    /// Its recovery's progress, why it only follows, or why it did not answer.
+    /// Why it is not ready, or why it did not answer.
     detail: Option<String>,
     height: Option<Height>,
     version: Option<String>,
@@ -101,8 +106,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 
 /// The median by height among the best connected voters, which a few odd claims cannot move far.
 fn typical<'a>(views: &[&'a View]) -> Option<&'a View> {
-    let standing =
-        |view: &View| (view.engine.phase == Phase::Voting, view.engine.voters >= view.engine.quorum);
+    let standing = |view: &View| {
+        (!view.node.hung, view.engine.phase == Phase::Voting, view.engine.voters >= view.engine.quorum)
+    };
     let best = views.iter().map(|view| standing(view)).max()?;
     let mut candidates: Vec<_> = views.iter().copied().filter(|view| standing(view) == best).collect();
     candidates.sort_by_key(|view| (view.engine.height, view.engine.waiting_us));
@@ -112,7 +118,8 @@ fn typical<'a>(views: &[&'a View]) -> Option<&'a View> {
 /// A view lags by a moment, so a validator's own word that it does not vote comes first.
 fn corrected(viewer: &View, views: &[&View]) -> View {
     let mut viewer = viewer.clone();
-    let abstains = |id| views.iter().any(|view| view.validator == id && view.engine.phase != Phase::Voting);
+    let votes = |view: &View| view.engine.phase == Phase::Voting && !view.node.hung;
+    let abstains = |id| views.iter().any(|view| view.validator == id && !votes(view));
     for peer in
         viewer.engine.peers.iter_mut().filter(|peer| peer.live && peer.voting && abstains(peer.validator))
     {
@@ -120,6 +127,20 @@ fn corrected(viewer: &View, views: &[&View]) -> View {
         viewer.engine.voters = viewer.engine.voters.saturating_sub(1);
     }
     viewer
+}
+
+fn warnings<'a>(views: impl Iterator<Item = &'a View>) -> BTreeMap<String, Vec<ValidatorId>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for view in views {
+        for warning in view.node.warnings.iter().take(WARNINGS_PER_VALIDATOR_MAX) {
+            all.entry(clipped(warning)).or_default().push(view.validator);
+        }
+    }
+    all
+}
+
+fn clipped(text: &str) -> String {
+    text.chars().take(TEXT_CHARS_MAX).collect()
 }
 
 /// One proof for each liar. An accusation that does not check out is dropped.
@@ -159,7 +180,8 @@ impl Status {
             name: genesis.name.clone(),
             test_network: genesis.test.is_some(),
             validators: genesis.committee().validators().zip(&genesis.members).map(row).collect(),
-            diagnosis: Diagnosis::of(validator, genesis.committee(), &engine),
+            diagnosis: Diagnosis::of(validator, genesis.committee(), &engine, node.hung),
+            warnings: warnings(answers.values().flatten()),
             validator,
             version: node.version,
             phase: engine.phase,
@@ -191,15 +213,20 @@ impl Row {
         seen: Option<&PeerStatus>,
     ) -> Self {
         let (own, live) = (answer.and_then(|answer| answer.as_ref().ok()), seen.filter(|peer| peer.live));
+        let trouble = answer.and_then(|answer| match answer {
+            Ok(own) => (!own.node.problems.is_empty()).then(|| clipped(&own.node.problems.join("; "))),
+            Err(error) => Some(error.to_string()),
+        });
         let (state, detail) = match (own.map(|own| &own.engine.phase), live) {
+            _ if own.is_some_and(|own| own.node.hung) => ("hung", trouble),
             (Some(Phase::Recovering { reports, reports_needed }), _) => {
                 ("recovering", Some(format!("{reports} of the {reports_needed} reports that it needs")))
             }
             (Some(Phase::Following { reason }), _) => ("following", Some(reason.clone())),
-            (Some(Phase::Voting), None) if seen.is_some() => ("cut_off", None),
-            (Some(Phase::Voting), _) | (None, Some(PeerStatus { voting: true, .. })) => ("voting", None),
-            (None, Some(_)) => ("not_voting", None),
-            (None, None) => ("down", answer.and_then(|answer| answer.as_ref().err()).map(Error::to_string)),
+            (Some(Phase::Voting), None) if seen.is_some() => ("cut_off", trouble),
+            (_, Some(PeerStatus { voting: false, .. })) => ("not_voting", trouble),
+            (Some(Phase::Voting), _) | (None, Some(_)) => ("voting", trouble),
+            (None, None) => ("down", trouble),
         };
         Self {
             validator,

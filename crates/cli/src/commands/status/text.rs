@@ -44,6 +44,10 @@ pub fn render(status: &Status) -> String {
         let (liar, round) = (first.signer, first.statement.slot.round);
         format!("LIAR      validator {liar} signed two statements for round {round} of epoch {epoch}; --json has both")
     }));
+    lines.extend(status.warnings.iter().map(|(warning, speakers)| match speakers[..] {
+        [speaker] => format!("warning   from validator {speaker}: {warning}"),
+        _ => format!("warning   from {} validators: {warning}", speakers.len()),
+    }));
     lines.push(String::new());
     let heading = ["", "member", "state", "height", "version", "clock ms", "trip ms", "offences", ""];
     lines.extend(table(

@@ -26,10 +26,10 @@ function shape(tag, attributes, text = "") {
   return node;
 }
 
-function showHealth(label, reasons) {
+function showHealth(label, reasons, warnings = []) {
   const className = `badge ${reasons.length ? "bad" : "good"}`;
   Object.assign(byId("health"), { textContent: label, className });
-  byId("reasons").replaceChildren(...reasons.map((reason) => element("li", reason)));
+  byId("reasons").replaceChildren(...[...reasons, ...warnings].map((reason) => element("li", reason)));
 }
 
 function showFacts({ engine, members }) {
@@ -114,7 +114,7 @@ function show(status) {
   const title = `Validator ${status.validator}: ${status.members[status.validator]}`;
   document.title = byId("title").textContent = title;
   byId("network").textContent = `${status.network.name} · ${status.network.id.slice(0, 16)} · Switchyard ${status.version}`;
-  showHealth(status.reasons.length ? "Not ready" : "Ready", status.reasons);
+  showHealth(status.reasons.length ? "Not ready" : "Ready", status.reasons, status.warnings);
   Object.assign(byId("main"), { hidden: !status.engine, className: "" });
   if (!status.engine) return;
   showFacts(status);

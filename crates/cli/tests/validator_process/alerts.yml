@@ -1,0 +1,67 @@
+# Cases for `promtool test rules`: which alerts fire, and whom they wake.
+rule_files: [../../../../deploy/alerts.yml]
+tests:
+  - name: a sound validator
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_alive', values: 1+0x60 }
+      - { series: 'switchyard_voters', values: 4+0x60 }
+      - { series: 'switchyard_quorum', values: 3+0x60 }
+      - { series: 'switchyard_certificate_valid_seconds', values: 90000000+0x60 }
+      - { series: 'switchyard_disk_free_bytes', values: 400+0x60 }
+      - { series: 'switchyard_disk_size_bytes', values: 1000+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+
+  - name: hung, cloned, expired and about to halt
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_alive', values: 0+0x60 }
+      - { series: 'switchyard_cloned_peers', values: 1+0x60 }
+      - { series: 'switchyard_certificate_valid_seconds', values: 0+0x60 }
+      - { series: 'switchyard_protocol_missing', values: 1+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardHung", severity="page"}', value: 1 }
+          - { labels: '{alertname="SwitchyardClone", severity="page"}', value: 1 }
+          - { labels: '{alertname="SwitchyardCertificateInvalid", severity="page"}', value: 1 }
+          - { labels: '{alertname="SwitchyardProtocolMissing", severity="page"}', value: 1 }
+
+  - name: no quorum
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_voters', values: 2+0x60 }
+      - { series: 'switchyard_quorum', values: 3+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardStalled", severity="page"}', value: 1 }
+
+  - name: a disk that fills in three hours
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_disk_free_bytes', values: 400-2x60 }
+      - { series: 'switchyard_disk_size_bytes', values: 1000+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardDiskFillsSoon", severity="page"}', value: 1 }
+
+  - name: a low disk that stays level, and a week of certificate
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_disk_free_bytes', values: 80+0x60 }
+      - { series: 'switchyard_disk_size_bytes', values: 1000+0x60 }
+      - { series: 'switchyard_certificate_valid_seconds', values: 604800+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardDiskLow", severity="warning"}', value: 1 }
+          - { labels: '{alertname="SwitchyardCertificateExpiresSoon", severity="warning"}', value: 1 }

@@ -1,0 +1,104 @@
+//! Follows what changes around a running validator: its peers' addresses, its TLS files, and the room on its disks.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
+
+use switchyard_gateway::Tls;
+use switchyard_types::Genesis;
+use tokio::sync::watch;
+
+use crate::folder::TlsFiles;
+use crate::monitor::{DiskSpace, Monitor, Surroundings};
+use crate::{Config, NodeError};
+
+const INTERVAL: Duration = Duration::from_millis(500);
+
+/// The settings that a running validator follows.
+pub(crate) struct Live {
+    pub peers: watch::Sender<Vec<String>>,
+    pub tls: Option<watch::Sender<Tls>>,
+}
+
+#[derive(Clone, PartialEq)]
+struct Files {
+    config: Config,
+    tls: Option<TlsFiles>,
+}
+
+impl Live {
+    pub fn new(config: &Config) -> Result<Self, NodeError> {
+        let tls = config.api_tls.as_ref().map(|paths| TlsFiles::read(paths)?.parse()).transpose()?;
+        Ok(Self { peers: watch::Sender::new(config.peers.clone()), tls: tls.map(watch::Sender::new) })
+    }
+
+    /// Watches until the returned value is dropped.
+    pub fn watch(
+        self: Arc<Self>,
+        config: Config,
+        genesis: Arc<Genesis>,
+        monitor: Arc<Monitor>,
+    ) -> io::Result<impl Sized> {
+        let (running, stopped) = channel::<()>();
+        let first = Files::read(&config).map_or_else(|_| config.clone(), |files| files.config);
+        let (mut seen, mut taken, mut trouble) = (None, None, None);
+        let mut look = move || {
+            let files = Files::read(&config).map_err(|error| error.to_string());
+            // A file that is being written must first read the same twice.
+            let is_steady = seen.replace(files.clone()).as_ref() == Some(&files);
+            if is_steady && taken.as_ref() != Some(&files) {
+                trouble = files.clone().and_then(|files| self.take(files, &first, &genesis)).err();
+                match &trouble {
+                    Some(error) => tracing::warn!(error, "a change to its files is not in force"),
+                    None if taken.is_some() => tracing::info!("took a change to its files"),
+                    None => {}
+                }
+                taken = Some(files);
+            }
+            let folders = [("data", &config.data), ("mark", &config.mark_folder)];
+            monitor.set_surroundings(Surroundings {
+                disks: folders.into_iter().filter_map(|(folder, path)| space(folder, path)).collect(),
+                certificate: self.tls.as_ref().map(|tls| tls.borrow().validity.clone()),
+                file_trouble: trouble.clone(),
+            });
+        };
+        look();
+        std::thread::Builder::new().name("watcher".into()).spawn(move || {
+            while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                look();
+            }
+        })?;
+        Ok(running)
+    }
+
+    /// `first` is the configuration as the validator started with it.
+    fn take(&self, Files { config, tls }: Files, first: &Config, genesis: &Genesis) -> Result<(), String> {
+        config.check(genesis).map_err(|error| error.to_string())?;
+        self.peers.send_replace(config.peers.clone());
+        if let Some((live, files)) = self.tls.as_ref().zip(tls) {
+            live.send_replace(files.parse().map_err(|error| error.to_string())?);
+        }
+        let rest = |config: &Config| {
+            (config.api_tls.is_some(), Config { peers: Vec::new(), api_tls: None, ..config.clone() })
+        };
+        if rest(&config) == rest(first) { Ok(()) } else { Err("a changed setting needs a restart".into()) }
+    }
+}
+
+impl Files {
+    fn read(running: &Config) -> Result<Self, NodeError> {
+        let config = running.file.as_deref().map_or_else(|| Ok(running.clone()), Config::load)?;
+        Ok(Self { tls: config.api_tls.as_ref().map(TlsFiles::read).transpose()?, config })
+    }
+}
+
+fn space(folder: &'static str, path: &Path) -> Option<DiskSpace> {
+    let disk = rustix::fs::statvfs(path).ok()?;
+    Some(DiskSpace {
+        folder,
+        free_bytes: disk.f_bavail * disk.f_frsize,
+        size_bytes: disk.f_blocks * disk.f_frsize,
+    })
+}
