@@ -48,6 +48,7 @@ impl Engine {
             Input::Durable { ticket } => core.on_durable(ticket),
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
             Input::Downloading => core.on_downloading(),
+            Input::Decision(decision) => core.on_decision(decision),
         }
         self.deliver_events();
     }
@@ -132,6 +133,7 @@ impl Engine {
 
     fn deliver_events(&mut self) {
         let core = &mut self.core;
+        self.module.take_if(|_| core.is_following());
         let Some(module) = &mut self.module else { return core.epoch.events.clear() };
         while let Some(event) = core.epoch.events.pop_front().filter(|_| !core.halted) {
             let sender = if let Event::Note(sender, _) = event { Some(sender) } else { None };

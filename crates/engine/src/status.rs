@@ -74,5 +74,8 @@ pub struct EngineStatus {
     /// Every validator, this one included.
     pub peers: Vec<PeerStatus>,
     pub evidence: Vec<Equivocation>,
+    /// These two are what a decision to recover is drafted from.
+    pub frontier: Frontier,
+    pub start: StartId,
     pub counters: Counters,
 }

@@ -55,6 +55,12 @@ pub const SNAPSHOT_REMINDER: Duration = ms(2000);
 pub const DOWNLOAD_YIELD: Duration = ms(1000);
 /// Liars can send true pieces for ever and never the last, so a replay waits no longer than this in all.
 pub const DOWNLOAD_YIELD_MAX: Duration = ms(30_000);
+/// After this a restarted validator in a Byzantine epoch settles for one report fewer, or silent members could lock it out.
+pub const FULL_QUORUM_WAIT: Duration = ms(1000);
+/// A validator without its votes asks this often for a new epoch, since its request may be lost or refused.
+pub const REJOIN_REPEAT: Duration = ms(2000);
+/// Leaders that take turns believe a peer that says it has no room only once nothing has committed for this long.
+pub const JAM_STALL: Duration = ms(500);
 /// A peer that has asked for nothing lately may be served this much of its rate at once.
 pub const SERVING_BURST: Duration = ms(50);
 /// A peer's highest seal can fall, when its proposal is abandoned, so a read that has not settled probes again.

@@ -121,6 +121,8 @@ pub struct Position {
 pub struct Heartbeat {
     pub position: Position,
     pub voting: bool,
+    /// Uncertified proposals fill the room that the sender has for a leader's word.
+    pub cramped: bool,
     pub mark: Option<SignedMark>,
     pub wall_clock: Timestamp,
     /// The sender's monotonic clock.

@@ -61,6 +61,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
     Message::Heartbeat(Box::new(Heartbeat {
         position,
         voting: true,
+        cramped: false,
         mark: Some(mark),
         wall_clock: Timestamp(17),
         sent: Time(18),

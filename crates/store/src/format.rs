@@ -59,6 +59,8 @@ pub(crate) enum Item {
     Index(Vec<IndexEntry>),
     /// A patch's first frame.
     Extent(Extent),
+    /// These pending proposals can never be certified.
+    Abandoned(Vec<ProposalId>),
 }
 
 impl Item {

@@ -170,6 +170,7 @@ impl Log {
                 self.put(Item::Evidence(evidence.clone()));
             }
             Record::Evidence(_) => {}
+            Record::Abandoned(ids) => self.put(Item::Abandoned(ids.clone())),
         }
         Ok(())
     }

@@ -64,6 +64,9 @@ impl State {
                 }
                 self.advance(tip);
             }
+            Item::Abandoned(ids) => {
+                self.carried.pending.retain(|pending| !ids.contains(&pending.stored.proposal.id()));
+            }
             Item::Evidence(evidence) => self.carried.evidence.push(*evidence),
             Item::Summary(_) | Item::Carried(_) | Item::Bodies | Item::Index(_) | Item::Extent(_) => {}
         }

@@ -16,8 +16,21 @@ const START: HashDomain = HashDomain::new("switchyard 2 start");
 const DECIDED_ROUND_MIN: u64 = 1 << 63;
 
 /// The furthest that a validator has come: its highest seal that may yet be certified, or else its newest
-/// certified proposal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// certified proposal. Among validators with one certified chain, the greatest extends what any has sealed
+/// for a block that may have been certified.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Frontier {
     /// That of the seal, or 0 for a certified proposal.

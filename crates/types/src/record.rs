@@ -37,6 +37,8 @@ pub enum Record {
     /// Follows the records of its proposals and executions, so only the certificate is new.
     Commit(Arc<Commit>),
     Evidence(Box<Equivocation>),
+    /// These proposals are rivals of a certified one, and need be kept no longer.
+    Abandoned(Vec<ProposalId>),
 }
 
 /// The end of the certified chain.

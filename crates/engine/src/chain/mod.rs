@@ -2,6 +2,7 @@
 //! committed one, and across the end of an epoch.
 
 mod certificates;
+mod decision;
 mod seals;
 pub mod tree;
 
@@ -30,13 +31,15 @@ pub struct Chain {
     seals: Seals,
     /// What the ledger has executed beyond the anchor, or will have once its jobs are done.
     executing: Vec<ProposalId>,
+    /// The proposal of a decision that has yet to be judged, and what it builds on.
+    decision: Option<(ProposalId, Frontier)>,
 }
 
 impl Chain {
     pub fn new(now: Time, epochs: EpochChain, tip: Tip) -> Self {
-        let (certificates, seals, executing) = Default::default();
+        let (certificates, seals, executing, decision) = Default::default();
         let (tip, tree) = (tip.header, Tree::new(tip.anchor));
-        Self { epochs, tip, tree, last_commit: now, stirred: false, certificates, seals, executing }
+        Self { epochs, tip, tree, last_commit: now, stirred: false, certificates, seals, executing, decision }
     }
 
     pub fn position(&self) -> Position {
@@ -58,7 +61,9 @@ impl Chain {
     }
 
     pub fn accept(&mut self, now: Time, proposal: Proposal, pool: &mut Pool) {
-        if proposal.proposer.index() < self.epochs.current().committee().size() {
+        if proposal.proposer.index() < self.epochs.current().committee().size()
+            && !self.is_smuggled(&proposal)
+        {
             self.tree.insert(now, proposal, pool);
             self.stirred = true;
         }
@@ -92,6 +97,7 @@ impl Chain {
     /// whether any other waits for a signature check.
     pub fn advance(&mut self, now: Time, pool: &mut Pool, outbox: &mut Outbox) -> (Vec<Proposal>, bool) {
         let (ready, awaits_check) = self.tree.advance(now, pool, false);
+        self.log_abandoned(outbox);
         for proposal in &ready {
             let (epoch, batches) = (self.position().epoch, batches_of(proposal, pool));
             outbox.log(Record::Proposal { epoch, proposal: proposal.clone(), batches });
@@ -100,10 +106,33 @@ impl Chain {
         (ready, awaits_check)
     }
 
-    /// The same for proposals from the log, which need no new record and had room when they were written.
-    pub fn advance_restored(&mut self, now: Time, pool: &mut Pool, outbox: &mut Outbox) {
-        for proposal in self.tree.advance(now, pool, true).0 {
-            self.steer(proposal.id(), pool, outbox);
+    /// Puts back the log's proposals, which had room when they were written. Their batches are checked again,
+    /// since a disk is no witness.
+    pub fn restore(
+        &mut self,
+        now: Time,
+        logged: Vec<(Proposal, Vec<Batch>)>,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
+    ) {
+        for (proposal, batches) in logged {
+            let id = proposal.id();
+            self.tree.insert(now, proposal, pool);
+            self.tree.advance(now, pool, true);
+            for batch in Batch::check_all(self.epochs.network(), &batches).into_iter().flatten() {
+                let batch_id = batch.id();
+                pool.add(now, batch.into_inner(), None);
+                pool.get_mut(batch_id).into_iter().for_each(|held| held.checked = true);
+            }
+            self.tree.advance(now, pool, true);
+            if self.tree.is_ready(id) { self.steer(id, pool, outbox) } else { self.tree.abandoned.push(id) }
+        }
+    }
+
+    /// Lets the log forget what the tree has dropped, or a start would read it back on top of the rest.
+    fn log_abandoned(&mut self, outbox: &mut Outbox) {
+        if !self.tree.abandoned.is_empty() {
+            outbox.log(Record::Abandoned(std::mem::take(&mut self.tree.abandoned)));
         }
     }
 
@@ -157,7 +186,7 @@ impl Chain {
         outbox.log(Record::Commit(commit.clone()));
         outbox.write_unsynced();
         outbox.push(Output::Committed(commit.clone()));
-        (self.tip, self.last_commit) = (newest, now);
+        (self.tip, self.last_commit, self.decision) = (newest, now, None);
         if let Some(handoff) = commit.handoff() {
             self.epochs.extend(&handoff).expect("its certificate and its claim were checked");
             self.tree.discard_all(pool);
@@ -165,6 +194,7 @@ impl Chain {
             (self.certificates, self.seals, self.executing) = Default::default();
         } else {
             self.tree.move_anchor(anchor, pool);
+            self.log_abandoned(outbox);
             self.seals.forget_settled(&self.tree);
         }
         Ok(Some(commit))

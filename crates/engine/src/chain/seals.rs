@@ -28,6 +28,11 @@ impl Chain {
         self.seals.wanted.insert(subject, round);
     }
 
+    /// The same, and gives up every other seal that is waiting.
+    pub fn want_only_seal(&mut self, subject: ProposalId, round: Round) {
+        self.seals.wanted = [(subject, round)].into_iter().collect();
+    }
+
     /// The seal of `subject`, if one is wanted and it has been executed.
     ///
     /// In a crash epoch a validator never seals a rival of what it has sealed. No honest leader asks for

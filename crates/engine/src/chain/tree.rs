@@ -89,6 +89,8 @@ pub struct Tree {
     final_reach: Sequence,
     /// Up to here only final proposals get room, so that an evicted rival is never executed again.
     evicted_through: Sequence,
+    /// Those that were ready, and so are in the log, and have been discarded since the chain last looked.
+    pub abandoned: Vec<ProposalId>,
 }
 
 /// The room that a proposal takes. An empty one always fits, so that a filler can end any jam; the others
@@ -103,7 +105,7 @@ fn node_bytes(proposal: &Proposal) -> usize {
 
 impl Tree {
     pub fn new(anchor: Anchor) -> Self {
-        let (nodes, unready, wants) = Default::default();
+        let (nodes, unready, wants, abandoned) = Default::default();
         Self {
             final_reach: anchor.sequence,
             evicted_through: anchor.sequence,
@@ -111,6 +113,7 @@ impl Tree {
             nodes,
             unready,
             wants,
+            abandoned,
             pinned_bytes: 0,
             proposal_bytes: 0,
         }
@@ -201,6 +204,11 @@ impl Tree {
 
     pub fn pinned_bytes(&self) -> usize {
         self.pinned_bytes
+    }
+
+    /// Whether a full proposal might find no room on its proposer's word.
+    pub fn is_cramped(&self) -> bool {
+        self.pinned_bytes + 2 * limits::PROPOSAL_BYTES_MAX > PINNED_BYTES_MAX
     }
 
     pub fn proposal_bytes(&self) -> usize {
@@ -354,6 +362,7 @@ impl Tree {
     fn discard(&mut self, id: ProposalId, pool: &mut Pool) {
         if let Some(node) = self.take(id).filter(|node| node.stage >= Stage::Pinned) {
             node.proposal.batches.iter().for_each(|batch| pool.unpin(batch.id));
+            self.abandoned.extend((node.stage == Stage::Ready).then_some(id));
         }
     }
 

@@ -83,7 +83,9 @@ impl Core {
         }
         for proposal in ready {
             self.cadence.record(self.now, self.peers.round_trip());
-            self.epoch.events.push_back(Event::Ready(proposal));
+            if !proposal.round.is_decided() {
+                self.epoch.events.push_back(Event::Ready(proposal));
+            }
         }
         let tree = &self.chain.tree;
         if tree.is_incomplete() {
@@ -100,6 +102,9 @@ impl Core {
         if let Some(newest) = self.chain.take_execution(execution, &mut self.outbox) {
             self.work_stirred |= newest.wants_successor();
             self.seal_if_executed(id);
+            if self.chain.is_deciding() {
+                self.seal_decision();
+            }
         }
     }
 
@@ -117,7 +122,7 @@ impl Core {
             unused.iter().for_each(|batch| self.pool.unpin(batch.id));
         }
         self.work_stirred = true;
-        if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch() }
+        if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch(commit) }
     }
 
     fn move_anchor(&mut self) {
@@ -130,7 +135,7 @@ impl Core {
         self.watchdog.committed(self.now);
     }
 
-    fn start_epoch(&mut self) {
+    fn start_epoch(&mut self, last: &Commit) {
         let epoch = self.chain.epochs.current();
         tracing::info!(epoch = %epoch.config.number, protocol = epoch.config.protocol, height = %epoch.first_height, "new epoch");
         self.epoch = EpochState::new(epoch.committee());
@@ -140,6 +145,6 @@ impl Core {
         self.watchdog.observe_leader(self.now, None);
         self.leader = None;
         self.schedule.heartbeat = self.now;
-        self.rejoin_if_named();
+        self.rejoin_if_named(last);
     }
 }

@@ -66,7 +66,7 @@ impl Host for Core {
             proposer: self.me(),
             time: self.peers.network_time(self.now),
             memo,
-            batches: if self.may_be_jammed(parent, round) { Vec::new() } else { self.select_batches(parent) },
+            batches: if self.may_be_jammed(round) { Vec::new() } else { self.select_batches(parent) },
         });
         // The second term keeps a long round trip from filling the pipeline's depth.
         self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 24);

@@ -76,7 +76,6 @@ struct Schedule {
     vote_repeat: Time,
     /// Until when this validator carries small batches with its proposals.
     carrying: Time,
-    rejoin: Time,
 }
 
 pub struct Core {
@@ -130,6 +129,11 @@ impl Core {
 
     pub fn may_sign(&self) -> bool {
         self.recovery.voting_since().is_some() && self.guard.is_listed_in(self.chain.epochs.current())
+    }
+
+    /// Whether it must wait for a new epoch to readmit it.
+    pub fn is_following(&self) -> bool {
+        self.recovery.amnesia().is_some()
     }
 
     pub fn halt(&mut self, halt: Halt) {

@@ -9,8 +9,6 @@ use crate::budget::PIPELINE_BYTES_MAX;
 
 /// Between empty blocks that lead up to the end of an epoch.
 const EMPTY_BLOCK_INTERVAL: Duration = ms(20);
-/// After so many leaders in a row have failed, the next opens with an empty proposal.
-const JAM_LEADERS: u32 = 4;
 
 impl Core {
     pub(super) fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
@@ -24,13 +22,19 @@ impl Core {
         self.pool.select(taken, room_bytes, |source, held| self.watchdog.may_propose(source, held))
     }
 
-    /// Whether followers may have no room for a child of `parent`. An empty one needs none, and its certificate
-    /// clears their forks away. Rounds alone may have been skipped, and leaders alone may just be ahead of the seals.
-    pub(super) fn may_be_jammed(&self, parent: ProposalId, round: Round) -> bool {
-        let tree = &self.chain.tree;
-        let parent_round = tree.get(parent).map_or(tree.anchor.round, |node| node.proposal.round);
-        self.watchdog.failed_leaders() >= JAM_LEADERS
-            && round.0.saturating_sub(parent_round.0) >= u64::from(JAM_LEADERS)
+    /// Whether earlier leaders' forks may leave a follower no room for a proposal of `round`. An empty one needs
+    /// none, and its certificate clears those forks away. A liar can so delay batches by one commit at most.
+    pub(super) fn may_be_jammed(&self, round: Round) -> bool {
+        let (now, chain) = (self.now, &self.chain);
+        let is_cramped = |peer| {
+            self.peers[peer].cramped
+                && self.peers[peer].position == chain.position()
+                && self.peers.is_voter(now, peer)
+        };
+        let is_steady = self.protocol().is_some_and(|protocol| protocol.steady_leader);
+        round > chain.tree.anchor.round
+            && (is_steady || now - chain.last_commit > crate::tuning::JAM_STALL)
+            && self.peers.others().any(is_cramped)
     }
 
     pub(super) fn wants_empty_block(&self, parent: ProposalId) -> bool {

@@ -8,7 +8,6 @@ use crate::chain::Sealed;
 use crate::voting::guard::HighWater;
 use crate::wire::Report;
 
-const REJOIN_REPEAT: std::time::Duration = ms(2000);
 /// A report is for operators to read, so a peer cannot make it large.
 const REPORT_TEXT_BYTES_MAX: usize = 1 << 10;
 
@@ -64,7 +63,13 @@ impl Core {
             fetcher: Fetcher::default(),
             server: Server::new(committee),
             reads: Reads::new(config.nonce, pace.probe),
-            recovery: Recovery::new(now, committee, mark, config.vouched),
+            recovery: Recovery::new(
+                now,
+                committee,
+                Rejoin { validator: me, nonce: config.nonce },
+                mark,
+                config.vouched,
+            ),
             watchdog: Watchdog::new(me, committee),
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
@@ -80,21 +85,9 @@ impl Core {
         if let Some(reason) = amnesia {
             core.follow(reason);
         }
-        core.restore_proposals(uncertified);
+        core.chain.restore(now, uncertified, &mut core.pool, &mut core.outbox);
         core.chain.restore_sealed(saved.sealed);
         core
-    }
-
-    /// Puts back what was on disk at the start. It is checked again, since a disk is no witness.
-    fn restore_proposals(&mut self, uncertified: Vec<(Proposal, Vec<Batch>)>) {
-        for (proposal, batches) in uncertified {
-            self.chain.tree.insert(self.now, proposal, &mut self.pool);
-            self.chain.advance_restored(self.now, &mut self.pool, &mut self.outbox);
-            for batch in Batch::check_all(self.chain.epochs.network(), &batches).into_iter().flatten() {
-                self.add_checked(batch, None);
-            }
-            self.chain.advance_restored(self.now, &mut self.pool, &mut self.outbox);
-        }
     }
 
     fn follow(&mut self, reason: String) {
@@ -127,7 +120,7 @@ impl Core {
     /// Asks those that have not reported. Once voting, the answers serve only to show peers' versions.
     pub(super) fn greet(&mut self) {
         for peer in self.peers.others() {
-            let unanswered = self.recovery.is_asking() && !self.recovery.has_report_of(peer);
+            let unanswered = self.recovery.awaits_report_of(peer);
             if self.peers[peer].linked_since.is_some() && (unanswered || self.peers[peer].version.is_empty())
             {
                 self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
@@ -167,9 +160,7 @@ impl Core {
                 return self.follow(format!("validator {from} has seen it sign beyond the end of its log"));
             }
         }
-        if report.intact {
-            self.recovery.take_report(from, report.position);
-        }
+        self.recovery.take_report(from, report.intact, report.position);
     }
 
     /// Peers forget marks when they restart, but not certificates.
@@ -196,9 +187,8 @@ impl Core {
     pub(super) fn ask_to_rejoin(&mut self) {
         let listed = self.guard.is_listed_in(self.chain.epochs.current());
         let in_touch = self.peers.voters(self.now) >= self.chain.epochs.current().quorum();
-        let wanted = self.recovery.amnesia().is_some() && listed && in_touch && !self.is_behind();
-        if wanted && self.now >= self.schedule.rejoin && !self.chain.tip.epoch_ending {
-            self.schedule.rejoin = self.now + REJOIN_REPEAT;
+        let can_rejoin = listed && in_touch && !self.is_behind() && !self.chain.tip.epoch_ending;
+        if can_rejoin && self.recovery.take_turn_to_rejoin(self.now) {
             let random = self.config.nonce.to_le_bytes();
             let id =
                 SubmissionId::new(self.peers.network_time(self.now), random.first_chunk().expect("16 bytes"));
@@ -206,13 +196,56 @@ impl Core {
         }
     }
 
-    /// In an epoch that names this start's nonce, this validator cannot have voted before.
-    pub(super) fn rejoin_if_named(&mut self) {
-        let mine = Rejoin { validator: self.me(), nonce: self.config.nonce };
-        if self.recovery.amnesia().is_some() && self.chain.epochs.current().config.rejoined.contains(&mine) {
+    /// `commit` has ended an epoch.
+    pub(super) fn rejoin_if_named(&mut self, commit: &Commit) {
+        if self.recovery.is_readmitted(commit, self.chain.epochs.current()) {
             self.start_voting();
             self.outbox.want_checkpoint();
         }
+    }
+
+    /// The last block of a crash epoch may need more seals than validators with disks can give, and rejoins
+    /// wait behind it. A majority's seals show that it is committed, which no forgotten vote can change.
+    pub(super) fn second_last_seals(&mut self) {
+        let epoch = self.chain.epochs.current();
+        if self.recovery.amnesia().is_none()
+            || epoch.config.model != FaultModel::Crash
+            || !self.guard.is_listed_in(epoch)
+        {
+            return;
+        }
+        for (seal, signers) in self.epoch.tally.short_seals(epoch, self.me()) {
+            self.chain.want(self.now, seal.subject, seal.slot.sequence, signers);
+            self.chain.want_seal(seal.subject, seal.slot.round);
+            self.seal_if_executed(seal.subject);
+        }
+    }
+
+    pub fn on_decision(&mut self, decision: Verified<Decision>) {
+        self.recovery.take_decision(&decision);
+        match self.chain.take_decision(self.now, decision, &mut self.pool) {
+            Ok(()) => self.seal_decision(),
+            Err(objection) => tracing::warn!(%objection, "refusing the members' decision"),
+        }
+    }
+
+    /// Once it has sealed the decision, this validator takes no more part in the epoch's protocol.
+    pub(super) fn seal_decision(&mut self) {
+        match self.chain.judge_decision(self.frontier()) {
+            Some(Ok((closing, round))) if self.guard.is_listed_in(self.chain.epochs.current()) => {
+                if self.recovery.amnesia().is_none() {
+                    self.follow("it has sealed the members' decision to end this epoch".into());
+                }
+                self.chain.want_only_seal(closing, round);
+                self.seal_if_executed(closing);
+            }
+            Some(Err(objection)) => tracing::warn!(%objection, "refusing the members' decision"),
+            _ => {}
+        }
+    }
+
+    pub(super) fn frontier(&self) -> Frontier {
+        self.chain.frontier(self.guard.high_water().into_iter().find(|signed| signed.slot.kind == SEAL))
     }
 
     /// Starts the epoch's module, if this validator may sign in it.

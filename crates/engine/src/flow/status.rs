@@ -40,6 +40,8 @@ impl Core {
             buffered_bytes: buffers.into_iter().map(|(owner, bytes)| (owner.into(), bytes)).collect(),
             peers,
             evidence: self.evidence.clone(),
+            frontier: self.frontier(),
+            start: start_id(self.config.nonce),
             counters: self.counters.clone(),
         }
     }

@@ -44,6 +44,7 @@ impl Core {
             self.pool.expire(now);
             self.greet();
             self.ask_to_rejoin();
+            self.second_last_seals();
             if self.is_behind() {
                 self.outbox.push(Output::Behind);
             }
@@ -96,6 +97,7 @@ impl Core {
         let heartbeat = Heartbeat {
             position: self.chain.position(),
             voting,
+            cramped: self.chain.tree.is_cramped(),
             mark: self.outbox.mark,
             wall_clock: self.peers.own_clock(now),
             sent: now,

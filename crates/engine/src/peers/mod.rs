@@ -36,6 +36,7 @@ pub struct Peer {
     pub linked_since: Option<Time>,
     pub heard: Option<Time>,
     pub voting: bool,
+    pub cramped: bool,
     pub carries: bool,
     pub position: Position,
     /// Since when this validator has not once reached the position in its previous heartbeat.
@@ -175,7 +176,8 @@ impl Peers {
         let peer = &mut self[from];
         let still_ahead = peer.ahead_since.filter(|_| peer.position > own);
         peer.ahead_since = (heartbeat.position > own).then(|| still_ahead.unwrap_or(now));
-        (peer.voting, peer.position) = (heartbeat.voting, heartbeat.position);
+        (peer.voting, peer.cramped, peer.position) =
+            (heartbeat.voting, heartbeat.cramped, heartbeat.position);
         peer.withholders = heartbeat.withholders;
         peer.carries = heartbeat.carries;
         peer.echo = Some((heartbeat.sent, now));

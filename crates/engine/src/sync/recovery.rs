@@ -1,14 +1,11 @@
-//! Decides at each start whether this validator may sign. An old disk looks like a current one, so it asks.
-
-use std::time::Duration;
+//! Decides at each start whether this validator may sign. An old disk looks like a current one, so it asks
+//! its peers how far they have seen it sign. One that may have forgotten a vote waits for a new epoch.
 
 use switchyard_types::*;
 
+use crate::Phase;
+use crate::tuning::{FULL_QUORUM_WAIT, REJOIN_REPEAT};
 use crate::wire::Position;
-use crate::{Phase, ms};
-
-/// After this a Byzantine epoch settles for one report fewer, or its silent members could lock it out.
-const FULL_QUORUM_WAIT: Duration = ms(1000);
 
 enum State {
     Asking,
@@ -27,11 +24,20 @@ pub struct Recovery {
     pub logged: Mark,
     /// The position of each peer that has reported with its own disk intact.
     reports: Vec<Option<Position>>,
+    /// Those whose last report was that they may have forgotten votes.
+    forgetful: ValidatorSet,
+    next_rejoin: Time,
+    /// This start, as a rejoin names it.
+    start: Rejoin,
+    /// The proposals of the decisions that name this start.
+    readmitting: Vec<ProposalId>,
 }
 
 impl Recovery {
-    pub fn new(now: Time, committee: Committee, logged: Mark, vouched: bool) -> Self {
-        Self { state: State::Asking, started: now, vouched, logged, reports: vec![None; committee.size()] }
+    pub fn new(now: Time, committee: Committee, start: Rejoin, logged: Mark, vouched: bool) -> Self {
+        let (forgetful, next_rejoin, readmitting) = Default::default();
+        let (state, reports) = (State::Asking, vec![None; committee.size()]);
+        Self { state, started: now, vouched, logged, reports, forgetful, next_rejoin, start, readmitting }
     }
 
     pub fn is_asking(&self) -> bool {
@@ -52,14 +58,19 @@ impl Recovery {
         }
     }
 
-    pub fn has_report_of(&self, peer: ValidatorId) -> bool {
-        self.reports[peer.index()].is_some()
+    pub fn awaits_report_of(&self, peer: ValidatorId) -> bool {
+        self.is_asking() && self.reports[peer.index()].is_none()
     }
 
-    /// The lowest counts: a peer may have crashed since, and lost a certificate that it alone held.
-    pub fn take_report(&mut self, peer: ValidatorId, position: Position) {
-        let known = self.reports[peer.index()].get_or_insert(position);
-        *known = position.min(*known);
+    /// The lowest position counts: a peer may have crashed since, and lost a certificate that it alone held.
+    pub fn take_report(&mut self, peer: ValidatorId, intact: bool, position: Position) {
+        if intact {
+            self.forgetful.remove(peer);
+            let known = self.reports[peer.index()].get_or_insert(position);
+            *known = position.min(*known);
+        } else {
+            self.forgetful.insert(peer);
+        }
     }
 
     pub fn follow(&mut self, reason: String) {
@@ -70,9 +81,35 @@ impl Recovery {
         self.state = State::Voting { since: now };
     }
 
+    /// Whether a follower should ask for a new epoch now. It asks again until it has one.
+    pub fn take_turn_to_rejoin(&mut self, now: Time) -> bool {
+        let is_due = self.amnesia().is_some() && now >= self.next_rejoin;
+        if is_due {
+            self.next_rejoin = now + REJOIN_REPEAT;
+        }
+        is_due
+    }
+
+    pub fn take_decision(&mut self, decision: &Verified<Decision>) {
+        let (Rejoin { validator, nonce }, proposal) = (self.start, decision.proposal().id());
+        if decision.starts.contains(&(validator, start_id(nonce))) && !self.readmitting.contains(&proposal) {
+            self.readmitting.push(proposal);
+        }
+    }
+
+    /// Whether a follower may vote in the epoch that `commit` opens. If the commit depends on this start's
+    /// nonce, that epoch is younger than this start, so the validator cannot have voted in it before.
+    pub fn is_readmitted(&self, commit: &Commit, opened: &Epoch) -> bool {
+        self.amnesia().is_some()
+            && (opened.config.rejoined.contains(&self.start)
+                || commit.steps.iter().any(|step| self.readmitting.contains(&step.proposal.id())))
+    }
+
     /// A report counts once this validator has come as far, which leaves a liar's inflated one out.
-    fn reports_covered(&self, position: Position) -> usize {
-        self.reports.iter().flatten().filter(|&&reported| reported <= position).count()
+    fn reports_covered(&self, position: Position) -> impl Iterator<Item = ValidatorId> {
+        let covered =
+            (0..).zip(&self.reports).filter(move |(_, report)| report.is_some_and(|its| its <= position));
+        covered.map(|(peer, _)| ValidatorId(peer))
     }
 
     /// Any quorum that this validator has been in must hold an honest reporter. In a crash epoch it is enough
@@ -87,14 +124,21 @@ impl Recovery {
         needed.min(validators - 1)
     }
 
+    /// Fewer reports also do once every peer has answered, if no more disks are lost than the protocol can
+    /// spare. Nobody is then left who could expose this disk, and to wait would be to wait for ever. Were it
+    /// rolled back all the same, that would be one fault more than the protocol tolerates.
     pub fn is_complete(&self, now: Time, epoch: &Epoch, position: Position) -> bool {
-        self.is_asking() && self.reports_covered(position) >= self.reports_needed(now, epoch)
+        let (validators, lost) = (self.reports.len(), self.forgetful.len());
+        let sound = || self.reports_covered(position).filter(|&peer| !self.forgetful.contains(peer)).count();
+        self.is_asking()
+            && (self.reports_covered(position).count() >= self.reports_needed(now, epoch)
+                || (1 + sound() + lost == validators && lost <= validators - epoch.quorum()))
     }
 
     pub fn phase(&self, now: Time, epoch: &Epoch, position: Position) -> Phase {
         match &self.state {
             State::Asking => Phase::Recovering {
-                reports: self.reports_covered(position),
+                reports: self.reports_covered(position).count(),
                 reports_needed: self.reports_needed(now, epoch),
             },
             State::Following(reason) => Phase::Following { reason: reason.clone() },

@@ -142,6 +142,19 @@ impl Tally {
         Counted::Forged(forgers)
     }
 
+    /// The checked seals that the epoch's own quorum has given, but that need more and lack `missing`'s.
+    pub fn short_seals(&self, epoch: &Epoch, missing: ValidatorId) -> Vec<(Statement, ValidatorSet)> {
+        let open = self.slots.values().filter(|votes| !votes.decided && !votes.voters.contains(missing));
+        let short = |&Candidate { statement, ref signatures }: &Candidate| {
+            let votes =
+                || signatures.iter().map(|&(signer, signature)| Vote { statement, signer, signature });
+            let is_short = statement.slot.kind == SEAL && signatures.len() >= epoch.quorum();
+            (is_short && epoch.check_votes(votes().collect()).is_ok())
+                .then(|| (statement, votes().map(|vote| vote.signer).collect()))
+        };
+        open.flat_map(|votes| &votes.candidates).filter_map(short).collect()
+    }
+
     pub fn is_decided(&self, slot: Slot) -> bool {
         self.slots.get(&(slot.sequence, slot)).is_some_and(|votes| votes.decided)
     }

@@ -68,6 +68,7 @@ fn behave(link: &mut Link) -> io::Result<()> {
 
 fn heartbeat(sent: Time) -> Message {
     Message::Heartbeat(Box::new(Heartbeat {
+        cramped: false,
         position: Position::default(),
         voting: true,
         mark: None,

@@ -13,6 +13,8 @@ pub(crate) struct Saved {
     proposals: BTreeMap<ProposalId, (EpochNumber, Sequence)>,
     executions: BTreeSet<ProposalId>,
     height: Height,
+    /// A start need not find these, even if the record that says so was never confirmed.
+    pub abandoned: BTreeSet<ProposalId>,
 }
 
 impl Saved {
@@ -41,7 +43,9 @@ impl Saved {
         let Recovered { tip, checkpoint, uncertified, .. } = recovered;
         let epoch = recovered.epochs.current().config.number;
         let is_lost = |(id, place): (&ProposalId, &(EpochNumber, Sequence))| {
-            *place > (epoch, tip.anchor.sequence) && uncertified.iter().all(|(found, _)| found.id() != *id)
+            *place > (epoch, tip.anchor.sequence)
+                && !self.abandoned.contains(id)
+                && uncertified.iter().all(|(found, _)| found.id() != *id)
         };
         let lost = if checkpoint.as_ref().map(|found| found.mark).unwrap_or_default() < self.mark() {
             "a checkpoint"

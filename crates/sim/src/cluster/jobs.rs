@@ -101,6 +101,11 @@ impl Cluster {
                 self.start_job(machine, Job::Ledger);
             }
             Output::Write { records, ticket } => {
+                for record in &records {
+                    if let Record::Abandoned(ids) = record {
+                        self.machines[machine].saved.abandoned.extend(ids);
+                    }
+                }
                 if self.process(machine).writes.is_empty() {
                     self.start_job(machine, Job::Log);
                 }

@@ -159,10 +159,11 @@ fn four_validators_all_restart_with_one_disk_wiped() {
     });
 }
 
-/// Every peer answers machine 0, and none can tell it from a validator whose disk is current.
+/// Every peer answers machine 0, and none can tell it from a validator whose disk is current. They do tell it
+/// that more disks are lost than the protocol can spare, or else one of them stays silent.
 #[test]
 fn a_rolled_back_validator_waits_while_all_its_witnesses_are_wiped() {
-    for validators in [3, 4, 5] {
+    for (validators, answers_are_all_in) in [(3, false), (4, false), (4, true), (5, false), (5, true)] {
         run(Setup::new("raft", validators), |cluster| {
             let everyone = cluster.everyone();
             let (quorum, rest) = everyone.split_at(cluster.epoch().quorum());
@@ -170,13 +171,32 @@ fn a_rolled_back_validator_waits_while_all_its_witnesses_are_wiped() {
             cluster.isolate(rest);
             cluster.settle(0, quorum, SOON);
             cluster.restore_all(0, &backup);
-            quorum[1..].iter().for_each(|&witness| cluster.wipe_data(witness));
+            let spare = validators - quorum.len();
+            let wiped = &everyone[1..quorum.len().max(if answers_are_all_in { spare + 2 } else { 0 })];
+            wiped.iter().for_each(|&witness| cluster.wipe_data(witness));
             cluster.run_for(seconds(1));
             cluster.heal_network();
-            quorum.iter().for_each(|&machine| cluster.restart(machine));
-            let rival = cluster.pay(rest[0]);
+            cluster.restart(0);
+            wiped.iter().skip(usize::from(!answers_are_all_in)).for_each(|&witness| cluster.restart(witness));
+            let rival = cluster.pay(validators - 1);
             cluster.run_for(seconds(10));
             assert!(!cluster.is_voting(0) && !cluster.is_final(&rival));
+        });
+    }
+}
+
+/// Too few have sound disks to give a restarted validator its reports, but every peer has answered it.
+#[test]
+fn a_network_mends_itself_when_a_laggard_restarts_and_as_many_are_wiped_as_it_can_spare() {
+    for validators in [3, 5, 7] {
+        run(Setup::new("raft", validators), |cluster| {
+            let (everyone, laggard) = (cluster.everyone(), validators - 1);
+            cluster.kill(laggard);
+            cluster.settle(0, &everyone[..laggard], SOON);
+            everyone[1..=validators / 2].iter().for_each(|&machine| cluster.wipe_data(machine));
+            everyone.iter().for_each(|&machine| cluster.restart(machine));
+            cluster.expect_voting(&everyone, seconds(15));
+            all_settle(cluster, &everyone);
         });
     }
 }

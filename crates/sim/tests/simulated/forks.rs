@@ -1,6 +1,6 @@
 //! Leaders that fill their followers' room with forks, and then fall silent.
 
-use switchyard_engine::budget::{PINNED_BYTES_MAX, PROPOSALS_BYTES_MAX};
+use switchyard_engine::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
 use switchyard_engine::wire::{Message, WireNote};
 use switchyard_types::limits::{MEMO_BYTES_MAX, PROPOSAL_BYTES_MAX};
 
@@ -53,19 +53,21 @@ fn fill_with_offers(cluster: &mut Cluster, liar: MachineId, victim: MachineId) {
 }
 
 /// Shows rival forks of so many full proposals, each with a quorum in a later round than the one before. Only
-/// `victim` sees any but the last. The votes are signed here, in place of the rounds that would gather them.
+/// `victim` sees any but the last. The last ends with a batch that `victim` must fetch. The votes are signed here, in place of the rounds that would gather them.
 pub fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: MachineId, lengths: &[usize]) {
     let (mut base, epoch) = (last_seal(cluster), EpochNumber(1));
     let ballast = batch_of(&cluster.largest_payment());
     let named = BatchRef { id: ballast.id(), source: id(liar) };
     let part = (Vec::new(), vec![named; PROPOSAL_BYTES_MAX / ballast.bytes().len()]);
-    let signers = cluster.others(&[victim]);
+    let (signers, rare) = (cluster.others(&[victim]), batch_of(&cluster.payment(1)));
     // They pass on votes that their disks know nothing of.
     signers.iter().for_each(|&signer| cluster.corrupt(signer, liars::truthful()));
     for (index, &length) in lengths.iter().enumerate() {
         // The liar's next turn, among four.
         base.slot.round.0 += 4;
-        let proposals = fork(base, liar, std::iter::repeat_n(part.clone(), length));
+        let ending =
+            (index + 1 == lengths.len()).then(|| (Vec::new(), vec![BatchRef { id: rare.id(), ..named }]));
+        let proposals = fork(base, liar, std::iter::repeat_n(part.clone(), length).chain(ending));
         let Some(last) = proposals.last() else { continue };
         let slot = Slot { kind: VOTE, round: last.round, sequence: last.sequence };
         let statement = Statement { slot, subject: last.id(), claim: Claim::None };
@@ -85,6 +87,10 @@ pub fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: Machine
             cluster.run_for(millis(10));
         }
     }
+    cluster
+        .others(&[victim, liar])
+        .into_iter()
+        .for_each(|to| cluster.inject(liar, id(to), &Message::Fetched(rare.clone())));
 }
 
 #[test]
@@ -179,5 +185,32 @@ fn a_full_follower_need_not_wait_for_its_own_turn_to_lead() {
         let payment = cluster.largest_payment();
         cluster.submit(honest[0], &payment);
         cluster.expect("it settles", seconds(10), |cluster| cluster.is_final(&payment));
+        assert_eq!(cluster.leader(), Some(honest[0]), "the first honest leader ends the jam");
+    });
+}
+
+#[test]
+fn a_follower_that_restarts_after_dropping_lost_forks_does_not_read_them_back() {
+    on_byzantine_protocols(4, |cluster| {
+        cluster.run_for(seconds(1));
+        let liar = cluster.leader().unwrap();
+        let honest = cluster.others(&[liar]);
+        let (victim, height) = (honest[0], cluster.newest().height);
+        let pinned = |cluster: &Cluster| {
+            let buffers = cluster.status(victim).unwrap().buffered_bytes;
+            buffers.into_iter().find(|(owner, _)| owner == "pinned").unwrap().1
+        };
+        show_backed_forks(cluster, liar, victim, &[7, 7, 7, 12]);
+        let (full, held_back) =
+            (pinned(cluster), Rule::one_way(&cluster.everyone(), &[victim], Effect::Lose));
+        let held_back = cluster.impose(held_back.only(&[Topic::Batch]));
+        cluster.expect("it drops the lost forks", SOON, |cluster| pinned(cluster) < full);
+        cluster.run_for(millis(100));
+        assert_eq!(cluster.height(victim), Some(height));
+        cluster.kill(victim);
+        cluster.lift(held_back);
+        cluster.restart(victim);
+        assert!((PINNED_BYTES_MAX..=PINNED_OR_UNWRITTEN_BYTES_MAX).contains(&pinned(cluster)));
+        cluster.expect("it commits", SOON, |cluster| cluster.height(victim) > Some(height));
     });
 }

@@ -107,6 +107,14 @@ mod tests {
 
     fn diagnose(change: impl FnOnce(&mut EngineStatus)) -> Diagnosis {
         let mut view = EngineStatus {
+            frontier: Frontier {
+                round: Round(0),
+                sequence: Sequence(0),
+                proposal: Digest::ZERO,
+                height: Height(0),
+                block: Digest::ZERO,
+            },
+            start: Digest::ZERO,
             phase: Phase::Voting,
             height: Height(9),
             epoch: EpochNumber(1),

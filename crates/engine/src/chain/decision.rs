@@ -1,0 +1,94 @@
+//! Whether this validator may seal the end of the epoch that the members have decided on.
+//!
+//! It refuses a decision that would drop a block which it knows to be certified, or has itself sealed, and
+//! after sealing one it seals nothing else of the protocol's. So the decision's certificate and a rival's
+//! have no honest signer in common, unless that signer has lost its disk in between.
+
+use switchyard_types::*;
+
+use super::Chain;
+use crate::mempool::pool::Pool;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    #[error("it ends another epoch than this validator's")]
+    OtherEpoch,
+    #[error("this validator holds a higher certificate, for block {height}")]
+    HigherCertificate { height: Height },
+    #[error("this validator has sealed block {height}, which it leaves out")]
+    HigherSeal { height: Height },
+    #[error("its proposal does not lead to the block that it names")]
+    OtherBlock,
+}
+
+impl Chain {
+    /// `seal` is the highest that this validator has given in this epoch.
+    pub fn frontier(&self, seal: Option<Statement>) -> Frontier {
+        let anchor = &self.tree.anchor;
+        match seal.filter(|seal| self.tree.get(seal.subject).is_some()) {
+            Some(Statement { slot, subject, claim: Claim::Block { height, hash, .. } }) => Frontier {
+                round: slot.round,
+                sequence: slot.sequence,
+                proposal: subject,
+                height,
+                block: hash,
+            },
+            _ => Frontier {
+                round: Round(0),
+                sequence: anchor.sequence,
+                proposal: anchor.id,
+                height: self.tip.height,
+                block: self.tip.hash(),
+            },
+        }
+    }
+
+    /// Has the decision's proposal executed, after whatever it builds on has been fetched.
+    pub fn take_decision(
+        &mut self,
+        now: Time,
+        decision: Verified<Decision>,
+        pool: &mut Pool,
+    ) -> Result<(), Objection> {
+        let (base, anchor, closing) = (decision.base, &self.tree.anchor, decision.proposal());
+        if decision.epoch != self.position().epoch {
+            return Err(Objection::OtherEpoch);
+        }
+        if base.sequence <= anchor.sequence && base.proposal != anchor.id {
+            return Err(Objection::HigherCertificate { height: self.tip.height });
+        }
+        self.decision = Some((closing.id(), base));
+        self.want(now, closing.id(), closing.sequence, ValidatorSet::default());
+        self.accept(now, closing, pool);
+        Ok(())
+    }
+
+    pub fn is_deciding(&self) -> bool {
+        self.decision.is_some()
+    }
+
+    /// The verdict on the decision once its proposal is executed: that proposal, with the round to seal it in.
+    /// A seal of a lower round than the base's is on a fork that the protocol itself has given up.
+    pub fn judge_decision(&mut self, own: Frontier) -> Option<Result<(ProposalId, Round), Objection>> {
+        let (closing, base) = self.decision?;
+        let round = self.tree.get(closing).filter(|node| node.executed.is_some())?.proposal.round;
+        self.decision = None;
+        let is_kept = own.proposal == self.tree.anchor.id || self.tree.descends(closing, own.proposal);
+        let newest = self.newest_after(base.proposal).map(|newest| (newest.height, newest.hash()));
+        Some(match () {
+            _ if newest != Some((base.height, base.block)) => Err(Objection::OtherBlock),
+            _ if !is_kept && own.round >= base.round => Err(Objection::HigherSeal { height: own.height }),
+            _ => Ok((closing, round)),
+        })
+    }
+
+    /// Such a proposal ends the epoch, so no leader may slip one in. Only a decision or a certificate brings it.
+    pub(super) fn is_smuggled(&self, proposal: &Proposal) -> bool {
+        let is_certified = self.tree.wants.get(&proposal.id()).is_some_and(|want| want.is_final());
+        let is_decided =
+            self.decision.is_some_and(|(closing, base)| [closing, base.proposal].contains(&proposal.id()));
+        let has_decided_child =
+            || self.tree.child_of(proposal.id()).is_some_and(|child| child.proposal.round.is_decided());
+        proposal.round.is_decided() && !(is_certified || is_decided || has_decided_child())
+    }
+}
