@@ -1,9 +1,11 @@
 //! The gRPC client API, generated from `proto/switchyard/v1/validator.proto`.
 
 mod refusal;
+mod testimony;
 
 tonic::include_proto!("switchyard.v1");
 
+pub use testimony::Witness;
 pub use validator_client::ValidatorClient;
 
 /// The encoded `FileDescriptorSet`, for reflection.

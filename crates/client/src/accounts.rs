@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use switchyard_api::{AccountState, AccountsRequest, Cause, READ_ACCOUNTS_MAX, READ_PROOFS_MAX};
+use switchyard_api::question::Call;
+use switchyard_api::{
+    AccountState, AccountsReply, AccountsRequest, Cause, READ_ACCOUNTS_MAX, READ_PROOFS_MAX,
+};
 use switchyard_types::*;
 
 use crate::link::Link;
@@ -80,7 +83,7 @@ impl Client {
     /// Up to 1,000 accounts, in a state no older than any acknowledged to anyone before the call. A proof
     /// cannot show that a state is the latest, so this takes the newest from more validators than can lie.
     pub async fn latest_accounts(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
-        let question = self.question(accounts, None, Proofs::Checked);
+        let question = self.question(accounts, None, Proofs::Checked, true);
         let mut answers = Vec::new();
         let judge = |answer: Accounts| {
             answers.push(answer);
@@ -110,16 +113,24 @@ impl Client {
             let most = words.iter().map(|word| words.iter().filter(|other| *other == word).count()).max();
             Verdict::Needs(self.witnesses() - most.unwrap_or(0))
         };
-        self.put(self.question(accounts, height, proofs), 1, judge).await
+        // A read of the latest state always comes with the proofs that it asks for.
+        let needs_witnesses = height.is_some() && proofs != Proofs::Skipped;
+        self.put(self.question(accounts, height, proofs, needs_witnesses), 1, judge).await
     }
 
-    fn question(&self, accounts: &[AccountId], height: Option<Height>, proofs: Proofs) -> Arc<Question> {
+    fn question(
+        &self,
+        accounts: &[AccountId],
+        height: Option<Height>,
+        proofs: Proofs,
+        needs_witnesses: bool,
+    ) -> Arc<Question> {
         let request = AccountsRequest {
             accounts: accounts.iter().map(|account| account.0).collect(),
             height: height.map(|height| height.0),
             without_proofs: proofs != Proofs::Checked,
         };
-        Arc::new(Question { request, floor: self.height_seen(), client: self.clone() })
+        Arc::new(Question { request, needs_witnesses, floor: self.height_seen(), client: self.clone() })
     }
 
     async fn put(
@@ -137,14 +148,26 @@ impl Client {
 
 struct Question {
     request: AccountsRequest,
+    /// Answers are counted, so each must be signed.
+    needs_witnesses: bool,
     /// The highest block that the client had seen when the read began.
     floor: Height,
     client: Client,
 }
 
 impl Question {
+    async fn reply(&self, link: &Link) -> Result<AccountsReply, Setback> {
+        if !self.needs_witnesses {
+            match link.api.clone().get_accounts(self.request.clone()).await.map_err(Setback::from) {
+                Err(Setback::Hearsay { .. }) => {}
+                reply => return reply.map(tonic::Response::into_inner),
+            }
+        }
+        link.witness(Call::GetAccounts(self.request.clone())).await
+    }
+
     async fn ask(self: Arc<Self>, link: Arc<Link>) -> Result<Accounts, Setback> {
-        let reply = link.api.clone().get_accounts(self.request.clone()).await?.into_inner();
+        let reply = self.reply(&link).await?;
         let (height, floor) = (Height(reply.height), self.floor);
         let latest = self.request.height.is_none();
         if reply.accounts.len() != self.request.accounts.len()

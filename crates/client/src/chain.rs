@@ -65,6 +65,12 @@ impl Chain {
         self.epochs.read().clone()
     }
 
+    /// The network's id, and the validator's key in the newest epoch that is proved.
+    pub fn key_of(&self, validator: ValidatorId) -> (NetworkId, PublicKey) {
+        let epochs = self.epochs.read();
+        (*epochs.network(), epochs.current().config.validators[validator.index()])
+    }
+
     /// If it was proved lately.
     pub fn header(&self, height: Height) -> Option<Header> {
         self.recent.read().by_height.get(&height).map(|sealed| sealed.header().clone())

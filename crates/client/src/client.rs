@@ -171,7 +171,7 @@ impl Client {
     }
 
     /// How many validators' word this client takes for what has no proof.
-    pub(crate) fn witnesses(&self) -> usize {
+    pub fn witnesses(&self) -> usize {
         if self.only.is_some() { 1 } else { self.network().committee().liars_max() + 1 }
     }
 

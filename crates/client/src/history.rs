@@ -1,14 +1,21 @@
 //! Reading what has been: blocks, receipts, epochs, and the height of a moment.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_api::{BlockReply, BlockRequest, Cause, HeightAtRequest, ReceiptRequest, receipt_request};
+use switchyard_api::question::Call;
+use switchyard_api::{
+    BlockReply, BlockRequest, Cause, HeightAtRequest, ReceiptReply, ReceiptRequest, receipt_request,
+};
 use switchyard_types::*;
+use tokio::time::{Instant, sleep};
 
 use crate::link::Link;
 use crate::setback::{Setback, decode};
 use crate::{Client, Confirmation, Error};
+
+const CLOSING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A block that this client has checked against its certificate.
 #[derive(Clone, Debug)]
@@ -46,6 +53,40 @@ impl Client {
         self.read(None, |link| async move { block(&link, height).await }).await
     }
 
+    /// The hash of the block that `validator` holds at `height`, on its signed word.
+    pub async fn block_held_by(&self, validator: ValidatorId, height: Height) -> Result<Digest, Error> {
+        self.checked_link(validator)?;
+        let ask = |link: Arc<Link>| async move {
+            let reply: BlockReply = link.witness(Call::GetBlock(BlockRequest { height: height.0 })).await?;
+            match height {
+                Height(0) => Ok(decode::<Block>(&reply.block)?.header.hash()),
+                _ => Ok(FinalBlock::check(reply, height, &link).await?.hash),
+            }
+        };
+        self.only(validator).read(None, ask).await
+    }
+
+    /// A header from `time` or later, which proves that no further block can precede `time`. An idle network is
+    /// asked to make one. Fails with [`Error::Behind`] if none comes within the timeout.
+    pub async fn close_period(&self, time: Timestamp) -> Result<Header, Error> {
+        let deadline = Instant::now() + self.timeout;
+        let close = |link: Arc<Link>| async move {
+            Ok(link.api.clone().get_height_at(HeightAtRequest { time_us: time.0, close: true }).await?)
+        };
+        loop {
+            let newest = self.latest_header().await?;
+            if newest.time >= time {
+                return Ok(newest);
+            }
+            if Instant::now() >= deadline || time > crate::now() + limits::ID_EARLY_MAX {
+                return Err(Error::Behind { detail: "the period has not ended on the chain".into() });
+            }
+            // If this validator fails, another is asked in the next round.
+            self.read(Some(self.any_validator()), close).await.ok();
+            sleep(CLOSING_POLL_INTERVAL).await;
+        }
+    }
+
     /// Finds the receipt of a submission by its id or its name.
     pub async fn receipt(&self, scope: Scope, lookup: &Lookup) -> Result<Confirmation, Error> {
         self.read(self.validator_for(scope), |link| receipt(link, scope, lookup.clone())).await
@@ -77,7 +118,7 @@ async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
 
 /// Block times never go back, so the blocks on either side of `time` prove the answer.
 async fn height_before(link: Arc<Link>, time: Timestamp) -> Result<Height, Setback> {
-    let reply = link.api.clone().get_height_at(HeightAtRequest { time_us: time.0 }).await?;
+    let reply = link.api.clone().get_height_at(HeightAtRequest { time_us: time.0, close: false }).await?;
     let height = Height(reply.get_ref().height);
     let is_before = height == Height(0) || block(&link, height).await?.block.header.time < time;
     if is_before && block(&link, height.next()).await?.block.header.time >= time {
@@ -86,11 +127,15 @@ async fn height_before(link: Arc<Link>, time: Timestamp) -> Result<Height, Setba
     Err(Setback::lie(format!("block {height} is not the last before that time")))
 }
 
-async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confirmation, Setback> {
-    let reply = link.api.clone().get_receipt(receipt_request(scope, &lookup)).await?;
-    let Receipt { finality, inclusion, .. } = decode(&reply.get_ref().receipt)?;
+pub(crate) async fn check_receipt(link: &Link, reply: ReceiptReply) -> Result<Confirmation, Setback> {
+    let Receipt { finality, inclusion, .. } = decode(&reply.receipt)?;
     let proved = link.chain.prove_decoded(finality, &link.api).await?;
-    let confirmation = Confirmation::check(link.validator, inclusion, &proved)?;
+    Confirmation::check(link.validator, inclusion, &proved)
+}
+
+async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confirmation, Setback> {
+    let reply = link.witness(Call::GetReceipt(receipt_request(scope, &lookup))).await?;
+    let confirmation = check_receipt(&link, reply).await?;
     let content = &confirmation.entry().submission.content;
     let matches = match &lookup {
         Lookup::Id(id) => content.id == *id,

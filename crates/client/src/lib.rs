@@ -23,6 +23,7 @@ mod status;
 mod stream;
 mod submit;
 mod switch;
+mod witness;
 
 pub use accounts::{Accounts, Proofs};
 pub use client::{Client, Options, now};

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use switchyard_api::{NamePart, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, name_part};
+use switchyard_api::question::Call;
+use switchyard_api::{NamePart, NamesReply, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, name_part};
 use switchyard_types::*;
 
 use crate::link::Link;
@@ -108,7 +109,7 @@ fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
 
 async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setback> {
     let asked = request.parts.len();
-    let reply = link.api.clone().get_names(request).await?.into_inner();
+    let reply: NamesReply = link.witness(Call::GetNames(request)).await?;
     let is_full = reply.first_uses.iter().map(|first| first.len()).sum::<usize>() >= REPLY_NAMES_BYTES;
     if reply.first_uses.len() > asked || reply.first_uses.len() < asked && !is_full {
         return Err(Setback::lie("it answers another question"));

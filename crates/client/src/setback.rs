@@ -6,10 +6,14 @@ use borsh::BorshDeserialize;
 use switchyard_api::{Cause, Refusal};
 use switchyard_types::ProofError;
 
+use crate::race::is_final;
+
 /// A validator's text is cut to this length.
 const DETAIL_CHARS_MAX: usize = 300;
 /// The libraries' words, which are all that reaches us, and what they mean.
-const TLS_FAILURES: [(&str, &str); 3] = [
+const TLS_FAILURES: [(&str, &str); 5] = [
+    ("certificate expired", "its certificate has expired"),
+    ("CertificateExpired", "this client's certificate has expired"),
     (
         "received fatal alert",
         "it does not admit this client: its member must add client.pem to its clients.pem",
@@ -21,18 +25,13 @@ const TLS_FAILURES: [(&str, &str); 3] = [
 #[derive(Clone, Debug)]
 pub(crate) enum Setback {
     /// `sent` is false only if the request certainly did not leave this process.
-    Unreachable {
-        reason: String,
-        sent: bool,
-    },
-    Refused {
-        cause: Cause,
-        detail: String,
-    },
+    Unreachable { reason: String, sent: bool },
+    /// If the cause is final, the validator has signed it.
+    Refused { cause: Cause, detail: String },
+    /// A refusal that would be final, but that nobody has signed.
+    Hearsay { refusal: String },
     /// An answer that no honest validator gives.
-    Lie {
-        reason: String,
-    },
+    Lie { reason: String },
 }
 
 impl Setback {
@@ -67,6 +66,7 @@ impl Display for Setback {
         match self {
             Self::Unreachable { reason, .. } => write!(f, "cannot be used: {reason}"),
             Self::Refused { cause, detail } => write!(f, "says {}: {detail}", cause.name()),
+            Self::Hearsay { refusal } => write!(f, "says, without signing it, {refusal}"),
             Self::Lie { reason } => write!(f, "gave a false answer: {reason}"),
         }
     }
@@ -74,7 +74,10 @@ impl Display for Setback {
 
 impl From<Refusal> for Setback {
     fn from(refusal: Refusal) -> Self {
-        Self::refused(refusal.cause(), refusal.detail)
+        match is_final(refusal.cause()) {
+            true => Self::Hearsay { refusal: printable(refusal) },
+            false => Self::refused(refusal.cause(), refusal.detail),
+        }
     }
 }
 

@@ -66,7 +66,8 @@ impl Overview {
 async fn status(link: Arc<Link>, network: NetworkId) -> Result<StatusReply, Setback> {
     let reply = link.api.clone().get_status(StatusRequest {}).await?.into_inner();
     let ours = reply.network[..] == network.0;
-    ours.then_some(reply).ok_or_else(|| Setback::unreachable("it belongs to a network with another genesis"))
+    ours.then_some(()).ok_or_else(|| Setback::unreachable("it belongs to a network with another genesis"))?;
+    link.check_identity(reply.validator).map(|()| reply)
 }
 
 async fn overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setback> {

@@ -2,15 +2,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use switchyard_api::SubmitRequest;
+use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
-use crate::link::Ticket;
+use crate::history::check_receipt;
+use crate::link::{Link, Ticket};
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::{Client, Confirmation, Error, now};
@@ -24,20 +28,45 @@ const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(5);
 const SERIES_BYTES_AHEAD: usize = 2 << 20;
 
 /// A submission within the limits, ready to go to any validator.
-#[derive(Clone)]
 struct Outgoing {
-    content: Arc<Content>,
+    content: Content,
     bytes: Bytes,
+    /// Somebody has refused it for good. Only signed refusals count, so later attempts ask for those.
+    is_disputed: AtomicBool,
 }
 
 impl Outgoing {
-    fn new(submission: &Submission) -> Result<Self, SubmissionError> {
+    fn new(submission: &Submission) -> Result<Arc<Self>, SubmissionError> {
         submission.content.check_limits()?;
         let bytes = Bytes::from(encode(submission));
         if bytes.len() > BATCH_BYTES_MAX {
             return Err(SubmissionError::Size { bytes: bytes.len() });
         }
-        Ok(Self { content: Arc::new(submission.content.clone()), bytes })
+        Ok(Arc::new(Self { content: submission.content.clone(), bytes, is_disputed: AtomicBool::new(false) }))
+    }
+
+    /// One validator's answer: from its stream if there is a `ticket`, and otherwise signed.
+    async fn answer(
+        self: Arc<Self>,
+        link: Arc<Link>,
+        ticket: Option<Ticket>,
+    ) -> Result<Confirmation, Setback> {
+        let streamed = match ticket {
+            Some(ticket) => Some(ticket.answer().await),
+            None => None,
+        };
+        let confirmation = match streamed {
+            None | Some(Err(Setback::Hearsay { .. })) => Box::pin(self.signed_answer(&link)).await?,
+            Some(answer) => answer?,
+        };
+        let confirmation = Some(confirmation).filter(|receipt| receipt.is_for(&self.content));
+        confirmation.ok_or_else(|| Setback::lie("the receipt is that of another submission"))
+    }
+
+    async fn signed_answer(&self, link: &Link) -> Result<Confirmation, Setback> {
+        self.is_disputed.store(true, Ordering::Relaxed);
+        let call = Call::Submit(SubmitRequest { submission: self.bytes.clone(), known_epoch: u64::MAX });
+        check_receipt(link, link.witness(call).await?).await
     }
 }
 
@@ -125,16 +154,13 @@ impl Client {
 
     async fn confirm(
         &self,
-        outgoing: &Outgoing,
+        outgoing: &Arc<Outgoing>,
         plan: Plan,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
         let ask = |validator| {
-            let (ticket, content) = (send(validator), outgoing.content.clone());
-            async move {
-                let confirmation = Some(ticket.answer().await?).filter(|receipt| receipt.is_for(&content));
-                confirmation.ok_or_else(|| Setback::lie("the receipt is that of another submission"))
-            }
+            let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
+            outgoing.clone().answer(self.link(validator).clone(), ticket)
         };
         self.race(plan, ask, Verdict::Done).await
     }
@@ -149,7 +175,7 @@ struct Pipeline {
 
 impl Pipeline {
     /// Has the front of `parts` on its way to `validator`, and returns the ticket of the first.
-    fn advance(&mut self, client: &Client, validator: ValidatorId, parts: &[Outgoing]) -> Ticket {
+    fn advance(&mut self, client: &Client, validator: ValidatorId, parts: &[Arc<Outgoing>]) -> Ticket {
         if self.validator.replace(validator) != Some(validator) {
             self.tickets.clear();
         }

@@ -31,6 +31,7 @@ pub enum Purpose {
     Possession = 6,
     OperatorChange = 7,
     Decision = 8,
+    Witness = 32,
 }
 
 /// The prefix of all signed bytes: the byte 37 (its own length), `SWY1`, the purpose, and the id of

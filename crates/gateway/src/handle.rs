@@ -29,6 +29,8 @@ pub struct Config {
 /// The rest of the validator. No callback may block.
 pub struct Sources {
     pub genesis: Arc<Genesis>,
+    /// The validator's key, which signs nothing here but answers to `Witness`.
+    pub key: SecretKey,
     pub reader: Reader,
     /// Gives the engine [`Input::Submit`] and [`Input::Read`], in the order of the calls.
     pub engine: Box<dyn Fn(Input) + Send + Sync>,

@@ -81,6 +81,8 @@ pub const FOLLOWERS_MAX: usize = 64;
 /// A follower of movements is told of progress at least this often while blocks pass.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The least time between two blocks that are asked for only to close a period.
+pub const CLOSING_INTERVAL: Duration = Duration::from_millis(500);
 /// The least time between two questions to the engine on how fresh the state is.
 pub const FRESHNESS_INTERVAL: Duration = Duration::from_millis(2);
 pub const FRESHNESS_WAIT_MAX: Duration = Duration::from_secs(2);

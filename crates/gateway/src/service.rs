@@ -38,6 +38,10 @@ impl Validator for Service {
         reply(submit::call::stream(&self.0, caller(&request), request.into_inner()))
     }
 
+    async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {
+        Ok(Response::new(read::witness(&self.0).await?.testify(self, request).await?))
+    }
+
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
         reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }

@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<(), LiarError> {
         match kind {
             Kind::Hoard => return sockets::run(Box::<Hoard>::default(), &config, &genesis, cast),
             Kind::Deaf => return sockets::run(Box::new(Deaf), &config, &genesis, cast),
-            Kind::CheatClients => front::start(&mut config, args.from_height)?,
+            Kind::CheatClients => front::start(&mut config, genesis.id(), args.from_height)?,
             _ => {}
         }
     }

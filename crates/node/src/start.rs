@@ -192,6 +192,7 @@ impl Validator {
         let (mailbox, [reporter, examiner, observer]) = (mailbox.clone(), [(); 3].map(|()| monitor.clone()));
         let sources = Sources {
             genesis: self.genesis.clone(),
+            key: SecretKey::from_seed(&self.key_seed),
             reader,
             engine: Box::new(move |input| mailbox.post(Letter::Input(input))),
             status: Box::new(move || reporter.snapshot().map(|snapshot| snapshot.node_status())),

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use switchyard_client::{Client, Holder, Movement, Proofs};
+use switchyard_client::{Client, Error, Holder, Movement, Proofs, now};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -60,7 +60,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let holder = args.holder.holder(&client.network().genesis)?;
     let destination = args.out.as_deref().map(Destination::reserve).transpose()?;
-    let newest = client.latest_header().await?;
+    let newest = client.close_period(args.until).await.map_err(|error| match error {
+        Error::Behind { .. } if args.until > now() => {
+            Failure::not_now("behind", "--until is still to come: for a statement so far, give --until now")
+        }
+        error => error.into(),
+    })?;
     let (first, last) =
         (client.height_before(args.since, &newest).await?, client.height_before(args.until, &newest).await?);
     let accounts = accounts_of(&client, holder, last).await?;
@@ -69,13 +74,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         position(&client, &accounts, args.since, first, account_count(&client, first).await?).await?;
     let books = reconcile(&client, holder, &accounts, &opening, &closing).await?;
 
-    let complete = newest.time >= args.until;
-    if !complete {
-        note!("note: no block has reached --until yet, so this covers the chain as far as height {last}");
-    }
     let mut json = json!({
         "opening_balance": opening.total(), "opening_height": first,
-        "closing_balance": closing.total(), "closing_height": last, "complete": complete,
+        "closing_balance": closing.total(), "closing_height": last, "complete": true,
         "debited": books.debited.to_string().parse::<serde_json::Number>().ok(),
         "credited": books.credited.to_string().parse::<serde_json::Number>().ok(),
         "debits": books.debits, "credits": books.credits, "refusals": books.refusals,

@@ -10,6 +10,7 @@ mod output;
 mod statements;
 mod switching;
 mod transfers;
+mod witnesses;
 
 use fixture::{Folder, number};
 

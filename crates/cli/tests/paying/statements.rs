@@ -52,3 +52,20 @@ fn a_member_follows_its_credits_from_a_height() {
         feed["credits"].as_array().unwrap().iter().map(|credit| number(&credit["amount"])).collect();
     assert_eq!((amounts, number(&feed["next_height"])), (vec![11, 13], last + 1));
 }
+
+#[test]
+fn a_period_closes_once_it_has_ended_although_the_chain_is_idle_and_never_before() {
+    let Net { folder, processes: _running } = &Net::start(1_000);
+    let statement = |until| folder.run(&format!("statement --account 1 --since 2020-01-01 --until {until}"));
+    assert_eq!(statement("now").done()["closing_balance"], 1_000);
+    folder.run("transfer --from 1 --to 2 --amount 30").done();
+    statement("2200-01-01").fails(3, "still to come");
+
+    let closed = statement("now").done();
+    let csv = closed["csv"].as_str().unwrap();
+    let end = columns(csv, &[1]).pop().unwrap();
+    let after = folder.run(&format!("block {}", number(&closed["closing_height"]) + 1)).done();
+    assert!(closed["closing_balance"] == 970 && after["time"].as_str().unwrap() >= end.as_str());
+    folder.run("transfer --from 1 --to 2 --amount 30").done();
+    assert_eq!(statement(&end).done()["csv"], csv);
+}

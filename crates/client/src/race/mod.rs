@@ -9,7 +9,7 @@
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
 //!    that wait on it do not wait out their patience.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
-//! 7. A refusal stands only when more validators give it than can lie.
+//! 7. A refusal stands only when more validators sign it than can lie.
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
 
@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::attempt::{Attempt, Attempts};
 use self::tally::Tally;
+pub(crate) use self::tally::is_final;
 use crate::backlog::Place;
 use crate::health::Health;
 use crate::setback::Setback;

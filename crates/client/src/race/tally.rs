@@ -21,7 +21,7 @@ pub(super) struct Tally {
 }
 
 /// Whether every honest validator would give this refusal, and asking again would not help.
-fn is_final(cause: Cause) -> bool {
+pub(crate) fn is_final(cause: Cause) -> bool {
     use Cause::*;
     matches!(
         cause,

@@ -31,9 +31,14 @@ pub enum Conduct {
     Replays,
     /// Invents a block, under the signatures of all who can lie.
     Invents,
+    /// Sits at this validator's address, and says `expired` in its name under the key of validator 0.
+    Impostor,
+    /// Sits before the validator, and changes its signed answers to `expired`.
+    Tampers,
 }
 
 pub struct Fake {
+    id: ValidatorId,
     chain: SharedChain,
     conduct: Mutex<Conduct>,
     submissions: Mutex<usize>,
@@ -52,7 +57,12 @@ impl Fakes {
         let (mut validators, mut addresses) = (Vec::new(), Vec::new());
         for place in 0..VALIDATORS {
             let conduct = Mutex::new(conducts.get(place).copied().unwrap_or(Conduct::Honest));
-            let fake = Arc::new(Fake { chain: chain.clone(), conduct, submissions: Mutex::new(0) });
+            let fake = Arc::new(Fake {
+                id: ValidatorId(place as u16),
+                chain: chain.clone(),
+                conduct,
+                submissions: Mutex::new(0),
+            });
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
             let api = incoming.local_addr().unwrap().to_string();
             let service = ValidatorServer::new(Service(fake.clone()));
@@ -94,6 +104,7 @@ impl Fake {
             Conduct::Frozen => return None,
             Conduct::Down => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
+            Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays => Ok(chain.receipt(Height(1))),
             Conduct::Invents => Ok(chain.invent(submission)),
@@ -207,8 +218,35 @@ impl Validator for Service {
         Ok(Response::new(ReceiptReply { receipt, height: 1 }))
     }
 
-    async fn submit(&self, _: Request<SubmitRequest>) -> Reply<ReceiptReply> {
-        not_served()
+    async fn submit(&self, request: Request<SubmitRequest>) -> Reply<ReceiptReply> {
+        let Some(answers) = self.0.answer(0, &request.get_ref().submission) else {
+            return std::future::pending().await;
+        };
+        let Answers { finalities, mut answers } = answers?;
+        match answers.remove(0).result.unwrap() {
+            answer::Result::Refusal(refusal) => Err(refusal.into()),
+            answer::Result::Inclusion(inclusion) => {
+                let receipt =
+                    [&encode(&Vec::<Handoff>::new())[..], &finalities[0], &inclusion].concat().into();
+                Ok(Response::new(ReceiptReply { receipt, height: 0 }))
+            }
+        }
+    }
+
+    async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {
+        let (conduct, network) = (*self.0.conduct.lock(), self.0.chain.lock().genesis.id());
+        let key = TEST.key(TestKey::Validator(if conduct == Conduct::Impostor {
+            ValidatorId(0)
+        } else {
+            self.0.id
+        }));
+        let witness = Witness { network: &network, validator: self.0.id.0, epoch: 1, key: &key };
+        let mut testimony = witness.testify(self, request).await?;
+        if conduct == Conduct::Tampers {
+            testimony.answer =
+                prost::Message::encode_to_vec(&Refusal::new(Cause::Expired, 0, "changed")).into();
+        }
+        Ok(Response::new(testimony))
     }
 
     async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {

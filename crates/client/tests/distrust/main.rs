@@ -4,3 +4,4 @@ mod fake;
 mod ledger;
 mod reads;
 mod submissions;
+mod witnesses;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_types::*;
 
+use super::closing;
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
@@ -57,6 +58,9 @@ pub async fn height_at(context: &Arc<Context>, request: HeightAtRequest) -> Resu
     if !reply.closed {
         let fresh = context.fresh_height().await?;
         reply = context.read(Source::Disk, move |context| last_before(context, time, fresh)).await?;
+    }
+    if request.close && !reply.closed {
+        closing::ask_for_block(context, time);
     }
     context.catch_up(Height(reply.height)).await?;
     Ok(reply)

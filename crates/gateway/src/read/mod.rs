@@ -3,6 +3,7 @@
 
 mod accounts;
 mod chain;
+mod closing;
 pub mod follow;
 mod freshness;
 mod movements;
@@ -10,6 +11,7 @@ mod names;
 mod receipt;
 mod status;
 mod turns;
+mod witness;
 
 pub use accounts::accounts;
 pub use chain::{block, handoffs, height_at};
@@ -19,3 +21,4 @@ pub use names::names;
 pub use receipt::receipt;
 pub use status::status;
 pub use turns::Turns;
+pub use witness::witness;

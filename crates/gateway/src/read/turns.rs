@@ -21,6 +21,8 @@ pub struct Turns {
     pub(super) status: Pace,
     /// Apart from other reads, since receipts wait for them after a switch.
     pub(super) handoffs: Pace,
+    /// When a block was last asked for, to close a period.
+    pub(super) closed_at: Mutex<Option<Instant>>,
     followers: Arc<Semaphore>,
     disk: Arc<Semaphore>,
     ledger: Arc<Semaphore>,
@@ -38,6 +40,7 @@ impl Turns {
             reads: Pace::new(READS_PER_SECOND_MAX),
             status: Pace::new(STATUS_READS_PER_SECOND_MAX),
             handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
+            closed_at: Mutex::default(),
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
             disk: Arc::new(Semaphore::new(DISK_READS_MAX)),
             ledger: Arc::new(Semaphore::new(LEDGER_READS_MAX)),

@@ -135,7 +135,8 @@ async fn a_time_gives_the_last_block_before_it() {
     for (time_us, height, closed) in
         [(0, 0, true), (first, 0, true), (second, 1, true), (second + 1, 2, false)]
     {
-        let reply = validator.run(validator.api().get_height_at(HeightAtRequest { time_us })).await;
+        let reply =
+            validator.run(validator.api().get_height_at(HeightAtRequest { time_us, close: false })).await;
         assert_eq!(reply.unwrap().into_inner(), HeightAtReply { height, closed });
     }
 }

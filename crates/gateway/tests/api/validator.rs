@@ -51,6 +51,7 @@ impl Validator {
         };
         let sources = Sources {
             genesis: chain.genesis.clone(),
+            key: SecretKey::from_seed(&[7; 32]),
             reader: chain.replica.reader.clone(),
             engine: Box::new(move |input| drop(engine.send(input))),
             status: Box::new(|| None),

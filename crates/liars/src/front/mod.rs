@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use switchyard_api::validator_server::ValidatorServer;
 use switchyard_api::{REPLY_BYTES_MAX, ValidatorClient};
 use switchyard_node::{ApiTls, Config};
-use switchyard_types::Height;
+use switchyard_types::{Height, NetworkId};
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Certificate, Endpoint, Identity, Server, ServerTlsConfig};
 
@@ -17,7 +17,7 @@ use self::service::Front;
 use crate::LiarError;
 
 /// Serves at the validator's address, and changes `config` to move the validator's own server behind it.
-pub fn start(config: &mut Config, from_height: Height) -> Result<(), LiarError> {
+pub fn start(config: &mut Config, network: NetworkId, from_height: Height) -> Result<(), LiarError> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let context = runtime.enter();
     let incoming = TcpIncoming::bind(config.listen.api)?.with_nodelay(Some(true));
@@ -28,7 +28,9 @@ pub fn start(config: &mut Config, from_height: Height) -> Result<(), LiarError> 
     };
     let channel = Endpoint::from_shared(format!("http://{}", config.listen.api))?.connect_lazy();
     let validator = ValidatorClient::new(channel).max_decoding_message_size(REPLY_BYTES_MAX);
-    let front = Front { validator, cheat: Cheat::new(from_height).into() };
+    let key = switchyard_client::key_file::read(&config.key)?;
+    let front =
+        Front { validator, cheat: Cheat::new(from_height).into(), network, me: config.validator, key };
     let serve = server.add_service(ValidatorServer::new(front)).serve_with_incoming(incoming);
     drop(context);
     std::thread::Builder::new().name("front".into()).spawn(move || runtime.block_on(serve))?;

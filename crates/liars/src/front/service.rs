@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use switchyard_api::validator_server::Validator;
 use switchyard_api::*;
+use switchyard_types::{NetworkId, SecretKey, ValidatorId};
 use tokio_stream::StreamExt;
 use tonic::codegen::BoxStream;
 use tonic::transport::Channel;
@@ -16,6 +17,9 @@ type Reply<T> = Result<Response<T>, Status>;
 pub struct Front {
     pub validator: ValidatorClient<Channel>,
     pub cheat: Arc<Cheat>,
+    pub network: NetworkId,
+    pub me: ValidatorId,
+    pub key: SecretKey,
 }
 
 #[tonic::async_trait]
@@ -39,6 +43,12 @@ impl Validator for Front {
             answers
         };
         Ok(Response::new(Box::pin(truth.map(move |answers| answers.map(&spoil)))))
+    }
+
+    /// Signs its lies, so that they count.
+    async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {
+        let witness = Witness { network: &self.network, validator: self.me.0, epoch: 1, key: &self.key };
+        Ok(witness.testify(self, request).await?.into())
     }
 
     /// A read of the latest state gets an older one with true proofs, or else wrong balances.

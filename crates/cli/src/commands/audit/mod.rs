@@ -50,7 +50,8 @@ enum Stop {
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let audit = audit(&args.net.connect()?, args.net.validator, args.net.timeout).await?;
+    let client = args.net.connect()?;
+    let audit = audit(&client, args.net.validator, args.net.timeout).await?;
     let Audit { height, epochs, totals: Totals { transfers, certificates, largest_block, .. }, .. } = audit;
     let mut text = format!(
         "{}: {height} blocks, {transfers} transfers (at most {largest_block} in a block), {certificates} \
@@ -61,7 +62,14 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         audit.not_compared.len(),
     );
     text.extend(audit.problems.iter().map(|problem| format!("problem: {problem}\n")));
-    let exit = if audit.valid { Exit::Done } else { Exit::Refused };
+    let exit = if !audit.valid {
+        Exit::Refused
+    } else if audit.agreeing.len() < client.witnesses() {
+        text += &format!("it takes {} validators to show that this is the whole chain\n", client.witnesses());
+        Exit::NotNow
+    } else {
+        Exit::Done
+    };
     Ok(Report::new(text, audit).exit(exit))
 }
 
@@ -173,14 +181,14 @@ async fn served<T>(patience: Duration, call: impl Future<Output = tonic::Result<
 /// every block before it and the state after it, so one block from each will do.
 async fn compare(client: &Client, views: &[View], hashes: &[Digest]) -> (Vec<ValidatorId>, Vec<String>) {
     let ask = |view: &View| {
-        let (validator, client) = (view.validator, client.only(view.validator));
+        let (validator, client) = (view.validator, client.clone());
         let height = Height(view.node.height.min(hashes.len() as u64 - 1));
-        async move { (validator, height, client.block(height).await) }
+        async move { (validator, height, client.block_held_by(validator, height).await) }
     };
     let (mut agreeing, mut problems) = (Vec::new(), Vec::new());
     for (validator, height, answer) in views.iter().map(ask).collect::<JoinSet<_>>().join_all().await {
         match answer {
-            Ok(block) if block.hash == hashes[height.0 as usize] => agreeing.push(validator),
+            Ok(hash) if hash == hashes[height.0 as usize] => agreeing.push(validator),
             Ok(_) => {
                 problems.push(format!("validator {validator} has another certified block at height {height}"))
             }

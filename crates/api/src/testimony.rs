@@ -1,0 +1,70 @@
+//! Answers that a validator signs, so that they count as its word and as nobody else's.
+
+use prost::Message;
+use switchyard_crypto::{Context, Digest, HashDomain, PublicKey, Purpose, SecretKey, Signature};
+use tonic::{Request, Response, Status};
+
+use crate::question::Call;
+use crate::validator_server::Validator;
+use crate::{Question, Refusal, Testimony, WitnessRequest};
+
+const QUESTION: HashDomain = HashDomain::new("switchyard 1 question");
+const ANSWER: HashDomain = HashDomain::new("switchyard 1 answer");
+
+/// Who testifies.
+pub struct Witness<'a> {
+    pub network: &'a Digest,
+    pub validator: u16,
+    /// Its current epoch.
+    pub epoch: u64,
+    pub key: &'a SecretKey,
+}
+
+impl Witness<'_> {
+    /// Has `service` answer the call in `request`, and signs the answer or the refusal.
+    pub async fn testify(
+        &self,
+        service: &impl Validator,
+        request: Request<WitnessRequest>,
+    ) -> Result<Testimony, Status> {
+        let (metadata, extensions, WitnessRequest { question }) = request.into_parts();
+        let call = Question::decode(question.clone()).ok().and_then(|question| question.call);
+        let outer = Request::from_parts(metadata, extensions, ());
+        let answer = match call.ok_or_else(|| Status::invalid_argument("the question names no known call"))? {
+            Call::Submit(call) => encoded(service.submit(outer.map(|()| call)).await),
+            Call::GetAccounts(call) => encoded(service.get_accounts(outer.map(|()| call)).await),
+            Call::GetBlock(call) => encoded(service.get_block(outer.map(|()| call)).await),
+            Call::GetReceipt(call) => encoded(service.get_receipt(outer.map(|()| call)).await),
+            Call::GetNames(call) => encoded(service.get_names(outer.map(|()| call)).await),
+        };
+        let (refused, answer) = match answer {
+            Ok(reply) => (false, reply),
+            Err(status) => (true, Refusal::from_status(&status).ok_or(status)?.encode_to_vec()),
+        };
+        let (validator, epoch) = (self.validator.into(), self.epoch);
+        let unsigned = Testimony { validator, epoch, refused, answer: answer.into(), ..Testimony::default() };
+        let signature = self.key.sign(&context(self.network), &unsigned.message(&question));
+        Ok(Testimony { signature: signature.0.to_vec().into(), ..unsigned })
+    }
+}
+
+fn encoded(reply: Result<Response<impl Message>, Status>) -> Result<Vec<u8>, Status> {
+    reply.map(|reply| reply.get_ref().encode_to_vec())
+}
+
+fn context(network: &Digest) -> Context {
+    Context::new(Purpose::Witness, network)
+}
+
+impl Testimony {
+    /// Whether the holder of `key` gave this answer to this very question.
+    pub fn is_signed_by(&self, key: &PublicKey, network: &Digest, question: &[u8]) -> bool {
+        let verifies = |bytes| key.verifies(&context(network), &self.message(question), &Signature(bytes));
+        self.signature[..].try_into().is_ok_and(verifies)
+    }
+
+    fn message(&self, question: &[u8]) -> Vec<u8> {
+        let (question, answer) = (QUESTION.hash(question), ANSWER.hash(&self.answer));
+        [&self.validator.to_le_bytes()[..], &question.0, &[self.refused.into()], &answer.0].concat()
+    }
+}

@@ -1,0 +1,40 @@
+//! Asking a validator for its signed word. An address or a TLS certificate does not show who answers, so
+//! nothing else counts towards the witnesses that an answer without a proof needs.
+
+use bytes::Bytes;
+use prost::Message;
+use switchyard_api::question::Call;
+use switchyard_api::{Question, Refusal, WitnessRequest};
+use switchyard_types::EpochNumber;
+
+use crate::link::Link;
+use crate::setback::Setback;
+
+impl Link {
+    /// The reply to `call`, or its refusal, signed by this link's validator under the newest key that the chain
+    /// shows for it.
+    pub async fn witness<Reply: Message + Default>(&self, call: Call) -> Result<Reply, Setback> {
+        let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
+        let question = Bytes::from(Question { challenge, call: Some(call) }.encode_to_vec());
+        let request = WitnessRequest { question: question.clone() };
+        let testimony = self.api.clone().witness(request).await?.into_inner();
+        self.check_identity(testimony.validator)?;
+        self.chain.learn_epoch(EpochNumber(testimony.epoch), &self.api).await?;
+        let (network, key) = self.chain.key_of(self.validator);
+        if !testimony.is_signed_by(&key, &network, &question) {
+            return Err(Setback::unreachable("its answer is not signed with that validator's current key"));
+        }
+        if testimony.refused {
+            let refusal = Refusal::decode(testimony.answer).map_err(Setback::lie)?;
+            return Err(Setback::refused(refusal.cause(), refusal.detail));
+        }
+        Reply::decode(testimony.answer).map_err(Setback::lie)
+    }
+
+    /// `claimed` is who the other end says that it is.
+    pub fn check_identity(&self, claimed: u32) -> Result<(), Setback> {
+        let mistaken =
+            || Setback::unreachable(format!("its address in network.toml is that of validator {claimed}"));
+        (claimed == u32::from(self.validator.0)).then_some(()).ok_or_else(mistaken)
+    }
+}

@@ -1,0 +1,34 @@
+use switchyard_client::{Cause, Client, Error, Options, Proofs};
+use switchyard_types::*;
+
+use crate::fake::Conduct::*;
+use crate::fake::Fakes;
+use crate::ledger::VALIDATORS;
+
+#[tokio::test]
+async fn one_validator_at_every_address_is_one_witness() {
+    let net = Fakes::start(&[]);
+    net.client.submit(&net.payment(5, None), None).await.unwrap();
+    let mut network = net.client.network().clone();
+    network.validators = vec![network.validators[0].clone(); VALIDATORS];
+    let client =
+        Client::new(network, Options { timeout: std::time::Duration::from_secs(1), ..Options::default() })
+            .unwrap();
+    net.set(0, Alters);
+    assert!(client.accounts(&[AccountId(0)], Some(Height(1)), Proofs::Checked).await.is_err());
+    net.set(0, Replays);
+    assert!(client.latest_accounts(&[AccountId(0)]).await.is_err());
+    net.set(0, Refuses(Cause::NotFound));
+    assert!(matches!(client.account(AccountId(0), None).await, Err(Error::Unavailable { .. })));
+    net.set(0, SettlesAndRefuses(Cause::Expired));
+    assert!(matches!(client.submit(&net.payment(5, None), None).await, Err(Error::Unknown { .. })));
+}
+
+#[tokio::test]
+async fn a_refusal_counts_only_as_the_validator_signed_it() {
+    for conduct in [Impostor, Tampers] {
+        let net = Fakes::start(&[conduct; VALIDATORS]);
+        let error = net.hasty().submit(&net.payment(5, None), None).await.unwrap_err();
+        assert!(matches!(error, Error::Unknown { .. }), "{conduct:?}: {error}");
+    }
+}

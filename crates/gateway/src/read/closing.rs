@@ -1,0 +1,28 @@
+//! Closing a period on an idle chain. Only a later block proves that no more can fall within the period.
+
+use std::time::SystemTime;
+
+use switchyard_engine::Input;
+use switchyard_types::*;
+use tokio::time::Instant;
+
+use crate::context::Context;
+use crate::limits::CLOSING_INTERVAL;
+
+/// Has an empty block made, if `end` has passed.
+pub fn ask_for_block(context: &Context, end: Timestamp) {
+    let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let mut asked_at = context.turns.closed_at.lock();
+    if now < end || asked_at.is_some_and(|asked_at| asked_at.elapsed() < CLOSING_INTERVAL) {
+        return;
+    }
+    *asked_at = Some(Instant::now());
+    // Any batch makes a block. This one's only submission lapsed in 1970, so it enters none and changes nothing.
+    let reference = format!("{} {}", context.config.me, now.0);
+    let action =
+        Action::Transfers(vec![Transfer { from: AccountId(0), to: AccountId(0), amount: 0, reference }]);
+    let content = Content { id: SubmissionId::new(Timestamp(0), &[0; 10]), name: None, action };
+    let lapsed = Submission::sign(&context.network, &SecretKey::from_seed(&[0; 32]), content);
+    let batch = Batch::of(&[lapsed]).ok().and_then(|batch| batch.check(&context.network));
+    (context.sources.engine)(Input::Submit(batch.expect("the batch is well formed and signed")));
+}
