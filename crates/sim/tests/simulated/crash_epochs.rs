@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Heartbeat, Message, Report};
 
 use crate::fixture::*;
 
@@ -26,61 +26,119 @@ fn entry(after: Statement, proposer: MachineId, time: Timestamp, batch: &Batch) 
     })
 }
 
-/// Nobody lies until the switch to PBFT is final and PBFT has committed. Nine honest validators missed it.
-#[test]
-#[ignore = "recovery, panel and formats"]
-fn liars_of_a_byzantine_epoch_cannot_fork_the_raft_epoch_before_it() {
-    let mut cluster = quiet(lean("raft", 49));
+/// Has the liars tell a restarted validator all that it needs in order to vote where it is.
+fn report_as_if_behind(cluster: &mut Cluster, liars: &[MachineId], restarted: MachineId) {
+    let start = cluster.status(restarted).unwrap().start;
+    let hello = cluster.overheard.about(Topic::Other).find_map(|message| match *message {
+        Message::Hello { nonce } if start_id(nonce) == start => Some(nonce),
+        _ => None,
+    });
+    let (nonce, (position, your_mark, version, protocols)) = (hello.unwrap(), Default::default());
+    let report =
+        Message::Report(Box::new(Report { nonce, intact: true, position, your_mark, version, protocols }));
+    let heartbeat = Heartbeat { wall_clock: cluster.true_wall_clock(), ..Heartbeat::default() };
+    for message in [report, Message::Heartbeat(Box::new(heartbeat))] {
+        liars.iter().for_each(|&liar| cluster.inject(liar, id(restarted), &message));
+    }
+}
+
+/// Nobody lies until the switch to PBFT is final and PBFT has committed. As many honest validators as can have
+/// missed all of it, and one more has sealed the last block and heard no certificate. With the liars, these
+/// would be a majority.
+fn liars_offer_laggards_a_rival(validators: usize, sealer_restarts: bool) {
+    let mut cluster = quiet(lean("raft", validators));
     cluster.settle(1, &cluster.everyone(), SOON);
     cluster.run_for(seconds(1));
-    let (liars, laggards): (Vec<_>, Vec<_>) = ((0..16).collect(), (40..49).collect());
-    let (rest, before) = (cluster.others(&laggards), last_seal(&cluster));
-    let cut = cluster.isolate(&laggards);
-    let paid = cluster.settle(1, &rest, SOON);
-    switch(&mut cluster, "pbft", &rest);
-    cluster.settle(1, &rest, SOON);
-    let height = cluster.witness.books.height_of(&paid).unwrap();
-    println!(
-        "a payment is in block {height}; PBFT has run from {} to {}",
-        cluster.epoch().first_height,
-        cluster.newest().height
-    );
+    let (committee, everyone, before) =
+        (cluster.genesis.committee(), cluster.everyone(), last_seal(&cluster));
+    let (rest, laggards) = everyone.split_at(committee.handover_quorum() - 1);
+    let ((liars, bystanders), (sealer, absent)) =
+        (rest.split_at(committee.liars_max()), laggards.split_at(1));
+    assert_eq!(liars.len() + laggards.len(), committee.quorum(FaultModel::Crash));
+    let cut = cluster.isolate(absent);
+    let deaf = cluster.impose(Rule::one_way(rest, sealer, Effect::Lose).only(&[Topic::Seal, Topic::Other]));
+    cluster.settle(1, rest, SOON);
+    switch(&mut cluster, "pbft", rest);
+    cluster.settle(1, rest, SOON);
 
-    liars.iter().for_each(|&liar| cluster.kill(liar));
-    cluster.impose(Rule::between(&laggards, &(16..40).collect::<Vec<_>>(), Effect::Lose));
+    liars.iter().for_each(|&liar| cluster.pause(liar));
+    cluster.impose(Rule::between(laggards, bystanders, Effect::Lose));
     cluster.lift(cut);
-    // The witness would object to the laggards' seals already. Let the run go on until one commits.
-    laggards.iter().for_each(|&machine| _ = cluster.witness.faulty.insert(id(machine)));
+    cluster.lift(deaf);
+    if sealer_restarts {
+        cluster.cut_power(sealer[0]);
+        cluster.machines[sealer[0]].vouched = true;
+        cluster.restart(sealer[0]);
+        cluster.run_for(millis(300));
+        report_as_if_behind(&mut cluster, liars, sealer[0]);
+        cluster.expect("it votes again", SOON, |cluster| cluster.is_voting(sealer[0]));
+    }
     let batch = batch_of(&cluster.payment(1));
-    let rival = entry(before, 0, cluster.true_wall_clock(), &batch);
-    for &laggard in &laggards {
+    // It outgrows the true chain, or the guard would refuse a second seal for one sequence.
+    let after = |last: &Proposal| Some(entry(acknowledgement(last), 0, last.time, &batch));
+    let fork: Vec<_> =
+        std::iter::successors(Some(entry(before, 0, cluster.true_wall_clock(), &batch)), after)
+            .take(20)
+            .collect();
+    let rival = fork.last().unwrap();
+    for &laggard in laggards {
         cluster.inject(0, id(laggard), &Message::Batch(batch.clone()));
-        cluster.inject(0, id(laggard), &offer(PILOT, &rival));
-        for &liar in &liars {
-            let ack = vote(&mut cluster, liar, PILOT, acknowledgement(&rival));
+        fork.iter().for_each(|entry| cluster.inject(0, id(laggard), &offer(PILOT, entry)));
+        for &liar in liars {
+            let ack = vote(&mut cluster, liar, PILOT, acknowledgement(rival));
             cluster.inject(liar, id(laggard), &ack);
         }
     }
     let mut seals = BTreeMap::new();
     cluster.run_until(seconds(1), |cluster| {
-        if let Some(Message::Vote { statement, signature, .. }) =
-            cluster.overheard.about(Topic::Seal).next_back()
-            && statement.subject == rival.id()
-        {
-            seals.insert(*signature, *statement);
+        for message in cluster.overheard.about(Topic::Seal) {
+            if let Message::Vote { statement, signature, .. } = message
+                && statement.subject == rival.id()
+            {
+                seals.insert(*signature, *statement);
+            }
         }
         false
     });
-    let Some(&seal) = seals.values().next() else { return };
-    println!("{} honest validators have sealed {:?}", seals.len(), seal.claim);
-    for &laggard in &laggards {
-        for &liar in &liars {
+    let seal = *seals.values().next().expect("those that missed the switch are misled");
+    assert!(seals.len() <= absent.len());
+    for &laggard in laggards {
+        for &liar in liars {
             let seal = vote(&mut cluster, liar, PILOT, seal);
             cluster.inject(liar, id(laggard), &seal);
         }
     }
-    // The witness panics when an honest laggard commits the rival.
+    // The witness panics if the seals could make a certificate, or a laggard commits the rival.
     cluster.run_for(seconds(1));
+    cluster.heal_network();
+    let honest = cluster.others(liars);
+    cluster.settle(laggards[0], &honest, seconds(15));
+}
+
+#[test]
+fn liars_of_a_byzantine_epoch_cannot_fork_the_raft_epoch_before_it() {
+    liars_offer_laggards_a_rival(7, false);
+    liars_offer_laggards_a_rival(7, true);
+}
+
+#[test]
+fn liars_of_a_byzantine_epoch_cannot_fork_the_raft_epoch_before_it_at_49() {
+    liars_offer_laggards_a_rival(49, false);
+}
+
+#[test]
+fn a_validator_without_its_disk_seals_the_last_block_of_a_raft_epoch() {
+    run(Setup::new("raft", 7), |cluster| {
+        (5..7).for_each(|machine| cluster.wipe_data(machine));
+        let order = cluster.switch_order("pbft", 4);
+        cluster.submit(0, &order);
+        cluster.run_for(SOON);
+        assert!(cluster.is_final(&order) && cluster.epoch().config.protocol == "raft");
+        cluster.restart(5);
+        cluster.expect("it switches", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+        cluster.expect_voting(&[0, 1, 2, 3, 4, 5], seconds(15));
+        all_settle(cluster, &[0, 1, 2, 3, 4, 5]);
+    });
 }
 
 /// Outside the fault model, but it shows what one message in a pilot costs for ever after.
