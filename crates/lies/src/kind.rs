@@ -40,7 +40,7 @@ pub enum Kind {
     Mislead,
     /// Leaves every honest member's batches out of its proposals
     CensorAll,
-    /// Fills its proposals by naming one batch many times
+    /// Leads with full proposals that name one batch of junk many times
     Pad,
     /// Ends one epoch after another by rejoining
     Rejoin,
@@ -69,11 +69,10 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// The moves for which no rule convicts a validator.
+    /// The moves for which no rule convicts a validator, and which cost the liar little.
     pub const LAWFUL: &[Self] = &[
         Self::Censor,
         Self::CensorAll,
-        Self::Pad,
         Self::Slow,
         Self::Shy,
         Self::Usurp,

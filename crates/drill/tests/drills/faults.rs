@@ -46,7 +46,7 @@ fn a_censor_and_a_cheat_break_no_promise() {
 
 #[test]
 fn liars_that_combine_lawful_moves_break_no_promise() {
-    let report = report(&drill("--validators 7 --liars censor-all+junk+pad+late+rejoin+parrot --seconds 8"));
+    let report = report(&drill("--validators 7 --liars censor-all+junk+late+rejoin+parrot --seconds 8"));
     assert!(report.figures.epochs > 1, "{report}");
 }
 

@@ -1,29 +1,91 @@
-//! Names the largest batch of each of its proposals again and again, so that its followers look busy.
+//! Leads with full proposals that pay nobody, so that its followers look busy. Each names one batch of junk many
+//! times, and the liars' own batches. It takes over from its engine, which would stop for want of true work.
 
-use switchyard_engine::wire::Message;
-use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
+use std::time::Duration;
+
+use switchyard_engine::wire::{Message, WireNote};
 use switchyard_types::*;
 
-use super::Lie;
-use super::rivals::Rivals;
+use super::{Lie, Metronome};
 use crate::pen::Pen;
 
-const REPEATS_MAX: usize = 120;
+const GAP: Duration = Duration::from_millis(35);
+const FILLER_TRANSFERS: usize = 300;
+const REPEATS: usize = 120;
+/// Only the accomplices' small batches are proposed, among which are those that end epochs.
+const ERRAND_BYTES_MAX: u32 = 1 << 10;
+const ERRANDS_MAX: usize = 16;
+/// It proposes no further than this beyond the last seal that it has heard.
+const PIPELINE_MAX: u64 = 6;
 
 #[derive(Default)]
-pub struct Pad(Rivals);
-
-impl Lie for Pad {
-    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], truth: Message) {
-        let padded = self.0.restate(pen, &truth, pad, |subject| subject);
-        pen.send(to, &padded.unwrap_or(truth));
-    }
+pub struct Pad {
+    /// The last proposal that it sent, in the note that carried it, while it leads.
+    tip: Option<(EpochNumber, WireNote)>,
+    sealed: Sequence,
+    filler: Option<Batch>,
+    errands: Vec<Batch>,
+    proposals: Metronome,
 }
 
-fn pad(proposal: &mut ProposalContent) {
-    let Some(&largest) = proposal.batches.iter().max_by_key(|batch| batch.id.bytes) else { return };
-    let bytes: usize = proposal.batches.iter().map(|batch| batch.id.bytes as usize).sum();
-    let fit = PROPOSAL_BYTES_MAX.saturating_sub(bytes) / largest.id.bytes.max(1) as usize;
-    let repeats = fit.min(REPEATS_MAX).min(PROPOSAL_BATCHES_MAX.saturating_sub(proposal.batches.len()));
-    proposal.batches.extend(std::iter::repeat_n(largest, repeats));
+impl Lie for Pad {
+    fn watch(&mut self, pen: &Pen, from: ValidatorId, message: &Message) {
+        match message {
+            Message::Batch(batch)
+                if !pen.cast.honest.contains(from)
+                    && batch.id().bytes <= ERRAND_BYTES_MAX
+                    && self.errands.len() < ERRANDS_MAX =>
+            {
+                self.errands.push(batch.clone())
+            }
+            Message::Vote { statement, .. } | Message::Quorum { quorum: Quorum { statement, .. }, .. }
+                if statement.slot.kind == SEAL =>
+            {
+                self.sealed = self.sealed.max(statement.slot.sequence)
+            }
+            _ => {}
+        }
+    }
+
+    /// The engine's first proposal of a round opens it, and its later ones are dropped.
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
+        if let Message::Note { epoch, note, .. } = &message
+            && let Some(proposal) = note.proposals.first().filter(|proposal| proposal.proposer == pen.cast.me)
+        {
+            match &self.tip {
+                Some((its, tip)) if (its, tip.proposals[0].round) == (epoch, proposal.round) => {
+                    if tip.proposals[0] != *proposal {
+                        return;
+                    }
+                }
+                _ => (self.tip, self.sealed) = (Some((*epoch, note.clone())), proposal.sequence),
+            }
+        }
+        pen.send(to, &message);
+    }
+
+    fn tick(&mut self, pen: &mut Pen) {
+        let Some((epoch, note)) = &mut self.tip else { return };
+        let (me, tip) = (pen.cast.me, &note.proposals[0]);
+        let leads = pen.leader == Some(me) && *epoch == pen.epoch.config.number;
+        if !leads
+            || tip.sequence.0 >= self.sealed.0.saturating_add(PIPELINE_MAX)
+            || !self.proposals.beats(pen.now, GAP)
+        {
+            return;
+        }
+        let filler = self.filler.get_or_insert_with(|| pen.junk(FILLER_TRANSFERS)).clone();
+        let named = std::iter::repeat_n(&filler, REPEATS).chain(&self.errands);
+        let next = Proposal::new(ProposalContent {
+            parent: tip.id(),
+            sequence: tip.sequence.next(),
+            time: pen.network_time.max(tip.time),
+            batches: named.map(|batch| BatchRef { id: batch.id(), source: me }).collect(),
+            ..(**tip).clone()
+        });
+        *note = WireNote { body: note.body.clone(), proposals: vec![next], ..WireNote::default() };
+        let everybody = pen.others();
+        self.errands.drain(..).chain([filler]).for_each(|batch| pen.offer(&everybody, batch));
+        pen.send(&everybody, &Message::Note { epoch: *epoch, note: note.clone(), mark: None });
+    }
 }

@@ -19,8 +19,8 @@ const GLUT_EVERY: usize = 200;
 const MINUTES_EVERY: usize = 50;
 /// Prime, like [`FULL_SIZE_EVERY`].
 const HOURS_EVERY: u64 = 997;
-/// The lies that break a rule or flood. They make a run slow, so a conspiracy has one at most.
-const UNLAWFUL: &[Kind] = &[
+/// The lies that crowd out others or make a run slow. A conspiracy has one at most.
+const HEAVY: &[Kind] = &[
     Kind::Equivocate,
     Kind::Silent,
     Kind::Mute,
@@ -30,6 +30,7 @@ const UNLAWFUL: &[Kind] = &[
     Kind::FloodFuture,
     Kind::FloodHashes,
     Kind::FloodBytes,
+    Kind::Pad,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,7 +191,7 @@ fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
 fn conspiracy(dice: &mut Dice, setup: &Setup) -> Vec<Kind> {
     let count = 1 + dice.below(5);
     let mut kinds = dice.sample(Kind::LAWFUL.iter().copied(), count);
-    kinds.extend(dice.percent(30).then(|| dice.pick(UNLAWFUL)));
+    kinds.extend(dice.percent(30).then(|| dice.pick(HEAVY)));
     if setup.map.is_some() {
         kinds.extend(dice.pick(&[
             None,
