@@ -55,6 +55,8 @@ pub struct Pen {
     /// Within which a quorum answers.
     pub round_trip: Duration,
     pub ballot: Option<Ballot>,
+    /// The batch that it offered last.
+    pub offered: Option<Batch>,
     /// Written, and still open to change by the next lie of a medley.
     pub drafts: Vec<Draft>,
     /// By when they leave, and then in the order written.
@@ -76,6 +78,7 @@ impl Pen {
             leader: None,
             round_trip: Duration::ZERO,
             ballot: None,
+            offered: None,
             letters: BTreeMap::new(),
             written: 0,
         }
@@ -115,7 +118,8 @@ impl Pen {
 
     /// Offers a batch as the liar's own.
     pub fn offer(&mut self, to: &[ValidatorId], batch: Batch) {
-        self.send(to, &Message::Batch(batch));
+        self.send(to, &Message::Batch(batch.clone()));
+        self.offered = Some(batch);
     }
 
     pub fn sign(&self, statement: Statement) -> Vote {

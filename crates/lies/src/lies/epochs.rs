@@ -9,12 +9,16 @@ use crate::pen::Pen;
 
 const GAP: Duration = Duration::from_millis(700);
 
+/// A member must rest between its rejoins, so the liars take turns.
 #[derive(Default)]
 pub struct Rejoining(Metronome);
 
 impl Lie for Rejoining {
     fn tick(&mut self, pen: &mut Pen) {
-        if self.0.beats(pen.now, GAP) {
+        let accomplices = pen.accomplices();
+        let place = accomplices.iter().filter(|&&accomplice| accomplice < pen.cast.me).count();
+        let has_turn = pen.epoch.config.number.0 as usize % (accomplices.len() + 1) == place;
+        if has_turn && self.0.beats(pen.now, GAP / 4) {
             let rejoin = Rejoin { validator: pen.cast.me, nonce: pen.dice.number().into() };
             let batch = pen.batch(&pen.key.clone(), Action::Rejoin(rejoin));
             pen.offer(&pen.others(), batch);

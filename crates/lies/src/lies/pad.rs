@@ -12,7 +12,7 @@ use crate::pen::Pen;
 const GAP: Duration = Duration::from_millis(35);
 const FILLER_TRANSFERS: usize = 300;
 const REPEATS: usize = 120;
-/// Only the accomplices' small batches are proposed, among which are those that end epochs.
+/// Only the liars' small batches are proposed, among which are those that end epochs.
 const ERRAND_BYTES_MAX: u32 = 1 << 10;
 const ERRANDS_MAX: usize = 16;
 /// It proposes no further than this beyond the last seal that it has heard.
@@ -74,6 +74,7 @@ impl Lie for Pad {
         {
             return;
         }
+        self.errands.extend(pen.offered.take().filter(|own| own.id().bytes <= ERRAND_BYTES_MAX));
         let filler = self.filler.get_or_insert_with(|| pen.junk(FILLER_TRANSFERS)).clone();
         let named = std::iter::repeat_n(&filler, REPEATS).chain(&self.errands);
         let next = Proposal::new(ProposalContent {

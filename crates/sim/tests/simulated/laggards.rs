@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use switchyard_engine::Input;
 use switchyard_engine::wire::Message;
 
 use crate::fixture::*;
@@ -80,18 +81,18 @@ fn a_restart_does_not_wait_for_a_block_that_its_reporter_has_since_lost() {
 #[test]
 fn a_laggard_with_one_near_peer_learns_that_it_needs_a_snapshot() {
     for near in 0..6 {
-        let setup = Setup {
-            retain: Some(Duration::ZERO),
-            segment_bytes: 4 << 10,
-            delay_max: millis(1),
-            ..Setup::new("pbft", 7)
-        };
-        run(setup, |cluster| {
-            cluster.kill(6);
-            cluster.impose(Rule::between(&[6], &cluster.others(&[6, near]), Effect::Delay(millis(50))));
+        let round_trip = |from, to| if [(6, near), (near, 6)].contains(&(from, to)) { 2 } else { 60 };
+        let map =
+            Some(Map::new((0..7).map(|from| (0..7).map(|to| round_trip(from, to)).collect()).collect()));
+        let pruning = Setup { retain: Some(Duration::ZERO), segment_bytes: 4 << 10, ..Setup::new("pbft", 7) };
+        run(Setup { map, delay_max: Duration::ZERO, ..pruning }, |cluster| {
+            cluster.run_for(seconds(2));
+            let cut = cluster.isolate(&[6]);
             cluster.set_load(Some(millis(20)));
             cluster.run_for(seconds(4));
-            cluster.restart(6);
+            cluster.set_load(None);
+            cluster.run_for(seconds(1));
+            cluster.lift(cut);
             cluster.expect_voting(&[6], seconds(15));
             assert!(cluster.machines[6].downloads > 0);
         });
@@ -102,15 +103,23 @@ fn a_laggard_with_one_near_peer_learns_that_it_needs_a_snapshot() {
 #[test]
 fn a_fresh_heartbeat_corrects_at_once_a_time_that_was_taken_from_late_ones() {
     run(Setup::new("pbft", 4), |cluster| {
-        let late = cluster
-            .impose(Rule::one_way(&[1, 2, 3], &[0], Effect::Delay(seconds(5))).only(&[Topic::Heartbeat]));
+        cluster.impose(Rule::one_way(&[1, 2, 3], &[0], Effect::Delay(seconds(5))).only(&[Topic::Heartbeat]));
         cluster.run_for(seconds(6));
         cluster.kill(0);
         cluster.restart(0);
         let lag = |cluster: &Cluster| cluster.true_wall_clock() - cluster.status(0).unwrap().network_time;
         cluster.expect("it takes the late time", SOON, |cluster| lag(cluster) > seconds(4));
-        cluster.lift(late);
-        cluster.set_load(Some(millis(20)));
-        cluster.expect("it has the right time", millis(300), |cluster| lag(cluster) < seconds(1));
+        let Some(Message::Heartbeat(mut fresh)) =
+            cluster.overheard.about(Topic::Heartbeat).next_back().cloned()
+        else {
+            panic!("heartbeats have been sent")
+        };
+        (fresh.echo, fresh.wall_clock) = (None, cluster.true_wall_clock());
+        for peer in 1..4 {
+            cluster
+                .give(0, Input::Frame { from: id(peer), frame: Message::Heartbeat(fresh.clone()).encode() });
+        }
+        cluster.run_for(millis(2));
+        assert!(lag(cluster) < seconds(1));
     });
 }
