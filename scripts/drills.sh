@@ -14,7 +14,7 @@ cd "$(dirname "$0")/.."
 
 lies=(equivocate silent mute shy censor slow usurp withhold-from-followers withhold-from-leader forge
     flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients
-    pad+late+rejoin censor-all+junk+rejoin slow+junk+rekey two-faced+usurp+withhold-from-leader shy+parrot+rejoin scheme)
+    pad+censor-all+junk+late+rejoin slow+junk+rekey two-faced+usurp+withhold-from-leader shy+parrot+rejoin scheme)
 # These need a network that is large enough for relays and panels.
 neighbourly_lies=(dead-relay fickle-relay forging-relay)
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers

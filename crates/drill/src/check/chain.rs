@@ -2,7 +2,7 @@
 
 use switchyard_types::*;
 
-use super::crypto::{APPROVAL, STATEMENT, Signatures, entries_root, hash, quorum};
+use super::crypto::{APPROVAL, STATEMENT, Signatures, entries_root, hash, quorum, sealers};
 use super::{Case, Findings, Promise, map_in_parallel};
 use crate::record::{IncidentKind, Record, Sighting};
 use crate::scene::plain_hash;
@@ -114,7 +114,10 @@ impl<'a> Chain<'a> {
         if certificate.statement.slot.kind != 0 || certificate.statement.claim != claim {
             return Err("it is no seal of that block".into());
         }
-        let needed = quorum(config.validators.len(), needs);
+        let needed = match config.version {
+            FormatVersion::V1 => quorum(config.validators.len(), needs),
+            _ => sealers(config.validators.len(), config.model, needs),
+        };
         Signatures::new(STATEMENT, id).check_quorum(
             &certificate.statement,
             &certificate.signatures,

@@ -79,3 +79,15 @@ impl Signatures {
         if self.are_good() { Ok(()) } else { Err("a signature is wrong".into()) }
     }
 }
+
+/// The seals that take a chain from one fault model to another, or keep it in one. Out of a crash epoch, the
+/// honest validators that are not among them must be too few for a majority with the liars.
+pub fn sealers(validators: usize, from: FaultModel, to: FaultModel) -> usize {
+    let usual = quorum(validators, from.max(to));
+    let misled_max = (quorum(validators, FaultModel::Crash) - 1).saturating_sub((validators - 1) / 3);
+    if (from, to) == (FaultModel::Crash, FaultModel::Byzantine) {
+        usual.max(validators - misled_max)
+    } else {
+        usual
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use super::chain::Chain;
-use super::crypto::quorum;
+use super::crypto::{quorum, sealers};
 use crate::record::{IncidentKind, Record, Span};
 
 const TICK_US: u64 = 5_000;
@@ -60,10 +60,12 @@ impl Timeline {
         let (validators, mut well_ticks, mut stalled) =
             (honest.len() + record.setup.liars.len(), vec![0], Vec::new());
         for (index, (unwell, silent)) in unwell.iter().zip(silent).enumerate() {
-            let (least, most) = models_at(chain, Time(index as u64 * TICK_US));
-            well_ticks
-                .push(well_ticks[index] + u32::from(honest.len() - unwell.len() >= quorum(validators, most)));
-            stalled.push(validators - silent < quorum(validators, least));
+            let (running, pending) = models_at(chain, Time(index as u64 * TICK_US));
+            well_ticks.push(
+                well_ticks[index]
+                    + u32::from(honest.len() - unwell.len() >= sealers(validators, running, pending)),
+            );
+            stalled.push(validators - silent < quorum(validators, running.min(pending)));
         }
         let overloads = record.incidents.iter().filter(|incident| incident.kind == IncidentKind::Overload);
         Self {
@@ -116,7 +118,7 @@ fn spans(ticks: &[bool]) -> Vec<Span> {
     spans
 }
 
-/// The least and the most demanding of the model that runs and the one that is pending.
+/// The model that runs, and the one that is pending or else the same.
 fn models_at(chain: &Chain, time: Time) -> (FaultModel, FaultModel) {
     let newest = chain.blocks[..chain.blocks.partition_point(|sighting| sighting.at <= time)].last();
     let header = newest.map(|sighting| &sighting.block.header);
@@ -125,7 +127,7 @@ fn models_at(chain: &Chain, time: Time) -> (FaultModel, FaultModel) {
     let running = epoch.unwrap_or(&chain.epochs[0].1).model;
     let pending =
         header.and_then(|header| header.pending_switch.as_ref()).map_or(running, |switch| switch.model);
-    (running.min(pending), running.max(pending))
+    (running, pending)
 }
 
 fn injected_absences(record: &Record, validator: ValidatorId) -> Vec<Absence> {

@@ -20,17 +20,21 @@ const BOUNDARY_OUTAGE_MAX: Duration = Duration::from_millis(1500);
 impl Stage {
     /// Makes every change from one protocol to another once. `meanwhile` runs when a switch has been ordered.
     pub fn tour(&mut self, meanwhile: fn(&mut Self, &Switch) -> Result<()>) -> Result<()> {
-        let mut names = self.protocols();
-        let running = self.protocol();
+        self.itinerary().into_iter().try_for_each(|protocol| self.visit(protocol, meanwhile))
+    }
+
+    fn itinerary(&self) -> Vec<&'static str> {
+        let (mut names, running) = (self.protocols(), self.protocol());
         names.sort_by_key(|name| *name != running);
-        for protocol in circuit(names.len()).into_iter().map(|index| names[index]) {
-            let before = self.height();
-            self.wait(STAY)?;
-            let switch = self.order_switch(protocol, self.height().0 - before.0)?;
-            meanwhile(self, &switch)?;
-            self.await_height(switch.height)?;
-        }
-        Ok(())
+        circuit(names.len()).into_iter().map(|index| names[index]).collect()
+    }
+
+    fn visit(&mut self, protocol: &str, meanwhile: fn(&mut Self, &Switch) -> Result<()>) -> Result<()> {
+        let before = self.height();
+        self.wait(STAY)?;
+        let switch = self.order_switch(protocol, self.height().0 - before.0)?;
+        meanwhile(self, &switch)?;
+        self.await_height(switch.height)
     }
 
     /// Those that this network can run: a crash-only protocol trusts every member.
@@ -40,10 +44,23 @@ impl Stage {
         protocols.iter().map(|protocol| protocol.name).collect()
     }
 
+    /// Leaving a crash-only protocol takes more validators, so just enough come back for that switch alone.
     pub fn tour_with_most_down(&mut self) -> Result<()> {
         let victims = self.victims(self.failures_max(FaultModel::Byzantine));
         self.kill(&victims);
-        self.tour(|_, _| Ok(()))?;
+        let committee = self.scene.committee();
+        let needed = &victims[(committee.size() - committee.handover_quorum()).min(victims.len())..];
+        for protocol in self.itinerary() {
+            let needed = if self.model() == FaultModel::Crash { needed } else { &[] };
+            if !needed.is_empty() {
+                self.start(needed)?;
+                self.await_votes(needed)?;
+            }
+            self.visit(protocol, |_, _| Ok(()))?;
+            if !needed.is_empty() {
+                self.kill(needed);
+            }
+        }
         self.start(&victims)
     }
 
@@ -54,7 +71,7 @@ impl Stage {
             "leave-pilot needs a network that runs a crash-only protocol"
         );
         let committee = self.scene.committee();
-        let laggards = self.victims(committee.quorum(FaultModel::Crash) - committee.liars_max() - 1);
+        let laggards = self.victims(committee.size() - committee.handover_quorum());
         self.pause(&laggards);
         self.wait(STAY)?;
         let switch = self.order_switch("pbft", 0)?;

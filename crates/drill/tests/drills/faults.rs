@@ -21,9 +21,10 @@ fn raft_readmits_old_damaged_and_full_disks() {
 }
 
 #[test]
-fn all_six_switches_hold_with_kills_around_each_boundary() {
+fn all_switches_hold_with_kills_around_each_boundary() {
     let report = report(&drill("--faults switches-with-kills"));
-    assert!(report.figures.epochs >= 7, "{report}");
+    let protocols = switchyard_modules::all().len();
+    assert!(report.figures.epochs > protocols * (protocols - 1), "{report}");
 }
 
 #[test]

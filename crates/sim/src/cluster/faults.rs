@@ -190,10 +190,10 @@ impl Cluster {
     pub fn twin(&mut self, machine: MachineId) -> MachineId {
         let (twin, Backup { data, mark }) = (self.machines.len(), self.back_up(machine));
         self.log(Detail::Events, format_args!("{twin} is {machine}'s twin"));
-        let Machine { validator, ref key, ref opening_accounts, model, forgetful, damaged, .. } =
+        let Machine { validator, ref key, ref opening_accounts, forgetful, damaged, .. } =
             self.machines[machine];
         self.witness.faulty.insert(validator);
-        let blank = Machine::new(validator, key.clone(), opening_accounts, model);
+        let blank = Machine::new(validator, key.clone(), opening_accounts);
         self.machines.push(Machine { data_disk: data, mark_disk: mark, forgetful, damaged, ..blank });
         self.mend_disk(twin);
         self.restart(twin);

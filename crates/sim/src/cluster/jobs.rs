@@ -81,7 +81,6 @@ impl Cluster {
             Err(_) => return self.stop_by_itself(machine, "a liar's engine met its own lie".into()),
         }
         let deadline = process.true_time(process.engine.deadline());
-        self.machines[machine].model = process.engine.epochs().current().config.model;
         self.wake_by(machine, deadline.max(now + WAKE_GAP_MIN));
         for output in outputs {
             if self.machines[machine].is_running() {

@@ -28,7 +28,6 @@ impl Cluster {
         self.log(Detail::Events, format_args!("{machine} starts at height {height}, {amnesia}"));
         self.enforce(machine, self.check_recovered(machine, &recovered));
         self.machines[machine].saved.adopt(&recovered);
-        self.machines[machine].model = recovered.epochs.current().config.model;
         self.machines[machine].failure = None;
         self.machines[machine].life += 1;
         self.machines[machine].process = Some(Process {

@@ -47,8 +47,6 @@ pub struct Machine {
     pub(super) damaged: bool,
     /// Its disk has been told to fail, so an error from it is no bug.
     pub(super) failing: bool,
-    /// Of the epoch that it was last seen in.
-    pub(super) model: FaultModel,
     pub(super) liar: Option<Liar>,
     /// The lies that each of its processes tells.
     pub(super) schemes: Vec<Kind>,
@@ -119,12 +117,7 @@ impl Process {
 }
 
 impl Machine {
-    pub(super) fn new(
-        validator: ValidatorId,
-        key: SecretKey,
-        accounts: &[Account],
-        model: FaultModel,
-    ) -> Self {
+    pub(super) fn new(validator: ValidatorId, key: SecretKey, accounts: &[Account]) -> Self {
         Self {
             validator,
             key,
@@ -144,7 +137,6 @@ impl Machine {
             forgetful: false,
             damaged: false,
             failing: false,
-            model,
             liar: None,
             schemes: Vec::new(),
         }

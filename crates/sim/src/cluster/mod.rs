@@ -111,8 +111,7 @@ impl Cluster {
         let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);
         let accounts: Vec<_> =
             (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();
-        let machine =
-            |validator| Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts, model);
+        let machine = |validator| Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts);
         let mut dice = Dice::new(setup.seed);
         let mut cluster = Self {
             machines: committee.validators().map(machine).collect(),

@@ -65,22 +65,18 @@ impl Cluster {
         Pen { me: machine.validator, leader, key: &machine.key, epochs, overheard, dice: &mut self.dice }
     }
 
-    /// Whether every validator has left every crash epoch, which trusts them all.
+    /// Whether the newest epoch is Byzantine. Members may turn liar as soon as the switch to it is final, even
+    /// towards validators that are still in the crash epoch before it.
     pub fn tolerates_lies(&self) -> bool {
-        let byzantine = |model| model == FaultModel::Byzantine;
-        byzantine(self.epoch().config.model) && self.machines.iter().all(|machine| byzantine(machine.model))
+        self.epoch().config.model == FaultModel::Byzantine
     }
 
     fn may_lie(&self, message: &Message) -> bool {
-        match message {
-            Message::Vote { epoch, .. } | Message::Note { epoch, .. } => self
-                .witness
-                .chain
-                .epochs()
-                .signers(*epoch)
-                .is_ok_and(|epoch| epoch.model == FaultModel::Byzantine),
-            _ => self.tolerates_lies(),
-        }
+        let is_byzantine = |epoch| {
+            self.witness.chain.epochs().signers(epoch).is_ok_and(|its| its.model == FaultModel::Byzantine)
+        };
+        self.tolerates_lies()
+            || matches!(*message, Message::Vote { epoch, .. } | Message::Note { epoch, .. } if is_byzantine(epoch))
     }
 
     fn lie(&mut self, machine: MachineId, to: ValidatorId, mut truth: Message) {

@@ -192,6 +192,9 @@ fn conspiracy(dice: &mut Dice, setup: &Setup) -> Vec<Kind> {
     let count = 1 + dice.below(5);
     let mut kinds = dice.sample(Kind::LAWFUL.iter().copied(), count);
     kinds.extend(dice.percent(30).then(|| dice.pick(HEAVY)));
+    if protocol(setup.protocol).model == FaultModel::Crash && dice.percent(70) {
+        kinds.insert(0, Kind::Turncoat);
+    }
     if setup.map.is_some() {
         kinds.extend(dice.pick(&[
             None,

@@ -20,7 +20,7 @@ fn withstand(kinds: &[Kind]) {
 
 #[test]
 fn payments_settle_among_censors_that_look_busy_and_far_away_and_end_epochs() {
-    withstand(&[Kind::Pad, Kind::Late, Kind::Rejoin]);
+    withstand(&[Kind::Pad, Kind::CensorAll, Kind::Junk, Kind::Late, Kind::Rejoin]);
 }
 
 #[test]
