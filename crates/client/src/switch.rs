@@ -1,12 +1,13 @@
 //! Changing the protocol.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Confirmation, Error, PeerOverview};
+use crate::{Client, Confirmation, Error, Overview, PeerOverview};
 
 /// A validator that takes longer to give its status counts as down.
 const SURVEY_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -18,48 +19,75 @@ const STATUS_LAG_MAX: Duration = Duration::from_secs(1);
 pub struct Support {
     /// Live, voting, and with the protocol in their release.
     pub able: ValidatorSet,
+    /// Live, and with a release that lacks it.
+    pub lacking: ValidatorSet,
     /// The larger of the two epochs' quorums, which the last block before the switch needs.
     pub needed: usize,
 }
 
 impl Support {
+    /// A validator is what most `views` say that it is.
+    fn of(views: &[Overview], needed: usize, can_run: impl Fn(&PeerOverview) -> bool) -> Self {
+        let agreed = |holds: &dyn Fn(&PeerOverview) -> bool| {
+            let mut counts = BTreeMap::<_, usize>::new();
+            for view in views {
+                let peers = view.peers.iter().filter(|peer| peer.live && holds(peer));
+                for validator in peers.map(|peer| peer.validator).collect::<BTreeSet<_>>() {
+                    *counts.entry(validator).or_default() += 1;
+                }
+            }
+            counts
+                .into_iter()
+                .filter(|(_, count)| 2 * count > views.len())
+                .map(|(validator, _)| validator)
+                .collect()
+        };
+        Self {
+            able: agreed(&|peer| peer.voting && can_run(peer)),
+            lacking: agreed(&|peer| !peer.protocols.is_empty() && !can_run(peer)),
+            needed,
+        }
+    }
+
     pub fn is_enough(&self) -> bool {
         self.able.len() >= self.needed
     }
 }
 
 impl Client {
-    /// Asks every validator about its peers. One is able if most of those that answer say so.
-    /// Enough must be able twice in a row.
+    /// Asks every validator about its peers.
     pub async fn support(&self, switch: &Switch, newest: &Header) -> Result<Support, Error> {
-        let epoch = newest.next_epoch.as_ref().map_or(newest.epoch, |next| next.number);
-        let needed = self.epoch(epoch).await?.sealers_needed(switch.model);
+        let needed = self.epoch_after(newest).await?.sealers_needed(switch.model);
+        Ok(self.survey(needed, |peer| peer.protocols.contains(&switch.protocol)).await)
+    }
+
+    /// The same for going on without `absent`, as while its key is being replaced.
+    pub async fn support_without(&self, absent: ValidatorId, newest: &Header) -> Result<Support, Error> {
+        let needed = self.epoch_after(newest).await?.quorum();
+        Ok(self.survey(needed, |peer| peer.validator != absent).await)
+    }
+
+    async fn epoch_after(&self, newest: &Header) -> Result<Signers, Error> {
+        self.epoch(newest.next_epoch.as_ref().map_or(newest.epoch, |next| next.number)).await
+    }
+
+    /// Enough must be able twice in a row.
+    async fn survey(&self, needed: usize, can_run: impl Fn(&PeerOverview) -> bool) -> Support {
+        let hasty = self.with_timeout(SURVEY_WAIT_MAX.min(self.timeout));
         let (began, mut was_enough) = (Instant::now(), false);
         loop {
-            let support = Support { able: self.able_to_run(&switch.protocol).await, needed };
+            let views = join_all(self.validators().map(|validator| hasty.overview(validator))).await;
+            let mut views: Vec<_> = views.into_iter().flatten().collect();
+            let size = self.network().committee().size();
+            views.iter_mut().for_each(|view| view.peers.retain(|peer| peer.validator.index() < size));
+            let support = Support::of(&views, needed, &can_run);
             let is_settled = if support.is_enough() { was_enough } else { began.elapsed() > STATUS_LAG_MAX };
             if is_settled {
-                return Ok(support);
+                return support;
             }
             was_enough = support.is_enough();
             sleep(STATUS_LAG_MAX / 5).await;
         }
-    }
-
-    async fn able_to_run(&self, protocol: &str) -> ValidatorSet {
-        let hasty = self.with_timeout(SURVEY_WAIT_MAX.min(self.timeout));
-        let views = join_all(self.validators().map(|validator| hasty.overview(validator))).await;
-        let views: Vec<_> = views.into_iter().flatten().collect();
-        let is_able = |validator: &ValidatorId| {
-            let says_so = |peer: &PeerOverview| {
-                peer.validator == *validator
-                    && peer.live
-                    && peer.voting
-                    && peer.protocols.iter().any(|known| known == protocol)
-            };
-            2 * views.iter().filter(|view| view.peers.iter().any(says_so)).count() > views.len()
-        };
-        self.network().committee().validators().filter(is_able).collect()
     }
 
     /// Test networks only: approves the switch for every member and has it ordered. `newest` is a recent

@@ -103,7 +103,7 @@ impl Ledger {
         self.go_back_to(proposal.parent);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
-        let wants_block = self.newest().header.wants_successor() || proposal.round.is_decided();
+        let wants_block = self.newest().header.allows_empty_successor() || proposal.round.is_decided();
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             execution_without_blocks(proposal)
         } else {

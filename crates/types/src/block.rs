@@ -95,8 +95,16 @@ impl Header {
     }
 
     /// Whether the next proposal makes a block even if it is empty.
-    pub fn wants_successor(&self) -> bool {
+    pub fn allows_empty_successor(&self) -> bool {
         self.pending_switch.is_some() || self.epoch_ending
+    }
+
+    /// Whether a leader should propose even if no submission waits. A far switch waits for traffic, or an idle
+    /// chain would fill its disks on the way there.
+    pub fn wants_successor(&self) -> bool {
+        let is_near =
+            |switch: &Switch| switch.height.0.saturating_sub(self.height.0) <= limits::EMPTY_BLOCKS_MAX;
+        self.pending_switch.as_ref().is_some_and(is_near) || self.epoch_ending
     }
 }
 

@@ -62,6 +62,13 @@ impl OrderOptions {
         self.give_made(|_, _| order, account).await
     }
 
+    /// The client, and the member that would give the order.
+    pub fn giver(&self) -> Result<(switchyard_client::Client, ValidatorId), Failure> {
+        let client = self.net.connect()?;
+        let (member, _) = self.operator.operator(&client.network().genesis, None)?;
+        Ok((client, member))
+    }
+
     /// For an order that names its network and its member.
     pub async fn give_made(
         self,

@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use switchyard_client::key_file;
+use switchyard_client::{Client, key_file};
 use switchyard_types::*;
 
 use super::account::OrderOptions;
@@ -21,13 +21,31 @@ enum Order {
         /// The new key, which signs too, to show that it is the member's
         #[arg(long, value_name = "FILE")]
         new_key: PathBuf,
+        /// Go ahead although the network stalls until the validator runs with its new key
+        #[arg(long)]
+        accept_stall: bool,
         #[command(flatten)]
         options: OrderOptions,
     },
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let Order::Rekey { new_key, options } = args.order;
+    let Order::Rekey { new_key, accept_stall, options } = args.order;
     let key = key_file::read(&new_key)?;
+    if !accept_stall {
+        let (client, member) = options.giver()?;
+        require_spare_voter(&client, member).await?;
+    }
     options.give_made(|network, member| MemberOrder::rekey_validator(network, member, &key), None).await
+}
+
+/// A validator cannot vote from the epoch that replaces its key until it is restarted with the new one.
+async fn require_spare_voter(client: &Client, member: ValidatorId) -> Result<(), Failure> {
+    let support = client.support_without(member, &client.latest_header().await?).await?;
+    let (others, needed) = (support.able.len(), support.needed);
+    let message = format!(
+        "the network would stall until validator {member} runs with its new key, so nothing was sent: {others} \
+         others vote, and it takes {needed}. Bring more back, or give --accept-stall"
+    );
+    if support.is_enough() { Ok(()) } else { Err(Failure::not_now("not_enough_validators", message)) }
 }

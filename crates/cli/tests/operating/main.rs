@@ -6,4 +6,5 @@ mod fixture;
 mod founding;
 mod runbooks;
 mod status;
+mod switches;
 mod testnet;

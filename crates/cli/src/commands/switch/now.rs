@@ -5,14 +5,14 @@ use std::time::Duration;
 use serde_json::json;
 use switchyard_client::{Client, Error};
 use switchyard_types::*;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::{Target, prospects};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 
-/// How often the wait checks that the chain still moves towards the switch.
+/// How often the wait reports progress, and checks that the switch is still pending.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// How often a switch counted in blocks is set further out, when a busy chain passes it first.
 const POSTPONEMENTS_MAX: usize = 3;
@@ -31,7 +31,14 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     client.network().genesis.test.ok_or(Error::NotTestNetwork)?;
     let switch = schedule(&client, &args.target).await?;
     note!("the switch to {} at height {} is ordered", switch.protocol, switch.height);
-    let Epoch { config, first_height, .. } = wait(&client, &switch, args.net.timeout).await?;
+    let Epoch { config, first_height, .. } = timeout(args.net.timeout, wait(&client, &switch)).await.map_err(|_| {
+        let message = format!(
+            "the switch is ordered for height {}, but the chain is at {} after --timeout: `switchyard status` follows it",
+            switch.height,
+            client.height_seen()
+        );
+        Failure::unknown("unknown", message).with("height", switch.height)
+    })??;
     let text = format!("epoch {} runs {} from height {first_height}", config.number, config.protocol);
     let json = json!({"height": first_height, "epoch": config.number, "protocol": config.protocol, "model": config.model});
     Ok(Report::new(text, json))
@@ -46,7 +53,7 @@ async fn schedule(client: &Client, target: &Target) -> Result<Switch, Failure> {
         &newest,
     )
     .await?;
-    prospects::require_support(client, &switch, &newest).await?;
+    prospects::require_support(client, &switch, &newest, false).await?;
     let mut postponements = 0;
     loop {
         match client.schedule_switch(switch.clone(), &newest).await {
@@ -62,11 +69,11 @@ async fn schedule(client: &Client, target: &Target) -> Result<Switch, Failure> {
     }
 }
 
-/// Gives up only when the chain has stood still for `patience`.
-async fn wait(client: &Client, switch: &Switch, patience: Duration) -> Result<Epoch, Failure> {
+async fn wait(client: &Client, switch: &Switch) -> Result<Epoch, Failure> {
     let cancelled = || Failure::refused("cancelled", "the switch was cancelled");
-    let (mut height, mut moved_at) = (client.height_seen(), Instant::now());
-    while moved_at.elapsed() < patience {
+    let (mut height, mut pace) = (client.height_seen(), tokio::time::interval(PROGRESS_INTERVAL));
+    loop {
+        pace.tick().await;
         if let Ok(Ok(epoch)) = timeout(PROGRESS_INTERVAL, client.await_switch(switch)).await {
             // Validators answer a read of the latest state only once a quorum has entered the new epoch.
             let _ = client.with_timeout(PROGRESS_INTERVAL).latest_header().await;
@@ -77,12 +84,8 @@ async fn wait(client: &Client, switch: &Switch, patience: Duration) -> Result<Ep
             return Err(cancelled());
         }
         if newest.height > height {
-            (height, moved_at) = (newest.height, Instant::now());
+            height = newest.height;
             note!("at height {height}");
         }
     }
-    let message = format!(
-        "the switch is ordered, but the chain stands at height {height}: `switchyard status` says why"
-    );
-    Err(Failure::unknown("unknown", message).with("height", switch.height))
 }

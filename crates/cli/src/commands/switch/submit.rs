@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use switchyard_client::now;
+use switchyard_types::limits::EMPTY_BLOCKS_MAX;
 use switchyard_types::*;
 
 use super::{approvals_needed, prospects};
@@ -32,6 +33,9 @@ pub struct SubmitArgs {
     motion: ShowArgs,
     #[command(flatten)]
     operator: OperatorOptions,
+    /// Go ahead although some validators lack the protocol, and will halt at the switch
+    #[arg(long)]
+    leave_behind: bool,
 }
 
 pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
@@ -56,31 +60,37 @@ pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
         describe_motion(&motion),
         approvals.len(),
         prospects::listed("missing", missing),
-        prospects::describe_support(&client, switch, &support),
+        prospects::describe_support(genesis.committee(), switch, &support),
     );
     let mut json = json!({
         "protocol": switch.protocol, "model": switch.model, "height": switch.height, "cancel": motion.cancel,
         "state": state, "chain_height": newest.height,
         "approvals": approvals.len(), "approvals_needed": needed, "approved_by": approvals.keys().collect::<Vec<_>>(),
         "able": support.able.iter().collect::<Vec<_>>(), "able_needed": support.needed,
+        "lacking": support.lacking.iter().collect::<Vec<_>>(),
     });
     if ["pending", "open", "approved"].contains(&state) {
-        let wait = prospects::time_to(&client, switch.height, &newest).await;
-        let (time, proviso) = (
-            show_time(now() + wait),
-            if newest.pending_switch.is_some() { "" } else { ", if submitted now" },
+        let wait = prospects::time_to(&client, switch.height).await?;
+        let time = wait.map(|wait| show_time(now() + wait));
+        let proviso = if newest.pending_switch.is_some() { "" } else { ", if submitted now" };
+        let when = wait.zip(time.as_ref()).map_or_else(
+            || {
+                format!(
+                    "not at the present pace: only the last {EMPTY_BLOCKS_MAX} blocks come without traffic"
+                )
+            },
+            |(wait, time)| format!("in about {} s, at {time}{proviso}", wait.as_secs()),
         );
-        text += &format!(
-            "expected    in about {} s, at {time}{proviso}; the chain is at {}\n",
-            wait.as_secs(),
-            newest.height
-        );
-        (json["expected_in_s"], json["expected_at"]) = (json!(wait.as_secs_f64()), json!(time));
+        text += &format!("expected    {when}; the chain is at {}\n", newest.height);
+        (json["expected_in_s"], json["expected_at"]) =
+            (json!(wait.map(|wait| wait.as_secs_f64())), json!(time));
     }
     Ok(Report::new(text, json))
 }
 
-pub async fn submit(SubmitArgs { motion: args, operator }: SubmitArgs) -> Result<Report, Failure> {
+pub async fn submit(
+    SubmitArgs { motion: args, operator, leave_behind }: SubmitArgs,
+) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let genesis = &client.network().genesis;
     let file = MotionFile::load_all(&args.files, genesis)?;
@@ -93,7 +103,7 @@ pub async fn submit(SubmitArgs { motion: args, operator }: SubmitArgs) -> Result
     let newest = client.latest_header().await?;
     prospects::require_open(&client, &file.motion, &newest).await?;
     if !file.motion.cancel {
-        prospects::require_support(&client, &file.motion.switch, &newest).await?;
+        prospects::require_support(&client, &file.motion.switch, &newest, leave_behind).await?;
     }
     let mut summary =
         signing::order(&client, operator, None, MemberOrder::Switch(Box::new(file.approved()))).await?;
