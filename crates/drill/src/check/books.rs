@@ -110,10 +110,16 @@ impl<'a> Books<'a> {
 
     fn check_all_were_sent(&self, record: &Record, findings: &mut Findings) {
         let sent: HashSet<_> = record.writes.iter().map(|write| key_of(&write.submission)).collect();
-        for (key, (height, _)) in
+        for (key, (height, entry)) in
             self.entries.iter().filter(|((scope, _), _)| matches!(scope, Scope::Account(_)))
         {
-            findings.require(Promise::Ledger, sent.contains(key), || {
+            // A liar signs junk for the account that has its own number.
+            let is_liars_junk = |transfer: &Transfer| {
+                transfer.amount == 0
+                    && record.setup.liars.iter().any(|liar| u32::from(liar.0) == transfer.from.0)
+            };
+            let is_junk = || entry.submission.content.transfers().iter().all(is_liars_junk);
+            findings.require(Promise::Ledger, sent.contains(key) || is_junk(), || {
                 format!("nobody sent {}, in block {height}", key.1)
             });
         }

@@ -42,3 +42,24 @@ fn payments_settle_among_shy_leaders_that_pass_on_every_quorum() {
 fn payments_settle_among_liars_that_keep_changing_their_moves() {
     withstand(&[Kind::Scheme]);
 }
+
+/// The cluster fails the test if the laggard's seal and the liars' could make a certificate.
+#[test]
+fn turncoats_mislead_a_laggard_of_the_pilot_to_no_effect() {
+    run(Setup { seed: seed(), ..Setup::new("raft", 7) }, |cluster| {
+        let (liars, laggard) = ([0, 1], 6);
+        cluster.conspire(&liars, &[Kind::Turncoat]);
+        cluster.settle(2, &cluster.everyone(), SOON);
+        cluster.run_for(seconds(1));
+        let (cut, rest) = (cluster.isolate(&[laggard]), cluster.others(&[laggard]));
+        switch(cluster, "pbft", &rest);
+        cluster.impose(Rule::between(&[laggard], &[2, 3, 4, 5], Effect::Lose));
+        cluster.lift(cut);
+        cluster.expect("the laggard follows a liar", SOON, |cluster| {
+            cluster.status(laggard).unwrap().round >= Round(100)
+        });
+        cluster.run_for(seconds(2));
+        cluster.heal_network();
+        all_settle(cluster, &cluster.honest());
+    });
+}
