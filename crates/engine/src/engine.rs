@@ -4,7 +4,7 @@ use switchyard_protocol::{Event, Module};
 use switchyard_types::*;
 
 use crate::flow::Core;
-use crate::{Config, DropReason, EngineStatus, Input, Output};
+use crate::{Config, DropReason, EngineStatus, Input, Output, Room};
 
 /// One validator. Give it each waiting input with [`Self::handle`], then call [`Self::flush`], and call that
 /// again by [`Self::deadline`]. What is signed between two flushes shares one write.
@@ -89,8 +89,8 @@ impl Engine {
         &self.core.chain.epochs
     }
 
-    /// How many more bytes of batches [`Input::Submit`] would take now.
-    pub fn intake(&self) -> Result<usize, DropReason> {
+    /// How much more [`Input::Submit`] should be given now.
+    pub fn intake(&self) -> Result<Room, DropReason> {
         self.core.intake()
     }
 
@@ -101,7 +101,8 @@ impl Engine {
 
     /// The least time to leave between two batches that are not full.
     pub fn batch_interval(&self) -> std::time::Duration {
-        self.core.pace.batch(self.core.carrier().is_some(), &self.core.cadence)
+        let pace = self.core.pace.batch(self.core.carrier().is_some(), &self.core.cadence);
+        pace.max(self.core.mempool.batch_interval_min(self.core.now))
     }
 
     fn timer(&self) -> Option<Time> {

@@ -118,6 +118,19 @@ pub enum LedgerJob {
     Commit(Arc<Commit>),
 }
 
+/// How many more bytes of submissions a validator should take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Room {
+    pub bytes: usize,
+    /// A client with a backlog may begin another submission only within this, so that others can pass it.
+    pub window_bytes: usize,
+}
+
+impl Room {
+    /// The part of `bytes` that is kept for clients whose backlog is no larger.
+    pub const RESERVED_BYTES: usize = 32 << 10;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DropReason {
     /// Too much is waiting already.

@@ -29,6 +29,42 @@ pub const ENTRUSTED_SLACK: Duration = ms(60);
 
 // Mempool
 
+/// Between two looks at the leader, unless its deadline comes sooner.
+pub const TICK: Duration = ms(50);
+/// A peer's loose batch is dropped unless it is sent again within this time, which is over two resends.
+pub const LOOSE_LIFETIME: Duration = ms(10_000);
+/// Shorter round trips say little of how long a busy machine takes.
+pub const ROUND_TRIP_MIN: Duration = ms(50);
+/// How much later than its trip explains a batch must be for its origin to report it. Reports are cheap, and
+/// must have gone round by the time that the leader's slack runs out.
+pub const REPORT_AFTER: Duration = ms(60);
+/// How late a leader may be with a batch. It outlasts a pause of 100 ms, and ends before a frozen leader is
+/// missed. A leader that is always late has two thirds of it.
+pub const LEADER_SLACK: Duration = ms(200);
+/// The same after a leader that certified nothing, beside a round trip for each such leader. Nothing is being
+/// served then, so a mistake costs little.
+pub const SUCCESSOR_SLACK: Duration = ms(100);
+/// How long lateness counts against a leader. One that is always 150 ms late uses up its slack in about this time.
+pub const LATENESS_MEMORY: Duration = ms(2000);
+/// How long a validator that has just begun to vote waits to hear from its leader.
+pub const START_GRACE: Duration = ms(1000);
+/// A write that takes longer shows that this machine is overloaded, and so may the leader's be.
+pub const BUSY_DISK_WAIT: Duration = ms(20);
+/// With two round trips, how long a commit widens the window. It must outlast the time from a proposal to its
+/// commit, and is about as long as a batch queues in an overloaded network.
+pub const WINDOW_MEMORY: Duration = ms(150);
+/// How long after a proposal its batches may come, beside a round trip.
+pub const WITHHELD_SLACK: Duration = ms(50);
+/// A link that is newer than this may have missed a batch through nobody's fault.
+pub const LINK_SETTLED: Duration = ms(2000);
+/// How long a sender that withheld a batch is named for it. It doubles while the sender keeps relapsing.
+pub const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
+pub const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
+/// A quarantined batch that is not available after this long was given to few.
+pub const UNAVAILABLE_AGE: Duration = ms(1000);
+/// Between empty blocks that lead up to the end of an epoch.
+pub const EMPTY_BLOCK_INTERVAL: Duration = ms(20);
+
 // Chain and sync
 
 /// How often the fetcher looks at what is missing. Each look costs a pass over the unready proposals.

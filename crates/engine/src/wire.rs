@@ -136,8 +136,8 @@ pub struct Heartbeat {
     pub carries: bool,
     /// The round trip within which the sender reaches nearly all its peers, in microseconds.
     pub reach_us: u32,
-    /// Batches that the sender holds and has not seen proposed in good time.
-    pub overdue: Vec<BatchId>,
+    /// All that the sender now reports.
+    pub overdue: Vec<Overdue>,
     /// Validators whose batches the sender lately had to fetch.
     pub withholders: ValidatorSet,
 }
@@ -147,6 +147,14 @@ pub struct Ping {
     pub nonce: u64,
     /// The round trip that the sender has measured to each validator, in tenths of a millisecond.
     pub distances: Vec<Option<u16>>,
+}
+
+/// A batch that the sender holds, and that is late or in quarantine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Overdue {
+    pub batch: BatchRef,
+    /// The sender knows that a quorum holds it.
+    pub available: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -41,7 +41,7 @@ impl Context {
             allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
-            door: Door::new(sources.genesis.committee()),
+            door: Door::default(),
             batch_interval_us: AtomicU64::new(0),
             pending: Pending::default(),
             turns: Turns::new(),

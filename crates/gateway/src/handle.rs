@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use switchyard_engine::{DropReason, EngineStatus, Input};
+use switchyard_engine::{DropReason, EngineStatus, Input, Room};
 use switchyard_replica::Reader;
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -128,10 +128,10 @@ impl Gateway {
     }
 
     /// Call it with the engine's `intake()` after every flush.
-    pub fn set_intake(&self, intake: Result<usize, DropReason>) {
+    pub fn set_intake(&self, intake: Result<Room, DropReason>) {
         let room = match intake {
-            Ok(bytes) => Some(bytes),
-            Err(DropReason::Busy | DropReason::TimedOut) => Some(0),
+            Ok(room) => Some(room),
+            Err(DropReason::Busy | DropReason::TimedOut) => Some(Room::default()),
             Err(DropReason::Behind) => None,
         };
         self.context.door.set_room(room);

@@ -50,14 +50,13 @@ pub const REFUSAL_BYTES: usize = 256;
 
 /// One stream's submissions that wait for a batch.
 pub const BACKLOG_BYTES_MAX: usize = CLIENT_BYTES_MAX / 4;
-/// How long a submission waits for room in the engine before it is answered `busy`.
-pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(250);
-/// Submissions of this size are spaced out, and may wait this long for their turn.
+/// How long a submission waits for room in the engine before it is answered `busy`. A burst takes about this long
+/// to widen the window.
+pub const ROOM_WAIT_MAX: Duration = Duration::from_millis(400);
+/// Submissions of this size, such as the parts of a file, may wait this long instead.
 pub const LARGE_SUBMISSION_BYTES: usize = 16 << 10;
 pub const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
 pub const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// Streams with a larger backlog leave this much of the engine's room to the others.
-pub const ROOM_RESERVED_BYTES: usize = 32 << 10;
 /// The engine ends every batch sooner. This frees the room of one that it never does.
 pub const PENDING_TIME_MAX: Duration = Duration::from_secs(90);
 

@@ -164,36 +164,6 @@ impl Tree {
         self.unready.iter().map(|(_, id)| &self.nodes[id]).filter(|node| node.stage == Stage::Pinned)
     }
 
-    /// Those that are ready, or are being gathered and are not `starved`.
-    pub fn under_way(&self, starved: &Set<ProposalId>) -> impl Iterator<Item = &Node> {
-        self.ready().chain(self.gathering().filter(|node| !starved.contains(&node.proposal.id())))
-    }
-
-    /// Those on their proposer's word alone that are next in line, lack a batch and have gained none since
-    /// `cutoff`, with their descendants.
-    pub fn starved(&self, pool: &Pool, cutoff: Time) -> Set<ProposalId> {
-        let is_starved = |node: &Node| {
-            let mut held = node.proposal.batches.iter().map(|batch| pool.get(batch.id));
-            node.backing == Backing::Proposer
-                && node.since < cutoff
-                && self.is_ready(node.proposal.parent)
-                && held.clone().any(|held| held.is_none())
-                && held.all(|held| held.is_none_or(|held| held.arrived < cutoff))
-        };
-        let mut starved = Set::default();
-        for node in self.gathering() {
-            if starved.contains(&node.proposal.parent) || is_starved(node) {
-                starved.insert(node.proposal.id());
-            }
-        }
-        starved
-    }
-
-    /// The part of [`Self::pinned_bytes`] that these proposals take.
-    pub fn pinned_bytes_of(&self, pinned: &Set<ProposalId>) -> usize {
-        pinned.iter().map(|id| room_bytes(&self.nodes[id].proposal)).sum()
-    }
-
     pub fn is_incomplete(&self) -> bool {
         !self.unready.is_empty() || !self.wants.is_empty()
     }

@@ -9,7 +9,7 @@ const HURRIED_PROPOSALS_MAX: u64 = 32;
 
 impl Core {
     pub(super) fn accept_proposal(&mut self, proposal: Proposal) {
-        self.chain.accept(self.now, proposal, &mut self.pool);
+        self.chain.accept(self.now, proposal, &mut self.mempool.pool);
     }
 
     /// Takes the certificate, and those of the proposals that it or something earlier has named.
@@ -71,18 +71,19 @@ impl Core {
         self.chain.stirred = false;
         while !self.halted {
             let before = self.chain.tip.height;
-            match self.chain.commit_next(self.now, &mut self.pool, &mut self.outbox) {
+            match self.chain.commit_next(self.now, &mut self.mempool.pool, &mut self.outbox) {
                 Ok(Some(commit)) => self.on_commit(&commit, before),
                 Ok(None) => break,
                 Err(halt) => self.halt(halt),
             }
         }
-        let (ready, awaits_check) = self.chain.advance(self.now, &mut self.pool, &mut self.outbox);
+        let (ready, awaits_check) = self.chain.advance(self.now, &mut self.mempool.pool, &mut self.outbox);
         if awaits_check {
-            self.checker.hurry();
+            self.mempool.checker.hurry();
         }
         for proposal in ready {
             self.cadence.record(self.now, self.peers.round_trip());
+            self.mempool.deadline.note_proposal(&proposal);
             if !proposal.round.is_decided() {
                 self.epoch.events.push_back(Event::Ready(proposal));
             }
@@ -116,11 +117,7 @@ impl Core {
 
     /// `before` is the height that the commit follows.
     fn on_commit(&mut self, commit: &Commit, before: Height) {
-        for Step { proposal, execution, .. } in &commit.steps {
-            let (used, unused) = proposal.batches.split_at(execution.batches_used as usize);
-            used.iter().for_each(|batch| self.commit_batch(batch, before));
-            unused.iter().for_each(|batch| self.pool.unpin(batch.id));
-        }
+        commit.steps.iter().for_each(|step| self.commit_batches(step, before));
         self.work_stirred = true;
         if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch(commit) }
     }
@@ -132,7 +129,6 @@ impl Core {
         self.epoch.own_votes.retain(|vote| tree.get(vote.statement.subject).is_some());
         self.postpone_vote_repeat();
         self.fetcher.committed(self.now, false);
-        self.watchdog.committed(self.now);
     }
 
     fn start_epoch(&mut self, last: &Commit) {
@@ -142,7 +138,6 @@ impl Core {
         self.guard.start_epoch();
         self.outbox.start_epoch();
         self.fetcher.committed(self.now, true);
-        self.watchdog.observe_leader(self.now, None);
         self.leader = None;
         self.schedule.heartbeat = self.now;
         self.rejoin_if_named(last);

@@ -70,7 +70,6 @@ impl Host for Core {
         });
         // The second term keeps a long round trip from filling the pipeline's depth.
         self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 24);
-        self.pool.rotate_turns();
         self.counters.proposals_made += 1;
         self.work_stirred = true;
         self.accept_proposal(proposal.clone());
@@ -103,13 +102,14 @@ impl Host for Core {
     fn standing(&self, validator: ValidatorId) -> Standing {
         match self.peers.standing(self.now, validator) {
             _ if self.epoch.attendance.is_truant(validator) => Standing::Unfit,
-            Standing::Live if self.watchdog.is_betrayed(self.now) => Standing::Central,
+            Standing::Live if self.placement.is_betrayed(self.now) => Standing::Central,
             standing => standing,
         }
     }
 
     fn has_withheld(&self, validator: ValidatorId) -> bool {
-        self.watchdog.has_withheld(self.now, validator)
+        let named = self.mempool.quarantine.named(self.now);
+        named.iter().take(self.peers.committee().liars_max()).any(|named| named == validator)
     }
 
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {

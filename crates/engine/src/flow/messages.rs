@@ -3,7 +3,6 @@
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::mempool::watchdog::CLAIMS_MAX;
 use crate::wire::Heartbeat;
 
 /// What one peer may have waiting for the next epoch.
@@ -109,12 +108,7 @@ impl Core {
             self.peers.distances.take_row(from, &ping.distances);
             self.outbox.send_to(from, &Message::Pong { nonce: ping.nonce });
         }
-        for &id in heartbeat.overdue.iter().take(CLAIMS_MAX) {
-            // A claim from beyond the batch's commit is about a repeat, which is as much work as any other.
-            if !self.pool.was_committed_beyond(id, heartbeat.position.height) {
-                self.take_claim(from, id);
-            }
-        }
+        self.mempool.take_heartbeat(from, heartbeat);
     }
 
     pub fn on_link(&mut self, peer: ValidatorId, up: bool) {

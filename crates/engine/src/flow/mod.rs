@@ -21,9 +21,8 @@ use switchyard_protocol::{Event, Protocol};
 use switchyard_types::*;
 
 use crate::chain::Chain;
-use crate::mempool::checker::Checker;
-use crate::mempool::pool::Pool;
-use crate::mempool::watchdog::Watchdog;
+use crate::mempool::Mempool;
+use crate::mempool::patience::Placement;
 use crate::pace::{Cadence, Pace};
 use crate::peers::Peers;
 use crate::relay::circles::Circles;
@@ -93,13 +92,12 @@ pub struct Core {
     guard: Guard,
     /// That of the newest checkpoint, durable or not.
     mark: Mark,
-    pool: Pool,
-    checker: Checker,
+    pub mempool: Mempool,
     fetcher: Fetcher,
     server: Server,
     reads: Reads,
     recovery: Recovery,
-    watchdog: Watchdog,
+    placement: Placement,
     own_batches: own::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,

@@ -10,10 +10,6 @@ use crate::wire::CARRIED_BYTES_MAX;
 
 const RESEND_FIRST: Duration = ms(1000);
 const RESEND_MAX: Duration = ms(4000);
-/// A crowded network still takes a whole batch from each validator, beside single transfers.
-const WINDOW_BYTES_MIN: usize = limits::BATCH_BYTES_MAX + super::batches::TRICKLE_BYTES;
-/// How long a validator's commits widen its window.
-const WINDOW_MEMORY: Duration = ms(500);
 
 struct Own {
     batch: Batch,
@@ -39,16 +35,12 @@ pub struct OwnBatches {
     by_age: BTreeMap<u64, Own>,
     numbers: Map<BatchId, u64>,
     last_number: u64,
-    pub bytes: usize,
-    /// The bytes that had lately been committed, at that time. They fade.
-    committed: (Time, f64),
 }
 
 impl OwnBatches {
     fn add(&mut self, now: Time, batch: Batch) {
         if !self.numbers.contains_key(&batch.id()) {
             self.last_number += 1;
-            self.bytes += batch.bytes().len();
             self.numbers.insert(batch.id(), self.last_number);
             self.by_age.insert(
                 self.last_number,
@@ -57,28 +49,10 @@ impl OwnBatches {
         }
     }
 
-    fn remove(&mut self, id: BatchId) {
-        if self.numbers.remove(&id).and_then(|number| self.by_age.remove(&number)).is_some() {
-            self.bytes -= id.bytes as usize;
+    pub fn remove(&mut self, id: BatchId) {
+        if let Some(number) = self.numbers.remove(&id) {
+            self.by_age.remove(&number);
         }
-    }
-
-    pub fn commit(&mut self, now: Time, id: BatchId) {
-        if self.numbers.contains_key(&id) {
-            self.committed = (now, self.lately_committed(now) + f64::from(id.bytes));
-            self.remove(id);
-        }
-    }
-
-    fn lately_committed(&self, now: Time) -> f64 {
-        let (then, bytes) = self.committed;
-        bytes * (-(now - then).div_duration_f64(WINDOW_MEMORY)).exp2()
-    }
-
-    /// What more may be under way in a crowded network: it follows what gets through. An outage is no overload,
-    /// so it fades only up to the `last_commit` of any batch.
-    pub fn window_room(&self, last_commit: Time) -> usize {
-        (WINDOW_BYTES_MIN + self.lately_committed(last_commit) as usize).saturating_sub(self.bytes)
     }
 
     pub fn oldest(&self) -> Option<Time> {
@@ -88,7 +62,7 @@ impl OwnBatches {
 
 impl Core {
     pub fn on_submit(&mut self, batch: Verified<Batch>) {
-        match self.intake() {
+        match self.may_submit() {
             Err(reason) if !self.own_batches.numbers.contains_key(&batch.id()) => {
                 self.outbox.push(Output::Dropped { batch: batch.id(), reason, sent: false });
             }
@@ -116,7 +90,7 @@ impl Core {
         let patience = self.peers.distance(carrier.unwrap_or(me)) + ENTRUSTED_SLACK;
         let mut spread = VecDeque::new();
         for own in self.own_batches.by_age.values_mut().filter(|own| own.reach != Reach::Everybody) {
-            if own.reach != Reach::Nobody && self.pool.is_pinned(own.batch.id()) {
+            if own.reach != Reach::Nobody && self.mempool.pool.is_pinned(own.batch.id()) {
                 continue;
             }
             let message = || Message::Batch(own.batch.clone());
@@ -161,35 +135,18 @@ impl Core {
             own.resend = now + age.min(RESEND_MAX);
             if age > limits::ID_EARLY_MAX + limits::ID_LATE_MAX {
                 expired.push(id);
-            } else if !self.pool.is_pinned(id) {
+            } else if !self.mempool.pool.is_pinned(id) || matches!(own.reach, Reach::Entrusted(_)) {
+                // A leader may have shown its proposal of the batch to this validator alone.
+                own.reach = Reach::Everybody;
                 self.outbox.send(Recipient::Others, &Message::Batch(own.batch.clone()));
                 // It may have been in a peer's share first, and have been dropped from there.
-                self.pool.add(now, own.batch.clone(), Some(me));
-                self.pool.get_mut(id).expect("an own batch always has room").checked = true;
+                self.mempool.pool.add(now, own.batch.clone(), Some(me));
+                self.mempool.pool.get_mut(id).expect("an own batch always has room").checked = true;
             }
         }
         for batch in expired {
             self.own_batches.remove(batch);
             self.outbox.push(Output::Dropped { batch, reason: DropReason::TimedOut, sent: true });
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_window_widens_with_own_commits_and_narrows_as_others_commit() {
-        let (mut own, start) = (OwnBatches::default(), Time(0));
-        let [first, second, foreign] = [1, 2, 3].map(|byte| Batch::new(vec![byte; 100_000].into()).unwrap());
-        own.add(start, first.clone());
-        own.add(start, second.clone());
-        assert_eq!(own.window_room(start), 0);
-        for batch in [first, second, foreign] {
-            own.commit(start, batch.id());
-        }
-        assert_eq!(own.window_room(start), WINDOW_BYTES_MIN + 200_000);
-        assert_eq!(own.window_room(start + WINDOW_MEMORY), WINDOW_BYTES_MIN + 100_000);
     }
 }

@@ -1,14 +1,7 @@
 //! What a leader puts in its next proposal.
 
-use std::time::Duration;
-
-use switchyard_types::limits::PROPOSAL_BYTES_MAX;
-
 use super::*;
-use crate::budget::PIPELINE_BYTES_MAX;
-
-/// Between empty blocks that lead up to the end of an epoch.
-const EMPTY_BLOCK_INTERVAL: Duration = ms(20);
+use crate::tuning::EMPTY_BLOCK_INTERVAL;
 
 impl Core {
     pub(super) fn select_batches(&self, parent: ProposalId) -> Vec<BatchRef> {
@@ -16,10 +9,9 @@ impl Core {
             return Vec::new();
         }
         let tree = &self.chain.tree;
-        let room_bytes = PIPELINE_BYTES_MAX.saturating_sub(tree.pinned_bytes()).min(PROPOSAL_BYTES_MAX);
         let taken =
             tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
-        self.pool.select(taken, room_bytes, |source, held| self.watchdog.may_propose(source, held))
+        self.mempool.select(taken, tree.pinned_bytes(), |id| self.is_carried(id))
     }
 
     /// Whether earlier leaders' forks may leave a follower no room for a proposal of `round`. An empty one needs

@@ -62,7 +62,7 @@ impl Core {
         };
         let carried =
             proposal.batches.iter().filter(|batch| is_carrying && batch.id.bytes <= CARRIED_BYTES_MAX);
-        let mut batches = carried.filter_map(|batch| self.pool.checked(batch.id).cloned()).collect();
+        let mut batches = carried.filter_map(|batch| self.mempool.pool.checked(batch.id).cloned()).collect();
         let frame = self.send_parcel(Some((proposal.sequence, note)), &mut batches, None);
         self.parcels.keep(place(&proposal), frame);
         self.spread_batches(batches, None);
@@ -123,12 +123,13 @@ impl Core {
         let (mut idle_bytes, is_leaders) = (frame.len(), note.is_some() && self.leader == Some(author));
         for batch in batches {
             let id = batch.id();
-            let was_held = self.pool.get(id).is_some();
-            if label.has_them != Some(self.me()) && !self.pool.was_committed_beyond(id, label.height) {
+            let was_held = self.mempool.pool.get(id).is_some();
+            if label.has_them != Some(self.me()) && !self.mempool.pool.was_committed_beyond(id, label.height)
+            {
                 self.on_batch(author, batch, Some(author));
             }
             // New batches are rationed by the author's share of the pool instead.
-            let is_work = is_leaders || (!was_held && self.pool.get(id).is_some());
+            let is_work = is_leaders || (!was_held && self.mempool.pool.get(id).is_some());
             idle_bytes -= if is_work { id.bytes as usize } else { 0 };
         }
         let duty = self.circles.duty(label.key());

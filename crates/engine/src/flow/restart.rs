@@ -58,8 +58,7 @@ impl Core {
             parcels: Parcels::new(committee),
             guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
             mark,
-            pool: Pool::new(me, committee, config.budget.pool_bytes_per_peer),
-            checker: Checker::new(config.verifiers),
+            mempool: Mempool::new(me, committee, config.budget.pool_bytes_per_peer, config.verifiers),
             fetcher: Fetcher::default(),
             server: Server::new(committee),
             reads: Reads::new(config.nonce, pace.probe),
@@ -70,7 +69,7 @@ impl Core {
                 mark,
                 config.vouched,
             ),
-            watchdog: Watchdog::new(me, committee),
+            placement: Placement::new(),
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
             evidence,
@@ -85,7 +84,7 @@ impl Core {
         if let Some(reason) = amnesia {
             core.follow(reason);
         }
-        core.chain.restore(now, uncertified, &mut core.pool, &mut core.outbox);
+        core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
         core.chain.restore_sealed(saved.sealed);
         core
     }
@@ -223,7 +222,7 @@ impl Core {
 
     pub fn on_decision(&mut self, decision: Verified<Decision>) {
         self.recovery.take_decision(&decision);
-        match self.chain.take_decision(self.now, decision, &mut self.pool) {
+        match self.chain.take_decision(self.now, decision, &mut self.mempool.pool) {
             Ok(()) => self.seal_decision(),
             Err(objection) => tracing::warn!(%objection, "refusing the members' decision"),
         }

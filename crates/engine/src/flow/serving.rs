@@ -11,7 +11,7 @@ use crate::wire::{FETCH_BYTES_MAX, Lane, Request};
 impl Core {
     pub(super) fn fetch_missing(&mut self) {
         let (is_behind, has_just_started) = (self.is_behind(), self.recovery.is_asking());
-        let Self { now, chain, pool, peers, outbox, .. } = self;
+        let Self { now, chain, mempool: Mempool { pool, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,
             chain,
@@ -38,7 +38,7 @@ impl Core {
 
     pub(super) fn serve(&mut self) {
         while let Some((peer, request)) = self.server.start(self.now) {
-            match answer_from_memory(&request, &self.chain, &self.pool) {
+            match answer_from_memory(&request, &self.chain, &self.mempool.pool) {
                 Some(messages) => self.on_served(peer, messages.iter().map(Message::encode).collect(), 0),
                 None => self.outbox.push(Output::Serve { peer, request }),
             }

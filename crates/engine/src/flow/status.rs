@@ -5,11 +5,14 @@ use super::*;
 impl Core {
     pub fn status(&self, now: Time, round: Round) -> EngineStatus {
         let (epoch, tree) = (self.chain.epochs.current(), &self.chain.tree);
-        let queued = self.peers.committee().validators().flat_map(|source| self.pool.queue(source).next());
-        let claimed = queued.filter(|held| held.claimed_since.is_some()).map(|held| held.arrived);
-        let work = tree.ready().map(|node| node.since).chain(claimed).chain(self.own_batches.oldest()).min();
+        let work = tree
+            .ready()
+            .map(|node| node.since)
+            .chain(self.mempool.oldest_available())
+            .chain(self.own_batches.oldest())
+            .min();
         let buffers = [
-            ("pool", self.pool.loose_bytes()),
+            ("pool", self.mempool.pool.loose_bytes()),
             ("pinned", tree.pinned_bytes()),
             ("proposals", tree.proposal_bytes()),
             ("votes", self.epoch.tally.bytes()),

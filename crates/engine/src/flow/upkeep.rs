@@ -5,9 +5,9 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::tuning::TICK;
 use crate::wire::Heartbeat;
 
-const TICK: Duration = ms(50);
 const SWEEP: Duration = ms(250);
 
 impl Core {
@@ -38,10 +38,10 @@ impl Core {
         }
         if now >= self.schedule.sweep {
             self.schedule.sweep = now + SWEEP;
-            self.chain.tree.expire(now, &mut self.pool);
+            self.chain.tree.expire(now, &mut self.mempool.pool);
             self.chain.stirred = true;
             self.resend_own_batches();
-            self.pool.expire(now);
+            self.mempool.sweep(now);
             self.greet();
             self.ask_to_rejoin();
             self.second_last_seals();
@@ -75,7 +75,7 @@ impl Core {
         let others = [
             work,
             self.parcels.due(),
-            self.checker.due(self.check_spacing()),
+            self.mempool.checker.due(self.check_spacing()),
             self.server.due(),
             self.reads.due(),
             self.fetcher.due,
@@ -89,11 +89,6 @@ impl Core {
         self.peers.refresh(now, voting);
         let fan_out = if self.uses_relays() { self.circles.fan_out() } else { self.peers.committee().size() };
         self.pace = Pace::new(self.peers.committee(), fan_out, self.peers.queueing(now));
-        self.watchdog.refresh(now, &self.peers, &self.pool);
-        let watching = self.may_sign() && !self.is_behind();
-        let overdue =
-            if watching { self.watchdog.overdue(now, &self.pool, &self.deadlines()) } else { Vec::new() };
-        overdue.iter().for_each(|&id| self.take_claim(self.me(), id));
         let heartbeat = Heartbeat {
             position: self.chain.position(),
             voting,
@@ -106,8 +101,8 @@ impl Core {
             circle: self.neighbours.circle(),
             carries: self.offers_to_carry(),
             reach_us: self.peers.own_reach_us(),
-            overdue,
-            withholders: self.watchdog.withholders(now),
+            overdue: self.overdue(),
+            withholders: self.mempool.quarantine.named(now),
         };
         for peer in self.peers.linked().iter() {
             let (echo, ping) = (self.peers.echo_for(now, peer), self.peers.distances.ping(now, peer));

@@ -1,60 +1,91 @@
 //! Judges the leader.
 
-use std::time::Duration;
+use switchyard_protocol::PIPELINE_DEPTH_MAX;
 
 use super::*;
-use crate::Set;
-use crate::budget::PIPELINE_BYTES_MAX;
-use crate::mempool::watchdog::Deadlines;
+use crate::chain::tree::Node;
+use crate::mempool::{Outlook, Progress};
 use crate::sync::fetcher::take_request;
-use crate::wire::Request;
-
-/// How long a validator that has just begun to vote waits to hear from its leader.
-const START_GRACE: Duration = ms(1000);
-const LOADED_BACKLOG_BYTES: usize = 512 << 10;
-const LOADED_DISK_WAIT: Duration = ms(100);
-/// A proposal counts against its leader once it has starved this many times as long as a batch may take to come.
-const STARVED_FACTOR: u32 = 3;
+use crate::tuning::{BUSY_DISK_WAIT, ROUND_TRIP_MIN, START_GRACE};
+use crate::wire::{Overdue, Request};
 
 impl Core {
-    /// The proposals that have waited for `patience` for a batch, while nothing came and nothing committed.
-    fn starved(&self, patience: Duration) -> Set<ProposalId> {
-        if self.now - self.chain.last_commit <= patience {
-            return Set::default();
-        }
-        self.chain
-            .tree
-            .starved(&self.pool, self.chain.last_commit + (self.now - self.chain.last_commit - patience))
+    pub(super) fn outlook(&self) -> Outlook {
+        let (now, epoch) = (self.now, self.chain.epochs.current());
+        // A large network's rounds are slow, like its heartbeats.
+        let round_trip_min = ROUND_TRIP_MIN.max(peers::heartbeat_interval(epoch.committee()) / 2);
+        let round_trip = self.peers.round_trip().max(round_trip_min);
+        // A leader can seem further away than it is, so its distance counts only so far.
+        let distance = self.leader.and_then(|leader| self.peers.distances.to(leader));
+        let distance = distance.map_or(round_trip, |distance| distance.min(2 * round_trip));
+        let liars_max =
+            if epoch.config.model == FaultModel::Crash { 0 } else { epoch.committee().liars_max() };
+        let trip = distance + self.peers.queueing(now) + self.pace.proposal;
+        Outlook { now, round_trip, trip, quorum: epoch.quorum(), liars_max }
     }
 
-    /// Starved proposals take room, but are no work.
-    pub(super) fn is_loaded(&self, starved: &Set<ProposalId>) -> bool {
+    fn progress(&self) -> Progress {
         let tree = &self.chain.tree;
-        tree.pinned_bytes() - tree.pinned_bytes_of(starved) > PIPELINE_BYTES_MAX / 4
-            || self.checker.backlog_bytes() > LOADED_BACKLOG_BYTES
-            || self.outbox.disk_wait(self.now) > LOADED_DISK_WAIT
+        let own =
+            tree.ready().map(|node| &node.proposal).filter(|proposal| Some(proposal.proposer) == self.leader);
+        let newest = own.max_by_key(|proposal| (proposal.round, proposal.sequence, proposal.id()));
+        let chain: Vec<_> = newest.into_iter().flat_map(|newest| tree.ancestry(newest.id())).collect();
+        let ends_epoch =
+            |node: &&Node| node.executed.as_ref().is_some_and(|(_, newest)| self.chain.ends_epoch(newest));
+        let is_ending = chain.iter().any(ends_epoch);
+        let depth_max = if self.has_steady_leader() { PIPELINE_DEPTH_MAX as usize * 3 / 4 } else { 1 };
+        let proposals = newest.map_or(tree.anchor.sequence, |newest| newest.sequence);
+        // A new leader has a backlog to send, so only one that has a certificate is held to this.
+        let unready = tree
+            .gathering()
+            .map(|node| &node.proposal)
+            .filter(|proposal| proposal.round == tree.anchor.round);
+        let is_leaders = |batch: &&BatchRef| Some(batch.source) == self.leader || self.is_carried(batch.id);
+        let bodies = unready.flat_map(|proposal| &proposal.batches).filter(is_leaders).map(|batch| batch.id);
+        Progress {
+            owed_body_bytes: bodies
+                .filter(|&id| self.mempool.pool.get(id).is_none())
+                .map(|id| id.bytes)
+                .min(),
+            proposed: chain.iter().flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect(),
+            ready_bytes: tree.ready().map(|node| node.proposal.batch_bytes()).sum(),
+            is_held_up: is_ending
+                || chain.len() >= depth_max
+                || self.outbox.disk_wait(self.now) > BUSY_DISK_WAIT,
+            block_due_after: (self.chain.tip.wants_successor() && !is_ending).then_some(proposals.0),
+        }
     }
 
-    pub(super) fn deadlines(&self) -> Deadlines {
-        let starved = self.starved(self.batch_patience());
-        Deadlines::new(&self.peers, &self.chain.tree, &starved, self.is_loaded(&starved))
+    fn review_mempool(&mut self) {
+        let live = self.peers.committee().validators().filter(|&v| self.peers.is_live(self.now, v)).collect();
+        self.work_stirred |= self.mempool.review(&self.outlook(), live);
+    }
+
+    /// The batches to report in a heartbeat.
+    pub(super) fn overdue(&mut self) -> Vec<Overdue> {
+        if self.is_behind() {
+            return Vec::new();
+        }
+        self.review_mempool();
+        self.mempool.report(&self.outlook(), &self.progress(), self.chain.tip.height)
     }
 
     pub fn observe_leader(&mut self, leader: Option<ValidatorId>) {
-        // Others may have seen the stall a moment sooner.
-        let deposed = std::mem::replace(&mut self.leader, leader).filter(|last| Some(*last) != leader);
-        if deposed.is_some_and(|last| last != self.me() && self.is_stalling(last)) {
-            self.watchdog.note_betrayal(self.now);
+        let deposed = std::mem::replace(&mut self.leader, leader);
+        let Some(leader) = leader.filter(|&leader| self.mempool.deadline.observe_leader(self.now, leader))
+        else {
+            return;
+        };
+        tracing::debug!(%leader, "the leader has changed");
+        self.counters.leader_changes += 1;
+        self.placement.remote.start_again(self.now);
+        if self.mempool.are_many_waiting() && deposed.is_some_and(|last| self.peers.is_voter(self.now, last))
+        {
+            self.placement.note_betrayal(self.now);
         }
-        if self.watchdog.observe_leader(self.now, leader) {
-            tracing::debug!(leader = leader.map(|leader| leader.0), "the leader has changed");
-            self.counters.leader_changes += 1;
-            // One that is known to be gone, or to lie, is skipped at once.
-            if leader
-                .is_some_and(|leader| self.is_absent(leader) || self.peers.is_convicted(self.now, leader))
-            {
-                self.schedule.tick = self.schedule.tick.min(self.now + ms(1));
-            }
+        // One that is known to be gone, or to lie, is skipped at once.
+        if self.is_absent(leader) || self.peers.is_convicted(self.now, leader) {
+            self.schedule.tick = self.schedule.tick.min(self.now + ms(1));
         }
     }
 
@@ -63,89 +94,40 @@ impl Core {
         settled && leader != self.me() && !self.peers.is_voter(self.now, leader)
     }
 
-    /// Whether the epoch is due to end, and its last block has yet to be proposed.
-    fn awaits_empty_block(&self) -> bool {
-        let mut executed = self.chain.tree.ready().filter_map(|node| node.executed.as_ref());
-        self.chain.tip.wants_successor()
-            && !self.is_behind()
-            && !executed.any(|(_, newest)| self.chain.ends_epoch(newest))
-    }
-
-    /// Whether the leader is in touch and has nothing under way, while batches that it must hold are late.
-    fn is_stalling(&self, leader: ValidatorId) -> bool {
-        let (now, tree, heard) = (self.now, &self.chain.tree, self.peers[leader].heard.unwrap_or_default());
-        let round_trip = self.peers.round_trip();
-        // The leader may begin an epoch later than this validator does.
-        let idle_since = self.chain.last_commit + round_trip * u32::from(tree.anchor.sequence == Sequence(0));
-        if !self.watchdog.is_proposal_due(now, idle_since, heard, round_trip) || self.is_behind() {
-            return false;
-        }
-        let (factor, judged) = if self.owes_own_batch(leader) {
-            (1, now)
-        } else {
-            (STARVED_FACTOR, self.watchdog.before_hiccup(now))
-        };
-        let starved = self.starved(self.batch_patience() * factor);
-        tree.under_way(&starved).all(|node| node.proposal.proposer != leader)
-            && self
-                .watchdog
-                .is_dawdling(judged, &self.pool, || Deadlines::new(&self.peers, tree, &starved, false))
-    }
-
-    /// Whether a settled leader has proposed a batch of its own that it has not sent. A new one has a backlog.
-    fn owes_own_batch(&self, leader: ValidatorId) -> bool {
-        let tree = &self.chain.tree;
-        let unready = tree.gathering().filter(|node| node.proposal.round == tree.anchor.round);
-        let mut batches = unready.flat_map(|node| &node.proposal.batches);
-        batches.any(|batch| batch.source == leader && self.pool.get(batch.id).is_none())
-    }
-
     pub(super) fn watch_leader(&mut self) {
-        let loaded = self.is_loaded(&self.starved(self.batch_patience()));
-        if loaded {
-            self.watchdog.excuse(self.now);
+        self.review_mempool();
+        let (now, outlook) = (self.now, self.outlook());
+        let can_judge = !self.is_behind() && self.peers.voters(now) >= outlook.quorum;
+        if !can_judge || self.leader.is_none() {
+            self.mempool.deadline.excuse(now);
         }
         let Some(leader) = self.leader else { return };
         if leader == self.me() {
-            return self.fetch_strays();
+            return self.fetch_reported(&outlook);
         }
-        let now = self.now;
-        let calm = !loaded && self.peers.voters(now) >= self.chain.epochs.current().quorum();
-        let is_remote = self.peers.is_remote(leader) && !self.watchdog.is_betrayed(now);
-        let misplaced = self.watchdog.remote.runs_out(now, calm && is_remote);
-        let can_tell = calm && !self.is_behind() && !self.peers.is_congested();
-        let late = can_tell && self.watchdog.is_dawdling(now, &self.pool, || self.deadlines());
-        let dawdling = self.watchdog.dawdling.runs_out(now, late);
-        let deadlines = || {
-            let starved = self.starved(self.batch_patience() * STARVED_FACTOR);
-            Deadlines::new(&self.peers, &self.chain.tree, &starved, loaded)
-        };
-        let neglectful = !self.is_behind() && self.watchdog.is_neglected(now, &self.pool, deadlines);
-        let stalling = calm && self.is_stalling(leader);
-        if neglectful || stalling {
+        let late = self.mempool.is_neglected(&outlook, &self.progress());
+        self.schedule.tick = self.mempool.deadline.due.into_iter().fold(self.schedule.tick, Time::min);
+        let (absent, convicted) = (self.is_absent(leader), self.peers.is_convicted(now, leader));
+        if late && !absent {
             self.peers.distrust(now, leader);
         }
-        let absent = self.is_absent(leader);
-        let convicted = self.peers.is_convicted(now, leader);
-        if stalling || convicted {
-            self.watchdog.note_betrayal(now);
+        if (late && !absent) || convicted {
+            self.placement.note_betrayal(now);
         }
-        let idling = calm
-            && self.awaits_empty_block()
-            && self.watchdog.is_idling(now, self.chain.last_commit, &self.deadlines());
-        if absent || convicted || neglectful || stalling || dawdling || misplaced || idling {
-            tracing::debug!(%leader, absent, convicted, neglectful, stalling, dawdling, misplaced, idling, "suspecting the leader");
+        let is_remote = self.peers.is_remote(leader) && !self.placement.is_betrayed(now);
+        let misplaced = self.placement.remote.runs_out(now, can_judge && is_remote);
+        if absent || convicted || late || misplaced {
+            tracing::debug!(%leader, absent, convicted, late, misplaced, "suspecting the leader");
             self.epoch.events.push_back(Event::Suspect(leader));
         }
     }
 
-    fn fetch_strays(&mut self) {
+    fn fetch_reported(&mut self, outlook: &Outlook) {
         let (epoch, sequence) = (self.epoch_number(), Sequence(u64::MAX));
-        for (claimer, mut strays) in self.watchdog.strays_to_fetch(self.now) {
-            while !strays.is_empty() {
-                let batches = take_request(&mut strays);
-                self.outbox
-                    .send_to(claimer, &Message::Request(Request::Batches { epoch, sequence, batches }));
+        for (holder, mut missing) in self.mempool.asks(outlook) {
+            while !missing.is_empty() {
+                let batches = take_request(&mut missing);
+                self.outbox.send_to(holder, &Message::Request(Request::Batches { epoch, sequence, batches }));
             }
         }
     }

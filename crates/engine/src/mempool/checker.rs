@@ -3,23 +3,29 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
-use crate::mempool::pool::Pool;
+use super::pool::Pool;
 use crate::{Map, Output};
 
 /// Beyond this a larger job saves little, so it need not wait.
 const JOB_BYTES_AMPLE: usize = 64 << 10;
-const JOB_BYTES_MAX: usize = 128 << 10;
+
+pub struct Unchecked {
+    pub id: BatchId,
+    /// The peer that answers for it.
+    pub from: ValidatorId,
+    pub turn: u64,
+}
 
 pub struct Checker {
     verifiers: usize,
-    /// Each with the peer that answers for it.
-    waiting: VecDeque<(BatchId, ValidatorId)>,
+    waiting: VecDeque<Unchecked>,
     waiting_bytes: usize,
     /// A proposal may be waiting for one of them.
     urgent: bool,
-    running: Map<u64, Vec<(BatchId, ValidatorId)>>,
+    running: Map<u64, Vec<Unchecked>>,
     last_job: u64,
     last_started: Time,
 }
@@ -37,17 +43,19 @@ impl Checker {
         }
     }
 
-    pub fn add(&mut self, id: BatchId, from: ValidatorId) {
-        self.waiting.push_back((id, from));
-        self.waiting_bytes += id.bytes as usize;
+    pub fn add(&mut self, batch: Unchecked) {
+        self.waiting_bytes += batch.id.bytes as usize;
+        self.waiting.push_back(batch);
     }
 
     pub fn hurry(&mut self) {
         self.urgent = !self.waiting.is_empty();
     }
 
-    pub fn backlog_bytes(&self) -> usize {
-        self.waiting_bytes
+    /// Whether there is more to check than a quiet network ever has.
+    pub fn is_busy(&self) -> bool {
+        let running_bytes: usize = self.running.values().flatten().map(|batch| batch.id.bytes as usize).sum();
+        self.waiting_bytes + running_bytes >= JOB_BYTES_AMPLE
     }
 
     /// When the next job can start, if jobs are to be `spacing` apart.
@@ -57,31 +65,29 @@ impl Checker {
         possible.then(|| if at_once { self.last_started } else { self.last_started + spacing })
     }
 
-    /// Starts a job. If not all fit, those that proposals name go first.
+    /// Starts a job. If not all fit, those that proposals name go first, and then the others by their turns.
     pub fn start(&mut self, now: Time, pool: &Pool) -> Output {
-        if self.urgent && self.waiting_bytes > JOB_BYTES_MAX {
-            let (mut named, mut others): (VecDeque<_>, _) =
-                self.waiting.drain(..).partition(|(id, _)| pool.is_pinned(*id));
-            named.append(&mut others);
-            self.waiting = named;
+        if self.waiting_bytes > BATCH_BYTES_MAX {
+            let rank = |batch: &Unchecked| (!pool.is_pinned(batch.id)).then_some(batch.turn);
+            self.waiting.make_contiguous().sort_by_cached_key(rank);
         }
-        let (mut batches, mut senders, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((id, from)) = self.waiting.pop_front_if(|_| bytes < JOB_BYTES_MAX) {
-            self.waiting_bytes -= id.bytes as usize;
-            if let Some(held) = pool.get(id).filter(|held| !held.checked) {
-                bytes += id.bytes as usize;
+        let (mut batches, mut senders, mut room) = (Vec::new(), Vec::new(), BATCH_BYTES_MAX);
+        while let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room) {
+            self.waiting_bytes -= next.id.bytes as usize;
+            if let Some(held) = pool.get(next.id).filter(|held| !held.checked) {
+                room -= next.id.bytes as usize;
                 batches.push(held.batch.clone());
-                senders.push((id, from));
+                senders.push(next);
             }
         }
-        self.urgent &= self.waiting.front().is_some_and(|(id, _)| pool.is_pinned(*id));
+        self.urgent &= self.waiting.front().is_some_and(|next| pool.is_pinned(next.id));
         self.last_job += 1;
         self.last_started = now;
         self.running.insert(self.last_job, senders);
         Output::Check { job: self.last_job, batches }
     }
 
-    pub fn finish(&mut self, job: u64) -> Vec<(BatchId, ValidatorId)> {
+    pub fn finish(&mut self, job: u64) -> Vec<Unchecked> {
         self.running.remove(&job).unwrap_or_default()
     }
 }

@@ -1,6 +1,273 @@
-//! The batches that are not committed yet, and the deadline for proposing them.
+//! The batches that are not committed yet: how many there may be, whose turn is next, and whether the leader
+//! proposes them in time.
 
 pub mod checker;
+pub mod deadline;
+mod junk;
 pub mod patience;
 pub mod pool;
-pub mod watchdog;
+pub mod quarantine;
+mod reports;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_types::limits::{BATCH_BYTES_MAX, PROPOSAL_BYTES_MAX};
+use switchyard_types::*;
+
+use self::checker::{Checker, Unchecked};
+use self::deadline::{Deadline, Excuse, Pending, Work};
+use self::junk::Rations;
+use self::pool::{Arrival, Pool, Queued};
+use self::quarantine::Quarantine;
+use self::reports::Reports;
+use self::window::Window;
+use crate::tuning::{LEADER_SLACK, REPORT_AFTER};
+use crate::wire::{Heartbeat, Overdue};
+use crate::{Room, Set};
+
+/// Eight full batches are an origin's whole share, so a leader that serves only those cannot throttle it.
+const REPORTS_PER_ORIGIN_MAX: usize = 8;
+/// A proposed batch is reported after this many times as long, since few others may have seen that proposal.
+const PROPOSED_PATIENCE: u32 = 4;
+/// A smaller batch takes no time to speak of on the wires.
+const SLOW_BODY_BYTES: u32 = 16 << 10;
+
+/// What the mempool needs to know of the network.
+pub struct Outlook {
+    pub now: Time,
+    /// Within which a quorum answers.
+    pub round_trip: Duration,
+    /// From sending a batch until a prompt leader's proposal of it is back.
+    pub trip: Duration,
+    pub quorum: usize,
+    pub liars_max: usize,
+}
+
+/// What this validator has seen the leader do.
+pub struct Progress {
+    /// The batches in the leader's newest ready proposal and its ancestors.
+    pub proposed: Set<BatchId>,
+    /// The bytes of all ready proposals.
+    pub ready_bytes: usize,
+    /// The leader must wait for a certificate before it proposes again, or this machine's disk is slow.
+    pub is_held_up: bool,
+    /// The size of a batch that the leader has proposed and should have sent itself, but that has not come.
+    pub owed_body_bytes: Option<u32>,
+    /// The proposals so far, if another must follow although no batch calls for it.
+    pub block_due_after: Option<u64>,
+}
+
+pub struct Mempool {
+    me: ValidatorId,
+    committee: Committee,
+    pub pool: Pool,
+    pub checker: Checker,
+    pub deadline: Deadline,
+    pub quarantine: Quarantine,
+    reports: Reports,
+    window: Window,
+    rations: Rations,
+}
+
+impl Mempool {
+    pub fn new(me: ValidatorId, committee: Committee, share_bytes: usize, verifiers: usize) -> Self {
+        Self {
+            me,
+            committee,
+            pool: Pool::new(me, committee, share_bytes),
+            checker: Checker::new(verifiers),
+            deadline: Deadline::new(committee),
+            quarantine: Quarantine::new(committee),
+            reports: Reports::new(committee),
+            window: Window::default(),
+            rations: Rations::new(committee),
+        }
+    }
+
+    /// What more this validator should take from its clients.
+    pub fn room(&self) -> Room {
+        let (window, used) = (self.window.own_bytes(), self.pool.own_loose_bytes());
+        let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
+        Room { bytes: bytes.min(self.pool.own_room_bytes()), window_bytes: window.saturating_sub(used) }
+    }
+
+    /// While this validator's batches are overdue, it makes no more of them than it can report.
+    pub fn batch_interval_min(&self, now: Time) -> Duration {
+        let oldest = self.pool.queue(self.me).next().filter(|oldest| oldest.available);
+        oldest.map_or(Duration::ZERO, |oldest| {
+            (now - oldest.since).min(LEADER_SLACK * 4) / REPORTS_PER_ORIGIN_MAX as u32
+        })
+    }
+
+    pub fn is_rationed(&self, now: Time, origin: ValidatorId) -> bool {
+        self.rations.is_used_up(now, origin)
+    }
+
+    /// Takes an unchecked batch, for which `from` answers.
+    pub fn add(
+        &mut self,
+        now: Time,
+        batch: Batch,
+        from: ValidatorId,
+        origin: Option<ValidatorId>,
+    ) -> Arrival {
+        let id = batch.id();
+        let arrival = self.pool.add(now, batch, origin);
+        if arrival == Arrival::New {
+            self.checker.add(Unchecked {
+                id,
+                from,
+                turn: origin.map_or(0, |origin| self.pool.last_turn(origin)),
+            });
+            if self.pool.is_pinned(id) && id.bytes > SLOW_BODY_BYTES {
+                self.deadline.note_late_body(now, id.bytes as usize);
+            }
+        }
+        arrival
+    }
+
+    /// Takes a reported batch that the leader has fetched. It displaces its origin's others if need be.
+    pub fn add_reported(&mut self, outlook: &Outlook, batch: &Batch, from: ValidatorId) -> bool {
+        let mut lacking = self.reports.vouched(batch.id(), outlook);
+        lacking.retain(|&named| !self.pool.is_queued(named));
+        for &named in &lacking {
+            self.pool.make_room(named);
+            self.add(outlook.now, batch.clone(), from, Some(named.source));
+        }
+        !lacking.is_empty()
+    }
+
+    /// The batches for a proposal whose ancestors have `taken` theirs, beside `pinned_bytes` under way. One that
+    /// `is_carried` with the proposal cannot be withheld, so no quarantine applies to it.
+    pub fn select(
+        &self,
+        taken: Set<BatchId>,
+        pinned_bytes: usize,
+        is_carried: impl Fn(BatchId) -> bool,
+    ) -> Vec<BatchRef> {
+        let room_bytes = self.window.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
+        self.pool.select(taken, room_bytes, |origin, queued| {
+            !self.quarantine.applies(origin, queued.id, queued.since)
+                || queued.available
+                || is_carried(queued.id)
+        })
+    }
+
+    /// Drops the batches that `step` has used, and returns those that had to be fetched.
+    pub fn commit(&mut self, outlook: &Outlook, step: &Step, after: Height) -> Vec<BatchRef> {
+        self.rations.charge(outlook.now, step, |batch| self.pool.is_queued(batch));
+        let (used, unused) = step.proposal.batches.split_at(step.execution.batches_used as usize);
+        let is_own = |batch: &&BatchRef| self.pool.is_queued(BatchRef { source: self.me, ..**batch });
+        let own_bytes = used.iter().filter(is_own).map(|batch| batch.id.bytes as usize).sum();
+        self.window.commit(outlook.now, outlook.round_trip, step.proposal.batch_bytes(), own_bytes);
+        self.deadline.note_commit();
+        unused.iter().for_each(|batch| self.pool.unpin(batch.id));
+        self.reports.forget(used);
+        used.iter().copied().filter(|batch| self.pool.commit(batch.id, after)).collect()
+    }
+
+    pub fn take_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
+        self.reports.take(from, &heartbeat.overdue, heartbeat.position.height);
+        self.quarantine.take_names(from, heartbeat.withholders);
+    }
+
+    /// Weighs what the `live` validators have said. True if a batch has become available.
+    pub fn review(&mut self, outlook: &Outlook, live: ValidatorSet) -> bool {
+        self.quarantine.take_names(self.me, self.quarantine.named(outlook.now));
+        self.quarantine.review(outlook.now, live, &self.pool);
+        self.reports.count(live, |id, height| self.pool.was_committed_beyond(id, height));
+        self.pool.mark_available(|batch| self.reports.is_available(batch, outlook))
+    }
+
+    /// The batches to report in the next heartbeat.
+    pub fn report(&mut self, outlook: &Outlook, progress: &Progress, height: Height) -> Vec<Overdue> {
+        let is_overdue = |source, queued: &Queued| {
+            let patience = if progress.proposed.contains(&queued.id) { PROPOSED_PATIENCE } else { 1 };
+            let is_late = match source == self.me {
+                true => outlook.now - queued.since > (outlook.trip + REPORT_AFTER) * patience,
+                false => self.reports.is_reported_by_origin(BatchRef { id: queued.id, source }),
+            };
+            let is_kept_out = || {
+                self.quarantine.applies(source, queued.id, queued.since) && !self.pool.is_pinned(queued.id)
+            };
+            (is_late || queued.available || is_kept_out()) && self.pool.checked(queued.id).is_some()
+        };
+        let overdue = Reports::merge(self.committee.validators().map(|source| {
+            let oldest = self.pool.queue(source).filter(move |queued| is_overdue(source, queued));
+            let report = move |queued: &Queued| Overdue {
+                batch: BatchRef { id: queued.id, source },
+                available: queued.available,
+            };
+            oldest.take(REPORTS_PER_ORIGIN_MAX).map(report)
+        }));
+        self.reports.take(self.me, &overdue, height);
+        overdue
+    }
+
+    /// What a leader should ask of each validator.
+    pub fn asks(&mut self, outlook: &Outlook) -> BTreeMap<ValidatorId, Vec<BatchId>> {
+        self.reports.asks(outlook, |batch, available| {
+            let is_eligible = available || !self.quarantine.applies(batch.source, batch.id, outlook.now);
+            is_eligible && !self.pool.is_queued(batch) && !self.pool.is_pinned(batch.id)
+        })
+    }
+
+    /// Whether the leader has missed the deadline. Call it every tick.
+    ///
+    /// A late batch of this validator's may be the fault of its own links, so it counts only while more than f
+    /// validators say that they are waiting too.
+    pub fn is_neglected(&mut self, outlook: &Outlook, progress: &Progress) -> bool {
+        let Outlook { now, round_trip, .. } = *outlook;
+        let shown = |work, backlog_bytes, is_proposed| Pending {
+            work,
+            since: now,
+            trip: 2 * round_trip,
+            backlog_bytes,
+            is_proposed,
+        };
+        let mut pending =
+            Vec::from_iter(progress.block_due_after.map(|after| shown(Work::Block(after), 0, false)));
+        for source in self.committee.validators() {
+            let mut backlog_bytes = 0;
+            for queued in self.pool.queue(source).filter(|queued| source == self.me || queued.available) {
+                let (id, is_proposed) = (queued.id, progress.proposed.contains(&queued.id));
+                backlog_bytes += if is_proposed { 0 } else { id.bytes as usize };
+                if self.reports.is_owed(BatchRef { id, source }, outlook) {
+                    pending.push(shown(Work::Owed(id), backlog_bytes, is_proposed));
+                }
+                if source == self.me && !self.quarantine.applies(source, queued.id, queued.since) {
+                    let (work, since, trip) = (Work::Own(id), queued.since, outlook.trip);
+                    pending.push(Pending { work, since, trip, backlog_bytes, is_proposed });
+                }
+            }
+        }
+        // A follower sees a proposal later than its leader does, and the certificate perhaps sooner.
+        let is_full = progress.ready_bytes > self.window.pipeline_bytes() / 3;
+        let excuse = match is_full || progress.is_held_up || self.checker.is_busy() {
+            true => Excuse::Busy,
+            false if progress.owed_body_bytes.is_some_and(|bytes| bytes <= SLOW_BODY_BYTES) => Excuse::None,
+            false => Excuse::Pause,
+        };
+        let missed = self.deadline.check(now, round_trip, excuse, pending);
+        missed.shown || (missed.own && self.are_many_waiting())
+    }
+
+    pub fn are_many_waiting(&self) -> bool {
+        self.reports.waiting_origins().len() > self.committee.liars_max()
+    }
+
+    /// When the oldest available batch came.
+    pub fn oldest_available(&self) -> Option<Time> {
+        let oldest = self.committee.validators().filter_map(|origin| self.pool.queue(origin).next());
+        oldest.filter(|queued| queued.available).map(|queued| queued.since).min()
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        self.pool.expire(now);
+        self.reports.forget_asks();
+    }
+}

@@ -31,3 +31,25 @@ impl Patience {
         }
     }
 }
+
+/// Whether a leader's distance counts against it.
+pub struct Placement {
+    pub remote: Patience,
+    betrayed_until: Time,
+}
+
+impl Placement {
+    pub fn new() -> Self {
+        Self { remote: Patience::new(Duration::from_secs(3), 4), betrayed_until: Time(0) }
+    }
+
+    /// For a leader that was in touch, and lied or would not lead.
+    pub fn note_betrayal(&mut self, now: Time) {
+        self.betrayed_until = now + Duration::from_secs(60);
+    }
+
+    /// Any liar can claim to be central, so a search for a central leader would find liar after liar.
+    pub fn is_betrayed(&self, now: Time) -> bool {
+        now < self.betrayed_until
+    }
+}

@@ -1,49 +1,56 @@
 //! The batches that are not committed yet.
 //!
-//! A batch is *loose*, and counts against the share of whoever sent it, until a proposal *pins* it; then it
-//! counts against the proposals' room. A pinned batch is taken from anybody, since its id proves it.
+//! A batch is *loose*, and counts against the share of each validator that sent it, until a proposal *pins* it;
+//! then it counts against the proposals' room. A pinned batch is taken from anybody, since its id proves it.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{BTreeSet, VecDeque};
 
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::*;
 
-use crate::{Map, Set, ms};
+use crate::tuning::LOOSE_LIFETIME;
+use crate::{Map, Set};
 
-/// A peer's loose batch is dropped unless it is sent again within this time.
-const LOOSE_LIFETIME: Duration = ms(10_000);
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 /// What a batch costs beside its bytes, so that tiny ones cannot outgrow a share.
 const OVERHEAD_BYTES: usize = 256;
+/// A pinned batch uses no share, so it joins only this many queues: its proposer's and its origin's.
+const PINNED_ORIGINS_MAX: usize = 2;
 
 pub struct Held {
     pub batch: Batch,
     pub checked: bool,
-    /// Whose share and queue it is in. None if it was only fetched for a proposal.
-    pub source: Option<ValidatorId>,
-    pub arrived: Time,
+    /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
+    pub origins: ValidatorSet,
     refreshed: Time,
-    /// Those who have called it overdue.
-    pub claimers: ValidatorSet,
-    /// Since when a quorum has.
-    pub claimed_since: Option<Time>,
+}
+
+/// A batch's place in one origin's queue.
+#[derive(Clone)]
+pub struct Queued {
+    pub id: BatchId,
+    pub since: Time,
+    /// A quorum is known to hold the batch.
+    pub available: bool,
+    /// Lower turns are checked and proposed first.
+    turn: u64,
 }
 
 #[derive(Clone, Default)]
 struct Share {
-    /// In order of arrival. May name batches that have gone.
-    queue: VecDeque<BatchId>,
+    /// In order of arrival.
+    queue: VecDeque<Queued>,
     loose_bytes: usize,
 }
 
 struct Committed {
     /// The newest block before the commit.
     after: Height,
-    /// The source's own copy is still to come, and must not be taken for a new batch.
+    /// The origin's own copy is still to come, and must not be taken for a new batch.
     copy_due: bool,
 }
 
+#[derive(Debug, PartialEq, Eq)]
 pub enum Arrival {
     New,
     Known,
@@ -58,8 +65,8 @@ pub struct Pool {
     shares: Vec<Share>,
     committed: Map<BatchId, Committed>,
     committed_order: VecDeque<BatchId>,
-    /// Whose turn is first in the next proposal.
-    first_share: usize,
+    /// The highest turn that has been committed.
+    turn_served: u64,
 }
 
 fn cost(id: BatchId) -> usize {
@@ -76,7 +83,7 @@ impl Pool {
             shares: vec![Share::default(); committee.size()],
             committed: Map::default(),
             committed_order: VecDeque::new(),
-            first_share: 0,
+            turn_served: 0,
         }
     }
 
@@ -96,100 +103,128 @@ impl Pool {
         self.pins.contains_key(&id)
     }
 
+    pub fn is_queued(&self, batch: BatchRef) -> bool {
+        self.get(batch.id).is_some_and(|held| held.origins.contains(batch.source))
+    }
+
     /// Whether the batch is in a commit that a validator at `height` has yet to see.
     pub fn was_committed_beyond(&self, id: BatchId, height: Height) -> bool {
         self.committed.get(&id).is_some_and(|committed| committed.after >= height)
     }
 
-    /// What more this validator may broadcast. It leaves slack, as peers see proposals at other times.
-    pub fn own_room_bytes(&self) -> usize {
-        (self.share_bytes * 3 / 4).saturating_sub(self.shares[self.me.index()].loose_bytes)
+    pub fn own_loose_bytes(&self) -> usize {
+        self.shares[self.me.index()].loose_bytes
     }
 
-    pub fn add(&mut self, now: Time, batch: Batch, source: Option<ValidatorId>) -> Arrival {
+    /// What more this validator may send. It leaves slack, as peers see proposals at other times.
+    pub fn own_room_bytes(&self) -> usize {
+        (self.share_bytes * 3 / 4).saturating_sub(self.own_loose_bytes())
+    }
+
+    fn fits(&self, origin: ValidatorId, id: BatchId) -> bool {
+        origin == self.me || self.shares[origin.index()].loose_bytes + cost(id) <= self.share_bytes
+    }
+
+    /// A batch without an `origin` is kept only if it is pinned.
+    pub fn add(&mut self, now: Time, batch: Batch, origin: Option<ValidatorId>) -> Arrival {
         let (id, pinned) = (batch.id(), self.is_pinned(batch.id()));
-        let own = source == Some(self.me);
-        if !pinned && !own && self.committed.get_mut(&id).is_some_and(|old| std::mem::take(&mut old.copy_due))
-        {
+        let is_foreign = !pinned && origin != Some(self.me);
+        if is_foreign && self.committed.get_mut(&id).is_some_and(|old| std::mem::take(&mut old.copy_due)) {
             return Arrival::Known;
         }
-        let has_room = |source: &ValidatorId| {
-            own || pinned || self.shares[source.index()].loose_bytes + cost(id) <= self.share_bytes
-        };
-        let source = source.filter(has_room);
+        let has_room =
+            |origin| if pinned { self.origins(id).len() < PINNED_ORIGINS_MAX } else { self.fits(origin, id) };
+        let origin = origin.filter(|&origin| origin == self.me || has_room(origin));
         let arrival = match self.held.contains_key(&id) {
             true => Arrival::Known,
-            false if pinned || source.is_some() => Arrival::New,
+            false if pinned || origin.is_some() => Arrival::New,
             false => return Arrival::NoRoom,
         };
-        let claimers = ValidatorSet::default();
-        let new = Held {
-            batch,
-            checked: false,
-            source: None,
-            arrived: now,
-            refreshed: now,
-            claimers,
-            claimed_since: None,
-        };
+        let new = Held { batch, checked: false, origins: ValidatorSet::default(), refreshed: now };
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;
-        if let (None, Some(source)) = (held.source, source) {
-            held.source = Some(source);
-            let share = &mut self.shares[source.index()];
-            share.queue.push_back(id);
+        if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
+            held.origins.insert(origin);
+            // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
+            let turn = self.last_turn(origin).max(self.turn_served) + cost(id) as u64;
+            let share = &mut self.shares[origin.index()];
+            share.queue.push_back(Queued { id, since: now, available: false, turn });
             share.loose_bytes += if pinned { 0 } else { cost(id) };
         }
         arrival
     }
 
-    pub fn remove(&mut self, id: BatchId) -> Option<Held> {
-        let held = self.held.remove(&id)?;
-        if let Some(source) = held.source {
-            let share = &mut self.shares[source.index()];
-            share.loose_bytes -= if self.pins.contains_key(&id) { 0 } else { cost(id) };
-            share.queue.pop_front_if(|first| *first == id);
+    /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available.
+    pub fn make_room(&mut self, batch: BatchRef) {
+        while !self.fits(batch.source, batch.id) {
+            let is_spare = |queued: &&Queued| !queued.available && !self.is_pinned(queued.id);
+            let Some(id) = self.queue(batch.source).rfind(is_spare).map(|queued| queued.id) else { return };
+            self.dequeue(id, batch.source);
         }
-        Some(held)
+    }
+
+    /// Takes the batch out of one queue, and out of the pool if nothing else keeps it.
+    fn dequeue(&mut self, id: BatchId, origin: ValidatorId) {
+        let (share, pinned) = (&mut self.shares[origin.index()], self.pins.contains_key(&id));
+        let place =
+            share.queue.iter().position(|queued| queued.id == id).expect("it is in each origin's queue");
+        share.queue.remove(place);
+        share.loose_bytes -= if pinned { 0 } else { cost(id) };
+        let origins = &mut self.held.get_mut(&id).expect("a queued batch is held").origins;
+        origins.remove(origin);
+        if origins.is_empty() && !pinned {
+            self.held.remove(&id);
+        }
+    }
+
+    fn origins(&self, id: BatchId) -> ValidatorSet {
+        self.get(id).map(|held| held.origins).unwrap_or_default()
+    }
+
+    pub fn remove(&mut self, id: BatchId) {
+        self.origins(id).iter().for_each(|origin| self.dequeue(id, origin));
+        self.held.remove(&id);
     }
 
     pub fn pin(&mut self, id: BatchId) {
         let pins = self.pins.entry(id).or_default();
         *pins += 1;
-        if let (1, Some(source)) = (*pins, self.held.get(&id).and_then(|held| held.source)) {
-            self.shares[source.index()].loose_bytes -= cost(id);
+        if *pins == 1 {
+            for origin in self.origins(id).iter() {
+                self.shares[origin.index()].loose_bytes -= cost(id);
+            }
         }
     }
 
-    /// Once no proposal names it, the batch goes back to its source's share if it fits.
+    /// Once no proposal names it, the batch goes back to each origin's share in which it fits.
     pub fn unpin(&mut self, id: BatchId) {
         let pins = self.pins.get_mut(&id).expect("every unpin follows a pin");
         *pins -= 1;
         if *pins > 0 {
             return;
         }
-        let fits = |source: &ValidatorId| {
-            *source == self.me || self.shares[source.index()].loose_bytes + cost(id) <= self.share_bytes
-        };
-        match self.held.get(&id).and_then(|held| held.source).filter(fits) {
-            Some(source) => self.shares[source.index()].loose_bytes += cost(id),
-            None => drop(self.remove(id)),
+        for origin in self.origins(id).iter() {
+            match self.fits(origin, id) {
+                true => self.shares[origin.index()].loose_bytes += cost(id),
+                false => self.dequeue(id, origin),
+            }
         }
         self.pins.remove(&id);
+        if self.origins(id).is_empty() {
+            self.held.remove(&id);
+        }
     }
 
-    /// Drops a committed batch, once no other proposal names it. True if its source never sent it.
+    /// Drops a committed batch, once no other proposal names it. True if it had to be fetched.
     pub fn commit(&mut self, id: BatchId, after: Height) -> bool {
-        let withheld =
-            self.held.get(&id).is_some_and(|held| held.source.is_none()) && !self.committed.contains_key(&id);
-        if self.pins.get(&id) == Some(&1) {
-            self.remove(id);
-        } else if let Some(held) = self.held.get_mut(&id) {
-            // Or a fork that loses would hand it back to be ordered again.
-            held.source = None;
+        let origins = self.origins(id);
+        let fetched = origins.is_empty() && !self.committed.contains_key(&id);
+        for origin in origins.iter() {
+            self.turn_served = self.turn_served.max(self.turn(id, origin));
+            self.dequeue(id, origin);
         }
         self.unpin(id);
-        if self.committed.insert(id, Committed { after, copy_due: withheld }).is_none() {
+        if self.committed.insert(id, Committed { after, copy_due: fetched }).is_none() {
             self.committed_order.push_back(id);
         }
         if self.committed_order.len() > COMMITTED_REMEMBERED_MAX
@@ -197,59 +232,70 @@ impl Pool {
         {
             self.committed.remove(&oldest);
         }
-        withheld
+        fetched
     }
 
-    /// The batches that `source` has sent, oldest first.
-    pub fn queue(&self, source: ValidatorId) -> impl Iterator<Item = &Held> {
-        let queued = self.shares[source.index()].queue.iter().filter_map(|id| self.held.get(id));
-        queued.filter(move |held| held.source == Some(source))
+    /// The batches that `origin` has sent, oldest first.
+    pub fn queue(&self, origin: ValidatorId) -> impl DoubleEndedIterator<Item = &Queued> {
+        self.shares[origin.index()].queue.iter()
     }
 
-    /// Up to `bytes_max` of checked batches for a proposal. Senders take turns, the one that has had the
-    /// fewest bytes first, and each sender's batches stay in order.
+    fn turn(&self, id: BatchId, origin: ValidatorId) -> u64 {
+        self.queue(origin).find(|queued| queued.id == id).map_or(0, |queued| queued.turn)
+    }
+
+    /// The turn of the origin's newest batch.
+    pub fn last_turn(&self, origin: ValidatorId) -> u64 {
+        self.queue(origin).next_back().map_or(0, |queued| queued.turn)
+    }
+
+    /// Marks each queued batch for which `is_available`. True if that is news of any.
+    pub fn mark_available(&mut self, is_available: impl Fn(BatchRef) -> bool) -> bool {
+        let mut is_news = false;
+        for (source, share) in (0..).map(ValidatorId).zip(&mut self.shares) {
+            for queued in share.queue.iter_mut().filter(|queued| !queued.available) {
+                queued.available = is_available(BatchRef { id: queued.id, source });
+                is_news |= queued.available;
+            }
+        }
+        is_news
+    }
+
+    /// Up to `bytes_max` of checked batches for a proposal, by their turns. So the smallest backlog goes first,
+    /// each origin's batches stay in order, and no stream of small batches can keep a large one out.
     pub fn select(
         &self,
         mut taken: Set<BatchId>,
         mut bytes_max: usize,
-        eligible: impl Fn(ValidatorId, &Held) -> bool,
+        eligible: impl Fn(ValidatorId, &Queued) -> bool,
     ) -> Vec<BatchRef> {
-        let count = self.shares.len();
-        let source = |turn: usize| ValidatorId(((self.first_share + turn) % count) as u16);
-        let mut queues: Vec<_> = (0..count).map(|turn| self.queue(source(turn))).collect();
-        let mut turns: std::collections::BTreeSet<(usize, usize)> =
-            (0..count).map(|turn| (0, turn)).collect();
+        let next = |source: ValidatorId, from: usize, taken: &Set<BatchId>| {
+            let rest = (from..).zip(self.shares[source.index()].queue.range(from..));
+            let mut rest = rest.filter(|(_, queued)| !taken.contains(&queued.id) && eligible(source, queued));
+            let (place, queued) = rest.next().filter(|(_, queued)| self.checked(queued.id).is_some())?;
+            Some((queued.turn, source, place, queued.id))
+        };
+        let sources = (0..self.shares.len() as u16).map(ValidatorId);
+        let mut heads: BTreeSet<_> = sources.filter_map(|source| next(source, 0, &taken)).collect();
         let mut selected = Vec::new();
-        while let Some((had_bytes, turn)) =
-            turns.pop_first().filter(|_| selected.len() < PROPOSAL_BATCHES_MAX)
+        while let Some((_, source, place, id)) =
+            heads.pop_first().filter(|_| selected.len() < PROPOSAL_BATCHES_MAX)
         {
-            let next =
-                queues[turn].find(|held| !taken.contains(&held.batch.id()) && eligible(source(turn), held));
-            let Some(id) = next.filter(|held| held.checked).map(|held| held.batch.id()) else { continue };
-            let Some(left) = bytes_max.checked_sub(id.bytes as usize) else { continue };
-            bytes_max = left;
-            taken.insert(id);
-            selected.push(BatchRef { id, source: source(turn) });
-            turns.insert((had_bytes + cost(id), turn));
+            if taken.insert(id) {
+                let Some(left) = bytes_max.checked_sub(id.bytes as usize) else { break };
+                bytes_max = left;
+                selected.push(BatchRef { id, source });
+            }
+            heads.extend(next(source, place + 1, &taken));
         }
         selected
     }
 
-    pub fn rotate_turns(&mut self) {
-        self.first_share += 1;
-    }
-
     pub fn expire(&mut self, now: Time) {
-        let stale = |(id, held): (&BatchId, &Held)| {
-            (now - held.refreshed > LOOSE_LIFETIME && !self.pins.contains_key(id)).then_some(*id)
-        };
-        for id in self.held.iter().filter_map(stale).collect::<Vec<_>>() {
-            self.remove(id);
-        }
-        for (source, share) in self.shares.iter_mut().enumerate() {
-            let is_here = |held: &Held| held.source.is_some_and(|its| its.index() == source);
-            share.queue.retain(|id| self.held.get(id).is_some_and(is_here));
-        }
+        let is_stale = |id, held: &Held| now - held.refreshed > LOOSE_LIFETIME && !self.is_pinned(id);
+        let stale: Vec<_> =
+            self.held.iter().filter(|(id, held)| is_stale(**id, held)).map(|(id, _)| *id).collect();
+        stale.into_iter().for_each(|id| self.remove(id));
     }
 
     pub fn loose_bytes(&self) -> usize {

@@ -273,11 +273,6 @@ impl Peers {
         self.round_trip
     }
 
-    /// Whether messages queue for so long that any leader would be slow.
-    pub fn is_congested(&self) -> bool {
-        self[self.me].reach.is_none_or(|reach| self.round_trip > reach + reach / 4 + ms(10))
-    }
-
     pub fn own_reach_us(&self) -> u32 {
         self[self.me].reach.map_or(u32::MAX, |reach| reach.as_micros() as u32)
     }

@@ -29,9 +29,7 @@ pub fn answer(
                 context.pending.visit(batch.id(), |pending| answerer.answer_batch(batch, start, pending));
             } else if let Some(mut pending) = context.pending.take(batch.id()) {
                 answerer.answer_batch(batch, start, &mut pending);
-                let took = committed_at - pending.since;
-                context.door.commit(committed_at, batch.bytes().len(), took);
-                (context.sources.observe)(Stage::Ordering, took);
+                (context.sources.observe)(Stage::Ordering, committed_at - pending.since);
                 (context.sources.observe)(Stage::Answering, committed_at.elapsed());
             }
         }

@@ -3,32 +3,32 @@
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
-use switchyard_types::Committee;
+use switchyard_engine::Room;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 
 use super::ticket::Ticket;
-use super::uplink::{Uplink, is_large};
 use crate::limits::*;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(u64);
 
+#[derive(Default)]
 pub struct Door {
     queues: Mutex<Queues>,
     changed: Condvar,
-    /// The bytes that the engine would take now; none while it is behind.
-    room: Mutex<Option<usize>>,
+    /// What the engine would take now; none while it is behind.
+    room: Mutex<Option<Room>>,
     streams: AtomicU64,
 }
 
+#[derive(Default)]
 struct Queues {
     backlogs: HashMap<StreamId, Backlog>,
     bytes: usize,
-    uplink: Uplink,
     closed: bool,
 }
 
@@ -49,35 +49,24 @@ pub struct Cut {
 }
 
 impl Door {
-    pub fn new(committee: Committee) -> Self {
-        let queues =
-            Queues { backlogs: HashMap::default(), bytes: 0, uplink: Uplink::new(committee), closed: false };
-        Self { queues: queues.into(), changed: Condvar::new(), room: Mutex::default(), streams: 0.into() }
-    }
-
     pub fn new_stream(&self) -> StreamId {
         StreamId(self.streams.fetch_add(1, Relaxed))
     }
 
-    pub fn room(&self) -> Option<usize> {
+    pub fn room(&self) -> Option<Room> {
         *self.room.lock()
     }
 
-    /// Returns the room as it was.
-    pub fn set_room(&self, room: Option<usize>) {
+    pub fn set_room(&self, room: Option<Room>) {
         *self.room.lock() = room;
     }
 
     /// Stands in until the engine next says how much room it has.
     pub fn use_room(&self, bytes: usize) {
         if let Some(room) = &mut *self.room.lock() {
-            *room = room.saturating_sub(bytes);
+            room.bytes = room.bytes.saturating_sub(bytes);
+            room.window_bytes = room.window_bytes.saturating_sub(bytes);
         }
-    }
-
-    /// A batch of this validator's has been committed.
-    pub fn commit(&self, now: Instant, bytes: usize, took: Duration) {
-        self.queues.lock().uplink.commit(now, bytes, took);
     }
 
     pub fn close(&self) {
@@ -111,31 +100,28 @@ impl Door {
         let mut queues = self.queues.lock();
         self.changed.wait_while(&mut queues, |queues| !queues.closed && queues.backlogs.is_empty());
         if Instant::now() < due {
-            let has_space = |queues: &mut Queues| !queues.closed && queues.ready_bytes() < BATCH_BYTES_MAX;
+            let has_space = |queues: &mut Queues| !queues.closed && queues.bytes < BATCH_BYTES_MAX;
             self.changed.wait_while_until(&mut queues, has_space, due);
         }
-        (!queues.closed).then(|| queues.cut(self.room().unwrap_or(0), Instant::now()))
+        (!queues.closed).then(|| queues.cut(self.room().unwrap_or_default(), Instant::now()))
     }
 }
 
 impl Queues {
-    fn ready_bytes(&self) -> usize {
-        let is_free = self.uplink.is_free(Instant::now());
-        let held_back = self.backlogs.values().filter(|backlog| !is_free && backlog.starts_large());
-        self.bytes - held_back.map(|backlog| backlog.bytes).sum::<usize>()
-    }
-
     /// The smallest backlogs go first, so that a large file does not delay single transfers.
-    fn cut(&mut self, room: usize, now: Instant) -> Cut {
+    fn cut(&mut self, room: Room, now: Instant) -> Cut {
         let mut backlogs: Vec<_> = self.backlogs.iter_mut().collect();
         backlogs.sort_unstable_by_key(|(stream, backlog)| (backlog.bytes, **stream));
         let (mut cut, mut taken) = (Cut::default(), 0);
         for (_, backlog) in backlogs {
-            let reserved = if backlog.bytes > ROOM_RESERVED_BYTES { ROOM_RESERVED_BYTES } else { 0 };
-            let bytes_max = room.saturating_sub(reserved).min(BATCH_BYTES_MAX);
+            let (window_bytes, room_bytes) = match backlog.bytes > Room::RESERVED_BYTES {
+                true => (room.window_bytes, room.bytes.saturating_sub(Room::RESERVED_BYTES)),
+                false => (room.bytes, room.bytes),
+            };
+            let bytes_max = room_bytes.min(BATCH_BYTES_MAX);
             let mut run = Vec::new();
             while let Some((arrival, ticket)) =
-                backlog.pop_if(|_, bytes| taken + bytes <= bytes_max && self.uplink.admit(now, bytes))
+                backlog.pop_if(|_, bytes| taken < window_bytes && taken + bytes <= bytes_max)
             {
                 taken += ticket.submission.len();
                 cut.first_arrival = Some(cut.first_arrival.map_or(arrival, |first| first.min(arrival)));
@@ -155,7 +141,7 @@ impl Queues {
 
 impl Backlog {
     fn starts_large(&self) -> bool {
-        self.waiting.front().is_some_and(|(_, ticket)| is_large(ticket.submission.len()))
+        self.waiting.front().is_some_and(|(_, ticket)| ticket.submission.len() >= LARGE_SUBMISSION_BYTES)
     }
 
     fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<(Instant, Ticket)> {
@@ -189,10 +175,11 @@ mod tests {
 
     #[test]
     fn a_single_transfer_passes_a_large_file_and_has_room_kept_for_it() {
-        let (door, start) = (Door::new(Committee::new(1)), Instant::now());
+        let (door, start) = (Door::default(), Instant::now());
         door.push(door.new_stream(), tickets(0..10, 50_000));
         door.push(door.new_stream(), tickets(10..11, 150));
-        let runs = |room| {
+        let runs = |bytes| {
+            let room = Room { bytes, window_bytes: bytes };
             door.queues.lock().cut(room, start).runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
         };
         assert_eq!(runs(usize::MAX), [vec![10], vec![0, 1]]);
@@ -202,24 +189,28 @@ mod tests {
 
     #[test]
     fn waiting_is_bounded_in_bytes_and_in_time() {
-        let door = Door::new(Committee::new(1));
+        let door = Door::default();
         let stream = door.new_stream();
         assert!(door.push(stream, tickets(0..2, BACKLOG_BYTES_MAX / 2)).is_empty());
         assert_eq!(numbers(&door.push(stream, tickets(2..3, 1))), [2]);
         door.push(door.new_stream(), tickets(3..4, 150));
-        let overdue = |waited| numbers(&door.queues.lock().cut(0, Instant::now() + waited).overdue);
+        let overdue =
+            |waited| numbers(&door.queues.lock().cut(Room::default(), Instant::now() + waited).overdue);
         assert_eq!(overdue(2 * ROOM_WAIT_MAX), [3]);
         assert_eq!(overdue(TURN_WAIT_MAX + ROOM_WAIT_MAX), [0, 1]);
     }
 
     #[test]
-    fn among_many_validators_a_file_leaves_part_by_part_while_single_transfers_pass() {
-        let (door, start) = (Door::new(Committee::new(49)), Instant::now());
+    fn a_file_stops_at_the_window_while_single_transfers_pass() {
+        let (door, start) = (Door::default(), Instant::now());
         door.push(door.new_stream(), tickets(0..10, 50_000));
-        let cut = |ms| door.queues.lock().cut(usize::MAX, start + Duration::from_millis(ms)).runs;
-        assert_eq!(numbers(&cut(0).remove(0)), [0]);
+        let cut = |window_bytes| {
+            let runs = door.queues.lock().cut(Room { bytes: 1 << 20, window_bytes }, start).runs;
+            runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
+        };
+        assert_eq!(cut(1), [[0]]);
         door.push(door.new_stream(), tickets(10..11, 150));
-        assert_eq!(cut(1).iter().map(|run| numbers(run)).collect::<Vec<_>>(), [[10]]);
-        assert_eq!(numbers(&cut(40).remove(0)), [1]);
+        assert_eq!(cut(0), [[10]]);
+        assert_eq!(cut(50_001), [[1, 2]]);
     }
 }

@@ -7,7 +7,6 @@ mod intake;
 mod pending;
 mod retries;
 mod ticket;
-mod uplink;
 
 pub use answers::answer;
 pub use door::Door;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_engine::Input;
+use switchyard_engine::{Input, Room};
 use switchyard_gateway::{Config, Gateway, Sources, StartError, Tls};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
@@ -25,7 +25,7 @@ pub struct Validator {
 }
 
 pub const CONNECTIONS_BYTES: usize = 12 << 20;
-pub const ROOM_BYTES: usize = 64 << 20;
+const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20 };
 
 impl Validator {
     pub fn new() -> Self {
@@ -59,7 +59,7 @@ impl Validator {
             observe: Box::new(|_, _| {}),
         };
         let gateway = Gateway::start(listener, config, sources)?;
-        gateway.set_intake(Ok(ROOM_BYTES));
+        gateway.set_intake(Ok(ROOM));
         Ok(Self { chain, gateway, address, inputs })
     }
 
@@ -107,7 +107,7 @@ impl Validator {
             {
                 Some(Input::Submit(batch)) => {
                     self.gateway.committed(self.chain.commit(vec![vec![batch.into_inner()]]));
-                    self.gateway.set_intake(Ok(ROOM_BYTES));
+                    self.gateway.set_intake(Ok(ROOM));
                 }
                 Some(Input::Read { token }) => {
                     self.gateway.read_settled(token, Some(self.chain.tip().height))

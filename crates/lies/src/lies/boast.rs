@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::wire::{Heartbeat, Message, Position};
+use switchyard_engine::wire::{Heartbeat, Message, Overdue, Position};
 use switchyard_types::*;
 
 use super::Lie;
@@ -40,5 +40,9 @@ fn inflate_heartbeat(pen: &mut Pen, heartbeat: &mut Heartbeat) {
     *clock = if (*clock / 10_000_000).is_multiple_of(2) { *clock + HOUR_US } else { *clock - HOUR_US };
     heartbeat.echo = heartbeat.echo.map(|echo| echo + Duration::from_millis(1).max(pen.round_trip / 4));
     heartbeat.withholders = pen.cast.honest;
-    heartbeat.overdue.extend((0..FALSE_CLAIMS).map(|_| BatchId { digest: pen.random_digest(), bytes: 1000 }));
+    for _ in 0..FALSE_CLAIMS {
+        let batch =
+            BatchRef { id: BatchId { digest: pen.random_digest(), bytes: 1000 }, source: pen.cast.me };
+        heartbeat.overdue.push(Overdue { batch, available: true });
+    }
 }

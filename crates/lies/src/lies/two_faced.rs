@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use switchyard_engine::wire::{Heartbeat, Message};
+use switchyard_engine::wire::{Heartbeat, Message, Overdue};
 use switchyard_types::*;
 
 use super::{Lie, Metronome};
@@ -19,11 +19,11 @@ pub struct TwoFaced {
     /// The honest validators that get only heartbeats for now.
     snubbed: ValidatorSet,
     /// The liars' latest batches.
-    baits: VecDeque<BatchId>,
+    baits: VecDeque<BatchRef>,
 }
 
 impl TwoFaced {
-    fn keep(&mut self, bait: BatchId) {
+    fn keep(&mut self, bait: BatchRef) {
         self.baits.push_back(bait);
         if self.baits.len() > BAITS_KEPT {
             self.baits.pop_front();
@@ -32,7 +32,8 @@ impl TwoFaced {
 
     fn tailor(&self, pen: &mut Pen, peer: ValidatorId, heartbeat: &mut Heartbeat) {
         let leads = pen.leader == Some(peer);
-        heartbeat.overdue = self.baits.iter().copied().filter(|_| !leads).collect();
+        heartbeat.overdue =
+            self.baits.iter().filter(|_| !leads).map(|&batch| Overdue { batch, available: true }).collect();
         heartbeat.withholders =
             pen.accomplices().into_iter().chain([pen.cast.me]).filter(|_| leads).collect();
         if self.snubbed.contains(peer) {
@@ -46,7 +47,7 @@ impl TwoFaced {
 impl Lie for TwoFaced {
     fn watch(&mut self, pen: &Pen, from: ValidatorId, message: &Message) {
         if let (false, Message::Batch(batch)) = (pen.cast.honest.contains(from), message) {
-            self.keep(batch.id());
+            self.keep(BatchRef { id: batch.id(), source: from });
         }
     }
 
@@ -73,7 +74,7 @@ impl Lie for TwoFaced {
         let count = pen.dice.below(honest.len());
         self.snubbed = pen.dice.sample(honest.clone(), count).into_iter().collect();
         let holders = pen.dice.sample(honest, pen.epoch.quorum().saturating_sub(accomplices.len() + 1));
-        self.keep(bait.id());
+        self.keep(BatchRef { id: bait.id(), source: pen.cast.me });
         pen.offer(&[holders, accomplices].concat(), bait);
     }
 }

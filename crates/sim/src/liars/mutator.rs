@@ -165,9 +165,10 @@ fn mutate_heartbeat(pen: &mut Pen, heartbeat: &mut Heartbeat) {
         5 => heartbeat.withholders = (0..=u8::MAX.into()).map(ValidatorId).collect(),
         6 => {
             let proposal = pen.overheard.any_proposal(pen.dice);
+            let batches = proposal.iter().flat_map(|proposal| &proposal.batches);
             heartbeat
                 .overdue
-                .extend(proposal.iter().flat_map(|proposal| &proposal.batches).map(|batch| batch.id));
+                .extend(batches.map(|&batch| switchyard_engine::wire::Overdue { batch, available: true }));
         }
         _ => mutate_position(pen.dice, &mut heartbeat.position),
     }

@@ -78,12 +78,33 @@ fn claims_to_be_next_to_everybody_depose_no_honest_leader() {
 
 #[test]
 fn a_leader_that_is_late_with_everything_but_never_times_out_is_replaced() {
+    for delay in [200, 300] {
+        evenly_spaced(4, |cluster| {
+            keep_paying(cluster, 5);
+            assert_eq!(
+                (cluster.leader(), view(cluster, 1)),
+                (Some(0), Round(0)),
+                "it stays while it is on time"
+            );
+            cluster.impose(
+                Rule::one_way(&[0], &[1, 2, 3], Effect::Delay(millis(delay))).only(&[Topic::Proposal]),
+            );
+            keep_paying(cluster, 2);
+            assert_ne!(cluster.leader(), Some(0));
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_keeps_pausing_for_a_tenth_of_a_second_stays() {
     evenly_spaced(4, |cluster| {
-        keep_paying(cluster, 5);
-        assert_eq!((cluster.leader(), view(cluster, 1)), (Some(0), Round(0)), "it stays while it is on time");
-        cluster.impose(Rule::one_way(&[0], &[1, 2, 3], Effect::Delay(millis(300))).only(&[Topic::Proposal]));
-        keep_paying(cluster, 2);
-        assert_ne!(cluster.leader(), Some(0));
+        for _ in 0..30 {
+            cluster.pause(0);
+            keep_paying_for(cluster, millis(100));
+            cluster.resume(0);
+            keep_paying_for(cluster, millis(100));
+        }
+        assert_eq!(view(cluster, 1), Round(0));
     });
 }
 
@@ -265,10 +286,15 @@ fn withholders_are_quarantined_although_nothing_commits() {
             cluster.corrupt(liar, liars::withholder(Starved::Followers, row));
             cluster.pay(liar);
         }
+        let payment = cluster.pay(cluster.honest()[0]);
+        keep_paying_for(cluster, millis(850));
+        assert!(cluster.is_final(&payment));
         keep_paying(cluster, 2);
-        let (round, certified) = (view(cluster, cluster.honest()[0]), cluster.newest().sequence);
-        // Two rounds are always under way.
-        assert!(round.0 - certified.0 - 2 <= 1, "more than one round was lost\n{cluster}");
+        // The first leader proposes at once, so only the second shows what the other three withhold.
+        let Some(Message::Vote { statement, .. }) = cluster.overheard.about(Topic::Seal).next_back() else {
+            panic!("a payment has settled")
+        };
+        assert!(statement.slot.round.0 - statement.slot.sequence.0 <= 2, "more rounds were lost\n{cluster}");
     });
 }
 

@@ -96,7 +96,6 @@ fn seven() -> Cluster {
 }
 
 #[test]
-#[ignore = "mempool"]
 fn a_censor_that_ends_epochs_loses_its_place() {
     assert!(censor(seven(), &[0, 1], true, seconds(120)) > 0, "no honest payment settles");
 }
@@ -108,7 +107,6 @@ fn a_censor_that_ends_no_epochs_loses_its_place() {
 
 /// The liars are ten in New York and six in Chicago.
 #[test]
-#[ignore = "mempool; slow"]
 fn a_censor_that_ends_epochs_loses_its_place_at_49_on_wan5() {
     let liars: Vec<_> = (0..49).step_by(5).chain((2..49).step_by(5)).take(16).collect();
     assert!(censor(on_wan5("pbft", seed()), &liars, true, seconds(70)) > 0, "no honest payment settles");

@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Overdue};
 
 use crate::fixture::*;
 
@@ -25,7 +25,12 @@ fn depose(
             if let Message::Heartbeat(heartbeat) = &mut message {
                 let baits = baits.borrow();
                 let told = baits.iter().filter(|(_, leader)| claims_to_the_leader || *leader != to.index());
-                heartbeat.overdue = told.map(|(bait, _)| *bait).collect();
+                heartbeat.overdue = told
+                    .map(|&(bait, _)| Overdue {
+                        batch: BatchRef { id: bait, source: id(sender) },
+                        available: true,
+                    })
+                    .collect();
                 heartbeat.withholders.insert(id(sender));
                 heartbeat.reach_us = 0;
             }
@@ -66,7 +71,6 @@ fn depose(
 }
 
 #[test]
-#[ignore = "mempool"]
 fn two_faced_claims_depose_no_honest_leader() {
     assert_eq!(depose(quiet(Setup { seed: seed(), ..lean("pbft", 7) }), &[5, 6], false).0, []);
 }
@@ -77,7 +81,6 @@ fn claims_told_to_all_depose_nobody() {
 }
 
 #[test]
-#[ignore = "mempool"]
 fn two_faced_claims_depose_no_honest_leader_at_49_on_wan5() {
     let liars: Vec<_> = (33..49).collect();
     assert_eq!(depose(on_wan5("pbft", seed()), &liars, false).0, []);

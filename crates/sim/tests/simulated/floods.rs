@@ -1,6 +1,6 @@
 //! Liars and clients that try to fill an honest validator's memory.
 
-use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT, PEER_STATE_BYTES_MAX, PIPELINE_BYTES_MAX};
+use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT, PEER_STATE_BYTES_MAX};
 use switchyard_engine::wire::{Message, Request, WireNote};
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 
@@ -77,7 +77,7 @@ fn a_flood_of_large_batches_and_requests_neither_breaks_the_cap_nor_starves_a_la
 }
 
 #[test]
-fn validators_that_are_flooded_together_take_little_more_than_the_pipeline_holds() {
+fn validators_that_are_flooded_together_take_little_more_than_the_window_holds() {
     on_every_protocol(4, |cluster| {
         let everyone = cluster.everyone();
         let hold = cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Lose).only(&[Topic::Seal]));
@@ -91,7 +91,7 @@ fn validators_that_are_flooded_together_take_little_more_than_the_pipeline_holds
             cluster.run_for(millis(5));
         }
         assert!(everyone.iter().all(|&machine| !cluster.takes_submissions(machine)));
-        assert!((PIPELINE_BYTES_MAX..PIPELINE_BYTES_MAX * 3 / 2).contains(&buffered_bytes(cluster, 0)));
+        assert!((1 << 19..3 << 20).contains(&buffered_bytes(cluster, 0)));
         cluster.lift(hold);
         all_settle(cluster, &everyone);
     });

@@ -1,6 +1,6 @@
 //! Leaders that are silent, slow, cut off or unfair.
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Overdue};
 
 use crate::fixture::*;
 
@@ -175,6 +175,12 @@ fn a_flood_of_private_batches_does_not_hide_from_the_leader_one_that_a_quorum_ho
             cluster.run_for(millis(300));
             let payment = cluster.payment(1);
             let hidden = Message::Batch(batch_of(&payment));
+            let batch = BatchRef { id: batch_of(&payment).id(), source: id(liar) };
+            lie_with(cluster, liar, move |_, message| {
+                let Message::Heartbeat(mut heartbeat) = message else { return None };
+                heartbeat.overdue.push(Overdue { batch, available: false });
+                Some(vec![Message::Heartbeat(heartbeat)])
+            });
             followers.iter().for_each(|&follower| cluster.inject(liar, id(follower), &hidden));
             cluster.expect("it settles", SOON, |cluster| cluster.is_final(&payment));
             assert_eq!(cluster.leader(), Some(leader));

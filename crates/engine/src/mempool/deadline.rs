@@ -1,0 +1,180 @@
+//! The one deadline by which a leader must propose what it has been given.
+//!
+//! A leader is late with a batch once the batch has waited for longer than its trip there and back explains. The
+//! leader misses the deadline when its lateness, and half its mean lateness of the last seconds, add up to its slack.
+//! So one pause is forgiven, and a habit is not.
+//!
+//! While the network is busy the clock runs slowly, but only until as much other work has been proposed as fair
+//! turns allow. Only a change of leader starts the clock again. The end of an epoch does not.
+
+use std::time::Duration;
+
+use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_types::*;
+
+use crate::budget::PIPELINE_BYTES_MAX;
+use crate::tuning::{LATENESS_MEMORY, LEADER_SLACK, SUCCESSOR_SLACK, TICK};
+use crate::{Map, ms};
+
+const BUSY_SLOWDOWN: u32 = 8;
+/// Each batch is allowed the time that half a gigabit a second takes to carry it to every validator.
+const UPLINK_BYTES_PER_SECOND: f64 = 64e6;
+/// What even an empty proposal counts for, since a run of them can keep the pipeline full.
+const PROPOSAL_COST_BYTES_MIN: usize = 32 << 10;
+const TAKEOVERS_COUNTED_MAX: u32 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Work {
+    /// This validator's batch. Nobody else can tell whether it reached the leader.
+    Own(BatchId),
+    /// A batch that the leader has been shown.
+    Owed(BatchId),
+    /// The block that an ending epoch calls for, after this many proposals.
+    Block(u64),
+}
+
+pub struct Pending {
+    pub work: Work,
+    /// When the leader's time began.
+    pub since: Time,
+    /// How long a prompt leader takes.
+    pub trip: Duration,
+    /// It and its origin's unproposed batches before it.
+    pub backlog_bytes: usize,
+    /// The clock stands while this is so. It runs on if that proposal is lost.
+    pub is_proposed: bool,
+}
+
+/// What could make an honest leader late just now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Excuse {
+    /// The pipeline is full, or this machine has a backlog, and so may the leader's.
+    Busy,
+    /// It may have paused.
+    Pause,
+    /// It has sent a proposal, and kept back a small batch that should have come with it.
+    None,
+}
+
+struct Wait {
+    began: Time,
+    /// On the clock that runs slowly in a busy network.
+    waited: Duration,
+    backlog_bytes: usize,
+    /// The value of `proposed_bytes` by which its turn must have come.
+    turn_bytes: u64,
+}
+
+/// What the leader has missed the deadline for.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Missed {
+    pub own: bool,
+    pub shown: bool,
+}
+
+pub struct Deadline {
+    validators: usize,
+    leader: Option<ValidatorId>,
+    /// The leader answers for no time before this.
+    began: Time,
+    /// How many leaders have taken over since the last commit, the one that made it included.
+    takeovers: u32,
+    waits: Map<Work, Wait>,
+    mean_lateness: Duration,
+    checked: Time,
+    /// When the leader will miss the deadline, if it is late and proposes nothing.
+    pub due: Option<Time>,
+    proposed_bytes: u64,
+    /// Bodies for waiting proposals are on the wires until then.
+    receiving_until: Time,
+}
+
+impl Deadline {
+    pub fn new(committee: Committee) -> Self {
+        Self {
+            validators: committee.size(),
+            leader: None,
+            began: Time(0),
+            takeovers: 0,
+            waits: Map::default(),
+            mean_lateness: Duration::ZERO,
+            checked: Time(0),
+            due: None,
+            proposed_bytes: 0,
+            receiving_until: Time(0),
+        }
+    }
+
+    /// True if `leader` is not the last one.
+    pub fn observe_leader(&mut self, now: Time, leader: ValidatorId) -> bool {
+        let is_new = self.leader.replace(leader) != Some(leader);
+        if is_new {
+            self.takeovers = TAKEOVERS_COUNTED_MAX.min(self.takeovers + 1);
+            self.excuse(now);
+        }
+        is_new
+    }
+
+    /// For a time in which no leader could have made progress, or this validator could not have seen it.
+    pub fn excuse(&mut self, now: Time) {
+        (self.began, self.mean_lateness) = (now, Duration::ZERO);
+        self.waits.clear();
+    }
+
+    pub fn note_commit(&mut self) {
+        self.takeovers = self.takeovers.min(1);
+    }
+
+    pub fn note_proposal(&mut self, proposal: &Proposal) {
+        self.proposed_bytes += proposal.batch_bytes().max(PROPOSAL_COST_BYTES_MIN) as u64;
+    }
+
+    /// A large batch has come after the proposal that names it.
+    pub fn note_late_body(&mut self, now: Time, bytes: usize) {
+        self.receiving_until = self.receiving_until.max(now + self.time_to_send(bytes));
+    }
+
+    fn time_to_send(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64((bytes * self.validators) as f64 / UPLINK_BYTES_PER_SECOND)
+    }
+
+    /// Call it every tick with all that is `pending`. A longer gap is this validator's own pause.
+    pub fn check(
+        &mut self,
+        now: Time,
+        round_trip: Duration,
+        excuse: Excuse,
+        pending: impl IntoIterator<Item = Pending>,
+    ) -> Missed {
+        let elapsed = (now - std::mem::replace(&mut self.checked, now)).min(TICK * 3 / 2);
+        let slowdown = if excuse == Excuse::Busy || now < self.receiving_until { BUSY_SLOWDOWN } else { 1 };
+        let (mut own, mut shown, mut before) =
+            (Duration::ZERO, Duration::ZERO, std::mem::take(&mut self.waits));
+        for Pending { work, since, trip, backlog_bytes, is_proposed } in pending {
+            let began = since.max(self.began);
+            let turn_bytes = PIPELINE_BYTES_MAX + self.validators * (backlog_bytes + BATCH_BYTES_MAX);
+            let turn_bytes = self.proposed_bytes + turn_bytes as u64;
+            let new = Wait { began, waited: Duration::ZERO, backlog_bytes, turn_bytes };
+            let mut wait = before.remove(&work).unwrap_or(new);
+            if !is_proposed {
+                wait.waited += elapsed.min(now - wait.began) / slowdown;
+                let waited =
+                    if self.proposed_bytes > wait.turn_bytes { now - wait.began } else { wait.waited };
+                let worst = if matches!(work, Work::Own(_)) { &mut own } else { &mut shown };
+                *worst = waited.saturating_sub(trip + self.time_to_send(wait.backlog_bytes)).max(*worst);
+            }
+            self.waits.insert(work, wait);
+        }
+        let slack = match self.takeovers.saturating_sub(1) {
+            0 if excuse == Excuse::None => LEADER_SLACK / 2,
+            0 => LEADER_SLACK,
+            failed => SUCCESSOR_SLACK + round_trip * failed,
+        };
+        // Liars can make any leader late with what it must fetch, so only own batches count as a habit.
+        let weight = elapsed.div_duration_f64(LATENESS_MEMORY).min(1.0);
+        self.mean_lateness = self.mean_lateness.mul_f64(1.0 - weight) + own.mul_f64(weight);
+        let own_left = slack.saturating_sub(own + self.mean_lateness / 2);
+        self.due = (!own.is_zero() && !own_left.is_zero()).then(|| now + own_left.max(ms(1)));
+        Missed { own: !own.is_zero() && own_left.is_zero(), shown: shown > slack.max(LEADER_SLACK) }
+    }
+}

@@ -1,0 +1,48 @@
+//! Rations validators that have submissions ordered which their doors should have refused.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+/// An honest door lets junk through only by a race, or when an outage makes a whole share of batches late.
+const BURST_BYTES: usize = 2 << 20;
+const BYTES_PER_SECOND: f64 = 32e3;
+
+pub struct Rations {
+    /// When each validator's junk will have been made up for.
+    repaid: Vec<Time>,
+}
+
+fn price(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)
+}
+
+fn is_junk(fate: &Fate) -> bool {
+    matches!(fate, Fate::UnknownPayer | Fate::Unauthorised | Fate::Late)
+}
+
+impl Rations {
+    pub fn new(committee: Committee) -> Self {
+        Self { repaid: vec![Time(0); committee.size()] }
+    }
+
+    /// Charges the junk in `step` to its origins. The proposer's word on an origin counts only if it `is_true`.
+    pub fn charge(&mut self, now: Time, step: &Step, is_true: impl Fn(BatchRef) -> bool) {
+        if !step.execution.fates.iter().any(is_junk) {
+            return;
+        }
+        let mut fates = step.execution.fates.iter();
+        for (batch, &named) in step.batches.iter().zip(&step.proposal.batches) {
+            let junk = batch.submissions().zip(&mut fates).filter(|(_, fate)| is_junk(fate));
+            let bytes = junk.map(|((_, encoding), _)| encoding.len()).sum();
+            if is_true(named) {
+                let repaid = &mut self.repaid[named.source.index()];
+                *repaid = now.max(*repaid) + price(bytes);
+            }
+        }
+    }
+
+    pub fn is_used_up(&self, now: Time, origin: ValidatorId) -> bool {
+        self.repaid[origin.index()] - now > price(BURST_BYTES)
+    }
+}

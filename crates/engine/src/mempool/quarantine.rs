@@ -1,0 +1,95 @@
+//! Keeps senders from stalling proposals with batches that only the leader holds.
+//!
+//! A validator *names* the origin of a batch that it had to fetch or wait for. A sender that more than f name is
+//! in quarantine: its batches are proposed only once they are available. A lying leader can bring that on an
+//! honest sender, at the cost of a few heartbeats for each of its batches.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use super::pool::{Pool, Queued};
+use crate::peers::heartbeat_interval;
+use crate::tuning::{UNAVAILABLE_AGE, WITHHOLDER_MEMORY_FIRST, WITHHOLDER_MEMORY_MAX};
+
+/// While anybody is in quarantine, so are everybody's batches beyond this size: it may have accomplices, and a
+/// proposal full of batches that only its leader holds takes seconds to fetch.
+const LARGE_BATCH_BYTES: u32 = 64 << 10;
+
+#[derive(Clone, Default)]
+struct Sender {
+    /// Whom it names.
+    names: ValidatorSet,
+    /// Until when this validator names it, and for how long it last did.
+    named_until: Time,
+    named_for: Duration,
+    /// It applies to what the sender sent before then.
+    quarantined_until: Time,
+}
+
+pub struct Quarantine {
+    committee: Committee,
+    senders: Vec<Sender>,
+    anybody_until: Time,
+}
+
+impl Quarantine {
+    pub fn new(committee: Committee) -> Self {
+        Self { committee, senders: vec![Sender::default(); committee.size()], anybody_until: Time(0) }
+    }
+
+    /// True if that is news.
+    pub fn name(&mut self, now: Time, origin: ValidatorId) -> bool {
+        let sender = &mut self.senders[origin.index()];
+        let is_news = now >= sender.named_until;
+        if is_news {
+            let relapsed = now - sender.named_until < sender.named_for;
+            sender.named_for = if relapsed {
+                WITHHOLDER_MEMORY_MAX.min(sender.named_for * 2)
+            } else {
+                WITHHOLDER_MEMORY_FIRST
+            };
+        }
+        sender.named_until = now + sender.named_for;
+        is_news
+    }
+
+    pub fn named(&self, now: Time) -> ValidatorSet {
+        self.committee.validators().filter(|origin| now < self.senders[origin.index()].named_until).collect()
+    }
+
+    pub fn take_names(&mut self, from: ValidatorId, names: ValidatorSet) {
+        self.senders[from.index()].names = names;
+    }
+
+    pub fn applies(&self, origin: ValidatorId, id: BatchId, arrived: Time) -> bool {
+        arrived < self.senders[origin.index()].quarantined_until
+            || (arrived < self.anybody_until && id.bytes > LARGE_BATCH_BYTES)
+    }
+
+    /// Quarantines the senders that more than f of the `live` name, and at most f of them. A quarantine goes on
+    /// for as long as it keeps out a batch that does not become available.
+    pub fn review(&mut self, now: Time, live: ValidatorSet, pool: &Pool) {
+        let liars_max = self.committee.liars_max();
+        let mut names = vec![0; self.committee.size()];
+        for named in live.iter().flat_map(|voter| self.senders[voter.index()].names.iter()) {
+            names.get_mut(named.index()).into_iter().for_each(|count| *count += 1);
+        }
+        let mut named: Vec<_> =
+            self.committee.validators().filter(|v| names[v.index()] > liars_max).collect();
+        named.sort_by_key(|origin| std::cmp::Reverse(names[origin.index()]));
+        named.truncate(liars_max);
+        named.extend(self.committee.validators().filter(|&origin| {
+            let is_stuck = |queued: &Queued| {
+                self.applies(origin, queued.id, queued.since)
+                    && !queued.available
+                    && now - queued.since > UNAVAILABLE_AGE
+            };
+            pool.queue(origin).next().is_some_and(is_stuck)
+        }));
+        for origin in named {
+            self.anybody_until = now + heartbeat_interval(self.committee) * 2;
+            self.senders[origin.index()].quarantined_until = self.anybody_until;
+        }
+    }
+}

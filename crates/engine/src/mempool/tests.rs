@@ -1,0 +1,260 @@
+//! One validator of four, with the others' heartbeats written by hand.
+
+use super::deadline::Missed;
+use super::*;
+use crate::budget::PIPELINE_BYTES_MAX;
+use crate::tuning::{LEADER_SLACK, TICK};
+use crate::{Output, ms};
+
+const ME: ValidatorId = ValidatorId(0);
+const ORIGIN: ValidatorId = ValidatorId(1);
+const OTHER: ValidatorId = ValidatorId(2);
+const LIAR: ValidatorId = ValidatorId(3);
+const SHARE_BYTES: usize = 1 << 20;
+const TRIP: Duration = ms(100);
+
+fn committee() -> Committee {
+    Committee::new(4)
+}
+
+fn mempool() -> Mempool {
+    Mempool::new(ME, committee(), SHARE_BYTES, 1)
+}
+
+fn outlook(now: Time) -> Outlook {
+    Outlook { now, round_trip: TRIP, trip: TRIP, quorum: 3, liars_max: 1 }
+}
+
+fn idle() -> Progress {
+    Progress {
+        proposed: Set::default(),
+        ready_bytes: 0,
+        is_held_up: false,
+        owed_body_bytes: None,
+        block_due_after: None,
+    }
+}
+
+fn batch(number: u16, bytes: usize) -> Batch {
+    Batch::new(number.to_le_bytes().into_iter().cycle().take(bytes).collect()).unwrap()
+}
+
+fn hold(mempool: &mut Mempool, source: ValidatorId, batch: Batch) -> BatchRef {
+    let id = batch.id();
+    assert_ne!(mempool.add(Time(0), batch, source, Some(source)), Arrival::NoRoom);
+    mempool.pool.get_mut(id).unwrap().checked = true;
+    BatchRef { id, source }
+}
+
+fn hear(mempool: &mut Mempool, from: &[ValidatorId], batch: BatchRef, available: bool) {
+    let heartbeat = Heartbeat { overdue: vec![Overdue { batch, available }], ..Heartbeat::default() };
+    from.iter().for_each(|&from| mempool.take_heartbeat(from, &heartbeat));
+    mempool.review(&outlook(Time(0)), committee().validators().collect());
+}
+
+fn quarantine(mempool: &mut Mempool, sender: ValidatorId) {
+    let heartbeat = Heartbeat { withholders: [sender].into_iter().collect(), ..Heartbeat::default() };
+    [ORIGIN, OTHER].iter().for_each(|&from| mempool.take_heartbeat(from, &heartbeat));
+    mempool.review(&outlook(Time(0)), committee().validators().collect());
+}
+
+fn commit(pool: &mut Pool, batch: BatchRef) {
+    pool.pin(batch.id);
+    pool.commit(batch.id, Height(0));
+}
+
+/// How long it takes, looking every tick, until `is_missed`. None if that takes over ten seconds.
+fn time_until(mut is_missed: impl FnMut(Time) -> bool) -> Option<Duration> {
+    (1..200).map(|tick| TICK * tick).find(|&span| is_missed(Time(0) + span))
+}
+
+fn own_since(since: Time) -> [Pending; 1] {
+    let work = Work::Own(batch(since.0 as u16, 2).id());
+    [Pending { work, since, trip: TRIP, backlog_bytes: 0, is_proposed: false }]
+}
+
+#[test]
+fn a_small_batch_is_checked_and_proposed_before_a_backlog() {
+    let mut mempool = mempool();
+    for number in 0..4 {
+        mempool.add(Time(0), batch(number, BATCH_BYTES_MAX), LIAR, Some(LIAR));
+    }
+    let small = batch(9, 100);
+    mempool.add(Time(0), small.clone(), ORIGIN, Some(ORIGIN));
+    let Output::Check { batches, .. } = mempool.checker.start(Time(0), &mempool.pool) else { panic!() };
+    assert_eq!(batches, std::slice::from_ref(&small));
+
+    let backlog: Vec<_> =
+        (0..4).map(|number| hold(&mut mempool, LIAR, batch(number, BATCH_BYTES_MAX))).collect();
+    let small = hold(&mut mempool, ORIGIN, small);
+    assert_eq!(mempool.select(Set::default(), 0, |_| false), [&[small], &backlog[..]].concat());
+}
+
+#[test]
+fn a_stream_of_small_batches_cannot_keep_a_large_one_out() {
+    let mut mempool = mempool();
+    let large = hold(&mut mempool, ORIGIN, batch(0, 100_000));
+    let passed = (1..100).take_while(|&number| {
+        hold(&mut mempool, LIAR, batch(number, 10_000));
+        let first = mempool.pool.select(Set::default(), 100_000, |_, _| true)[0];
+        commit(&mut mempool.pool, first);
+        first != large
+    });
+    assert_eq!(passed.count(), 9);
+}
+
+#[test]
+fn a_share_bounds_loose_batches_even_when_a_fork_hands_them_back() {
+    let mut mempool = mempool();
+    let pinned = hold(&mut mempool, LIAR, batch(0, BATCH_BYTES_MAX));
+    mempool.pool.pin(pinned.id);
+    let add = |number| mempool.pool.add(Time(0), batch(number, BATCH_BYTES_MAX), Some(LIAR));
+    assert_eq!((1..20).map(add).filter(|arrival| *arrival == Arrival::New).count(), 7);
+    mempool.pool.unpin(pinned.id);
+    assert!(mempool.pool.get(pinned.id).is_none());
+    mempool.sweep(Time(0) + ms(11_000));
+    assert_eq!(mempool.pool.loose_bytes(), 0);
+}
+
+#[test]
+fn a_copy_from_a_sender_in_quarantine_does_not_hold_up_the_original() {
+    let mut mempool = mempool();
+    quarantine(&mut mempool, LIAR);
+    hold(&mut mempool, LIAR, batch(0, 100));
+    assert_eq!(mempool.select(Set::default(), 0, |_| false), []);
+    let original = hold(&mut mempool, ORIGIN, batch(0, 100));
+    assert_eq!(mempool.select(Set::default(), 0, |_| false), [original]);
+}
+
+#[test]
+fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_liars() {
+    let (mut leader, hidden) = (mempool(), batch(99, BATCH_BYTES_MAX));
+    let named = BatchRef { id: hidden.id(), source: LIAR };
+    quarantine(&mut leader, LIAR);
+    (0..7).for_each(|number| _ = hold(&mut leader, LIAR, batch(number, BATCH_BYTES_MAX)));
+    hear(&mut leader, &[ORIGIN, OTHER], named, false);
+    assert!(leader.asks(&outlook(Time(0))).is_empty());
+
+    // The follower has also heard the liar, which tells the leader nothing.
+    hear(&mut leader, &[ORIGIN, OTHER], named, true);
+    assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0))).into_keys()), [ORIGIN, OTHER]);
+    assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER));
+    leader.pool.get_mut(named.id).unwrap().checked = true;
+    hear(&mut leader, &[], named, true);
+    assert_eq!(leader.select(Set::default(), 0, |_| false), [named]);
+    assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
+}
+
+#[test]
+fn a_batch_counts_against_the_leader_only_once_a_quorum_calls_it_available() {
+    let missed_after = |available| {
+        let mut follower = mempool();
+        let named = hold(&mut follower, ORIGIN, batch(0, 100));
+        hear(&mut follower, &[ORIGIN, OTHER, LIAR], named, available);
+        time_until(|now| follower.is_neglected(&outlook(now), &idle()))
+    };
+    assert_eq!((missed_after(false), missed_after(true)), (None, Some(ms(500))));
+}
+
+#[test]
+fn private_batches_push_no_other_origin_out_of_a_heartbeat() {
+    let mut follower = mempool();
+    quarantine(&mut follower, LIAR);
+    (0..1000).for_each(|number| _ = hold(&mut follower, LIAR, batch(number, 100)));
+    let batch = hold(&mut follower, ORIGIN, batch(1000, 100));
+    hear(&mut follower, &[ORIGIN], batch, false);
+    let reports = follower.report(&outlook(Time(0)), &idle(), Height(0));
+    assert_eq!(
+        (reports[0], reports.len()),
+        (Overdue { batch, available: false }, 1 + REPORTS_PER_ORIGIN_MAX)
+    );
+}
+
+#[test]
+fn a_late_batch_of_ones_own_counts_only_while_another_honest_validator_may_be_waiting() {
+    let missed_after = |others: &[ValidatorId]| {
+        let mut follower = mempool();
+        hold(&mut follower, ME, batch(0, 100));
+        follower.report(&outlook(Time(0) + ms(200)), &idle(), Height(0));
+        hear(&mut follower, others, BatchRef { id: batch(1, 100).id(), source: ORIGIN }, false);
+        time_until(|now| follower.is_neglected(&outlook(now), &idle()))
+    };
+    assert_eq!((missed_after(&[]), missed_after(&[ORIGIN])), (None, Some(ms(300))));
+}
+
+#[test]
+fn one_delay_is_forgiven_and_the_same_delay_every_time_is_not() {
+    let missed_after = |late_until: Duration| {
+        let (mut deadline, mut waiting) = (Deadline::new(committee()), Vec::new());
+        time_until(|now| {
+            waiting.extend((now - Time(0) < late_until).then_some(now));
+            waiting.retain(|&since| now - since <= TRIP + ms(150));
+            deadline.check(now, TRIP, Excuse::Pause, waiting.iter().flat_map(|&since| own_since(since))).own
+        })
+    };
+    assert_eq!(missed_after(ms(100)), None);
+    assert!(missed_after(Duration::MAX).is_some_and(|span| span < ms(5000)));
+}
+
+#[test]
+fn other_work_excuses_a_leader_only_until_its_turns_are_used_up() {
+    let missed_after = |batches_a_tick: usize| {
+        let (mut deadline, id) = (Deadline::new(committee()), batch(0, BATCH_BYTES_MAX).id());
+        let content = ProposalContent {
+            parent: Digest::ZERO,
+            sequence: Sequence(1),
+            round: Round(0),
+            proposer: LIAR,
+            time: Timestamp(0),
+            memo: Vec::new(),
+            batches: vec![BatchRef { id, source: LIAR }; batches_a_tick],
+        };
+        let proposal = Proposal::new(content);
+        time_until(|now| {
+            deadline.note_proposal(&proposal);
+            deadline.check(now, TRIP, Excuse::Busy, own_since(Time(0))).own
+        })
+    };
+    let idle_span = TRIP + LEADER_SLACK;
+    assert!(missed_after(0).is_some_and(|span| (idle_span * 4..idle_span * 8).contains(&span)));
+    assert!(
+        missed_after(PIPELINE_BYTES_MAX / BATCH_BYTES_MAX / 4).is_some_and(|span| span < idle_span + TICK)
+    );
+}
+
+#[test]
+fn only_another_leader_starts_the_clock_again_and_a_pause_of_ones_own_does_not_run_it() {
+    let missed_after = |leader_at: fn(Time) -> ValidatorId| {
+        let mut deadline = Deadline::new(committee());
+        time_until(|now| {
+            deadline.observe_leader(now, leader_at(now));
+            deadline.note_commit();
+            deadline.check(now, TRIP, Excuse::Pause, own_since(Time(0))).own
+        })
+    };
+    assert_eq!(missed_after(|_| LIAR), Some(ms(350)));
+    assert_eq!(missed_after(|now| if now.0 < 300_000 { LIAR } else { OTHER }), Some(ms(600)));
+    let after_pause =
+        Deadline::new(committee()).check(Time(0) + ms(5000), TRIP, Excuse::Pause, own_since(Time(0)));
+    assert_eq!(after_pause, Missed::default());
+}
+
+#[test]
+fn the_window_follows_what_commits_and_others_commits_add_nothing_to_ones_own_part() {
+    let (mut window, least) = (Window::default(), Window::default());
+    let run = |window: &mut Window, second: u32, all_bytes, own_bytes| {
+        for step in 0..200 {
+            window.commit(Time(0) + ms(1000) * second + ms(10) * step, TRIP, all_bytes, own_bytes);
+        }
+    };
+    // At 10 MB a second, 350 ms are 3.5 MB.
+    run(&mut window, 0, 100_000, 50_000);
+    assert!((3_400_000..3_700_000).contains(&(window.pipeline_bytes() - least.pipeline_bytes())));
+    let own_bytes = window.own_bytes();
+    assert!((850_000..950_000).contains(&(own_bytes - least.own_bytes())));
+    run(&mut window, 2, 10_000_000, 50_000);
+    assert_eq!(window.pipeline_bytes(), PIPELINE_BYTES_MAX);
+    assert!(window.own_bytes() >= own_bytes);
+    run(&mut window, 4, 100_000, 0);
+    assert!(window.own_bytes() < least.own_bytes() + 5000);
+}
