@@ -9,10 +9,24 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
+from uuid import UUID
 
 import pytest
 
-from switchyard import Client, Network, Refused, Submission, Transfer, check_receipt
+from switchyard import (
+    Client,
+    Content,
+    Name,
+    Network,
+    Refused,
+    SecretKey,
+    Submission,
+    Transfer,
+    Unanswered,
+    check_receipt,
+    check_receipt_file,
+    new_id,
+)
 from switchyard.genesis import Model
 
 VALIDATORS = 4
@@ -103,7 +117,10 @@ def test_the_command_line_shares_names_and_receipts(folder: Path, network: Netwo
 
 def test_the_ledgers_refusal_is_a_receipt(network: Network, client: Client) -> None:
     overdraft = pay(client, network, Transfer(4, 5, OPENING_BALANCE + 1))
-    assert client.submit(overdraft).outcomes == ("insufficient_funds",)
+    confirmation = client.submit(overdraft)
+    assert confirmation.outcomes == ("insufficient_funds",)
+    assert not confirmation
+    assert client.submit(pay(client, network, Transfer(4, 5, 1)))
 
 
 def test_other_refusals_name_their_cause(network: Network, client: Client) -> None:
@@ -113,3 +130,91 @@ def test_other_refusals_name_their_cause(network: Network, client: Client) -> No
         client.submit(client.sign(network.genesis.test_account_key(7), [Transfer(6, 7, 1)]))
     with pytest.raises(Refused, match="not_found"):
         client.account(100)
+
+
+def test_what_may_yet_settle_is_not_refused(network: Network) -> None:
+    key, transfers = network.genesis.test_account_key(10), (Transfer(10, 11, 1),)
+    in_an_hour = UUID(int=new_id().int + (3_600_000 << 80))
+    early = Content(in_an_hour, None, transfers)
+    second_part = Content(new_id(), Name.of_job("parts", transfers, part=1), transfers)
+    with Client(network, timeout_seconds=1) as hasty:
+        for content in (early, second_part):
+            with pytest.raises(Unanswered):
+                hasty.submit(Submission.sign(network.genesis.network_id, key, content))
+
+
+def test_one_validator_at_every_address_is_one_witness(network: Network, client: Client) -> None:
+    assert client.latest_account(12).balance == OPENING_BALANCE
+    with Client(replace(network, addresses=network.addresses[:1] * VALIDATORS), timeout_seconds=1) as misled:
+        with pytest.raises(Unanswered):
+            misled.latest_account(12)
+        with pytest.raises(Unanswered):
+            misled.submit(replace(pay(misled, network, Transfer(12, 13, 1)), signature=bytes(64)))
+
+
+def test_a_word_counts_only_under_the_chains_key(network: Network) -> None:
+    keys = network.genesis.validator_keys
+    network.genesis.validator_keys = keys[1:] + keys[:1]
+    with Client(network, timeout_seconds=1) as client, pytest.raises(Unanswered):
+        client.receipt(14, "never")
+
+
+def test_plain_text_is_for_loopback_and_every_member_is_listed(network: Network) -> None:
+    with pytest.raises(ValueError, match=r"api-ca\.pem"):
+        replace(network, addresses=("validator.invalid:7401", *network.addresses[1:]))
+    with pytest.raises(ValueError, match="1 validators are listed"):
+        replace(network, addresses=network.addresses[:1])
+
+
+def test_receipts_are_found_again_and_shared_with_verify(
+    folder: Path, network: Network, client: Client
+) -> None:
+    paid = client.submit(pay(client, network, Transfer(14, 15, 7), "found"))
+    assert client.receipt(14, "found").submission == paid.submission
+    assert client.receipt(14, paid.submission.content.id).height == paid.height
+    with pytest.raises(Refused, match="not_found"):
+        client.receipt(14, "never")
+    paid.save(folder / "saved.json")
+    subprocess.run(command("verify", "--genesis", folder / "genesis.json", folder / "saved.json"), check=True)
+    assert check_receipt_file(network.genesis, folder / "saved.json") == paid
+    with pytest.raises(FileExistsError):
+        paid.save(folder / "validator-0/validator.key")
+
+
+def test_credits_are_followed_from_the_past_into_the_present(network: Network, client: Client) -> None:
+    key = network.genesis.test_account_key(16)
+    transfers = [Transfer(16, 17, 1), Transfer(16, 18, 2), Transfer(16, 21, 3), Transfer(16, 17, 5_000)]
+    height = client.submit(client.sign(key, transfers)).height
+    assert [credit.transfer.amount for credit in client.credits(height, height, member=1)] == [1, 3]
+    feed = client.credits(0, account=17)
+    assert next(feed).transfer == transfers[0]
+    later = client.submit(pay(client, network, Transfer(16, 17, 9)))
+    assert next(feed).id == later.submission.content.id
+
+
+def test_a_client_outlives_its_validator_and_that_validators_certificate(tmp_path: Path) -> None:
+    def run(line: str) -> str:
+        done = subprocess.run(command(*line.split()), cwd=tmp_path, check=True, stdout=subprocess.PIPE)
+        return done.stdout.decode().strip()
+
+    keys = {name: run(f"keygen --out {name}.key") for name in ("validator", "operator", "account")}
+    (tmp_path / "accounts.csv").write_text(f"key,balance\n{keys['account']},10\n")
+    member = f"--name alder --validator-key {keys['validator']} --operator-key {keys['operator']}"
+    member += f" --address 127.0.0.1:{free_ports(3)} --accounts accounts.csv"
+    run(f"genesis add --net draft --network-name example {member}")
+    run("genesis sign --net draft --key operator.key")
+    run("init --net draft --dir home --key validator.key --tls")
+    network = Network.load(tmp_path / "home/client")
+    key = SecretKey.load(tmp_path / "account.key")
+    with Client(network) as client:
+        for amount in (1, 2):
+            with subprocess.Popen(command("node", "--config", tmp_path / "home/config.toml")) as node:
+                try:
+                    assert client.submit(client.sign(key, [Transfer(0, 0, amount)]))
+                finally:
+                    node.terminate()
+            run(f"init --net draft --dir new{amount} --key validator.key --replace 0 --tls")
+            for file in ("api.pem", "api.key"):
+                (tmp_path / f"new{amount}" / file).replace(tmp_path / "home" / file)
+            with (tmp_path / "home/client/api-ca.pem").open("a") as authorities:
+                authorities.write((tmp_path / "home/api.pem").read_text())

@@ -1,19 +1,23 @@
 """A client for a Switchyard network that trusts nothing but the genesis."""
 
-from .client import Client, Refused, Unanswered
+from .client import Client
 from .crypto import SecretKey
 from .encoding import ProofError
 from .epochs import Epochs
+from .errors import AlreadyFinal, Refused, Unanswered
+from .follow import Credit
 from .genesis import Account, Genesis
 from .network import Network
-from .receipt import Confirmation, check_receipt
+from .receipt import Confirmation, check_receipt, check_receipt_file
 from .submission import Content, Name, Submission, Transfer, new_id
 
 __all__ = [
     "Account",
+    "AlreadyFinal",
     "Client",
     "Confirmation",
     "Content",
+    "Credit",
     "Epochs",
     "Genesis",
     "Name",
@@ -25,5 +29,6 @@ __all__ = [
     "Transfer",
     "Unanswered",
     "check_receipt",
+    "check_receipt_file",
     "new_id",
 ]

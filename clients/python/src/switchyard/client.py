@@ -1,42 +1,23 @@
-"""Asks validators in turn until one gives an answer that checks."""
+"""Signs, submits and reads, and checks every answer."""
 
-import time
-from collections import defaultdict
-from collections.abc import Callable, Sequence
-from typing import Any, Self, TypeVar
+from collections.abc import Iterator, Sequence
+from functools import cache
+from typing import Self
+from uuid import UUID
 
-import grpc
-from google.protobuf.message import DecodeError
-
-from .chain import Finality, Handoff
 from .crypto import SecretKey
-from .encoding import ProofError, decode, require
+from .encoding import ProofError, Reader, decode, require
 from .epochs import Epochs
-from .genesis import Account, liars_max
+from .errors import AlreadyFinal, Refused
+from .follow import Credit, follow
+from .genesis import Account
+from .link import ATTEMPT_SECONDS, Link
 from .network import Network
-from .receipt import Confirmation, check_receipt
+from .receipt import Confirmation, check_receipt, read_outcome
 from .state import check_account
-from .submission import Content, Name, Submission, Transfer, new_id
+from .submission import TRANSFERS_MAX, Content, Name, Submission, Transfer, new_id
 from .v1 import validator_pb2 as api
-from .v1.validator_pb2_grpc import ValidatorStub
-
-T = TypeVar("T")
-
-ATTEMPT_SECONDS = 3.0
-PAUSE_SECONDS = 0.05
-PASSING_CAUSES = (api.CAUSE_BUSY, api.CAUSE_BEHIND, api.CAUSE_PRUNED, api.CAUSE_OUTCOME_UNKNOWN)
-
-
-class Refused(Exception):
-    """So many validators gave this cause that one of them is honest."""
-
-    def __init__(self, refusal: api.Refusal) -> None:
-        self.cause = api.Cause.Name(refusal.cause).removeprefix("CAUSE_").lower()
-        super().__init__(f"{self.cause}: {refusal.detail}")
-
-
-class Unanswered(Exception):
-    """The time ran out. A submission may still settle: submit it again to find out."""
+from .validators import Validators
 
 
 class Client:
@@ -44,17 +25,15 @@ class Client:
 
     def __init__(self, network: Network, validator: int = 0, timeout_seconds: float = 30.0) -> None:
         self._genesis = network.genesis
-        self._channels = [network.channel(validator) for validator in range(len(network.addresses))]
         self._epochs = Epochs(network.genesis)
-        self._validator = validator
-        self._timeout_seconds = timeout_seconds
+        self._validators = Validators(network, self._epochs, validator, timeout_seconds)
+        self._height_seen = 0
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for channel in self._channels:
-            channel.close()
+        self._validators.close()
 
     def sign(self, key: SecretKey, transfers: Sequence[Transfer], name: str | None = None) -> Submission:
         """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
@@ -63,68 +42,122 @@ class Client:
 
     def submit(self, submission: Submission) -> Confirmation:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
+        content = submission.content
 
-        def attempt(validator: ValidatorStub) -> Confirmation:
-            reply = validator.Submit(api.SubmitRequest(submission=submission.encode()), ATTEMPT_SECONDS)
-            confirmation = check_receipt(self._genesis, reply.receipt)
-            is_ours = submission.content.repeats(confirmation.submission.content)
-            require(is_ours, "the receipt is for another submission")
+        def attempt(link: Link) -> Confirmation:
+            request = api.SubmitRequest(submission=submission.encode(), known_epoch=self._epochs.newest())
+            reply = link.call(
+                lambda: link.stub.Submit(request, ATTEMPT_SECONDS), api.Question(submit=request)
+            )
+            confirmation = self._check_receipt(reply)
+            require(content.repeats(confirmation.submission.content), "the receipt is for another submission")
             return confirmation
 
-        return self._ask(attempt)
+        try:
+            return self._validators.ask(attempt)
+        except Refused as refusal:
+            if refusal.cause == "used" and content.name and not isinstance(content.action, bytes):
+                raise self._first_use(content.action[0].payer, content.name) from None
+            raise
+
+    def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
+        """The receipt of a submission whose first transfer debits `payer`."""
+        request = api.ReceiptRequest(account=payer, part=part)
+        if isinstance(id_or_name, UUID):
+            request.id = id_or_name.bytes
+        else:
+            request.name = id_or_name
+
+        def attempt(link: Link) -> Confirmation:
+            request.known_epoch = self._epochs.newest()
+            confirmation = self._check_receipt(link.witness(api.Question(get_receipt=request)))
+            content = confirmation.submission.content
+            name = content.name and (content.name.label, content.name.part)
+            is_payers = not isinstance(content.action, bytes) and content.action[0].payer == payer
+            is_wanted = id_or_name == content.id or (id_or_name, part) == name
+            require(is_payers and is_wanted, "the receipt is for another submission")
+            return confirmation
+
+        return self._validators.ask(attempt)
 
     def account(self, number: int) -> Account:
-        """The account in a certified state. That this state is the latest is the validator's word."""
+        """The account in a certified state that is no older than any that this client has seen."""
+        request = api.AccountsRequest(accounts=[number])
 
-        def attempt(validator: ValidatorStub) -> Account:
-            reply = validator.GetAccounts(api.AccountsRequest(accounts=[number]), ATTEMPT_SECONDS)
-            require(len(reply.accounts) == 1, "the reply is not for one account")
-            if reply.height == 0:
-                account = self._genesis.account(number)
-            else:
-                finality = decode(reply.finality, Finality.read)
-                self._learn_epochs(validator, max((header.epoch for header in finality.headers), default=0))
-                header = self._epochs.final_header(finality, reply.height)
-                account = check_account(header, number, reply.accounts[0].proof)
-            if account is None:
-                raise ProofError(f"the reply has account {number}, and its proof has not")
+        def attempt(link: Link) -> Account:
+            question = api.Question(get_accounts=request)
+            reply = link.call(lambda: link.stub.GetAccounts(request, ATTEMPT_SECONDS), question)
+            height, account = self._check_account(link, reply, number)
+            require(height >= self._height_seen, f"its state is older than block {self._height_seen}")
+            self._height_seen = height
             return account
 
-        return self._ask(attempt)
+        return self._validators.ask(attempt)
 
-    def _learn_epochs(self, validator: ValidatorStub, needed: int) -> None:
-        while (known := self._epochs.newest()) < needed:
-            reply = validator.GetHandoffs(api.HandoffsRequest(known_epoch=known), ATTEMPT_SECONDS)
-            for handoff in reply.handoffs:
-                self._epochs.extend(decode(handoff, Handoff.read))
-            require(self._epochs.newest() > known, f"the validator does not prove epoch {needed}")
+    def latest_account(self, number: int) -> Account:
+        """The newest from more validators than can lie, so it covers every receipt that anyone holds."""
+        question = api.Question(get_accounts=api.AccountsRequest(accounts=[number]))
+        polled = self._validators.poll(question, lambda link, reply: self._check_account(link, reply, number))
+        enough = next(answers for answers in polled if len(answers) >= self._validators.witnesses)
+        height, account = max(enough, key=lambda answer: answer[0])
+        self._height_seen = max(self._height_seen, height)
+        return account
 
-    def _ask(self, attempt: Callable[[ValidatorStub], T]) -> T:
-        deadline = time.monotonic() + self._timeout_seconds
-        witnesses: defaultdict[int, set[int]] = defaultdict(set)
-        while True:
-            try:
-                return attempt(ValidatorStub(self._channels[self._validator]))
-            except (grpc.RpcError, ProofError) as error:
-                refusal = _refusal(error) if isinstance(error, grpc.RpcError) else None
-                if refusal is not None and refusal.cause not in PASSING_CAUSES:
-                    witnesses[refusal.cause].add(self._validator)
-                    if len(witnesses[refusal.cause]) > liars_max(len(self._channels)):
-                        raise Refused(refusal) from None
-                if time.monotonic() >= deadline:
-                    raise Unanswered(f"no answer within {self._timeout_seconds} s") from error
-            self._validator = (self._validator + 1) % len(self._channels)
-            time.sleep(PAUSE_SECONDS)
+    def credits(
+        self,
+        from_height: int,
+        until_height: int | None = None,
+        *,
+        account: int | None = None,
+        member: int | None = None,
+    ) -> Iterator[Credit]:
+        """Each settled transfer to `account`, or to any account of `member`, as its block becomes final."""
+        if (account is None) == (member is None):
+            raise ValueError("give either an account or a member")
+
+        @cache
+        def member_of(payee: int) -> int:
+            return (self._genesis.account(payee) or self.account(payee)).member
+
+        for block in follow(self._validators, from_height, until_height):
+            self._height_seen = max(self._height_seen, block.header.height)
+            for credit in block.settled():
+                payee = credit.transfer.payee
+                if payee == account or (member is not None and member_of(payee) == member):
+                    yield credit
+
+    def _check_receipt(self, reply: bytes) -> Confirmation:
+        confirmation = check_receipt(self._epochs, api.ReceiptReply.FromString(reply).receipt)
+        self._height_seen = max(self._height_seen, confirmation.height)
+        return confirmation
+
+    def _check_account(self, link: Link, encoded: bytes, number: int) -> tuple[int, Account]:
+        reply = api.AccountsReply.FromString(encoded)
+        require(len(reply.accounts) == 1, "the reply is not for one account")
+        if reply.height == 0:
+            account = self._genesis.account(number)
+        else:
+            header = link.final_header(reply.finality, reply.height)
+            account = check_account(header, number, reply.accounts[0].proof)
+        if account is None:
+            raise ProofError(f"the reply has account {number}, and its proof has not")
+        return reply.height, account
+
+    def _first_use(self, payer: int, name: Name) -> AlreadyFinal:
+        def check(_: Link, reply: bytes) -> tuple[int, tuple[str, ...] | None]:
+            return decode(b"".join(api.NamesReply.FromString(reply).first_uses), _read_first_use)
+
+        request = api.NamesRequest(name=name.label, parts=[api.NamePart(account=payer, part=name.part)])
+        polled = self._validators.poll(api.Question(get_names=request), check)
+        witnesses = self._validators.witnesses
+        return AlreadyFinal(*next(use for uses in polled for use in uses if uses.count(use) >= witnesses))
 
 
-def _refusal(error: grpc.RpcError) -> api.Refusal | None:
-    """None unless the call ended in a refusal that this client understands."""
-    trailers: Any = error.trailing_metadata()
-    for key, value in trailers or ():
-        if key == "switchyard-refusal-bin" and isinstance(value, bytes):
-            try:
-                refusal = api.Refusal.FromString(value)
-            except DecodeError:
-                return None
-            return refusal if refusal.cause in api.Cause.values() else None
-    return None
+def _read_first_use(reader: Reader) -> tuple[int, tuple[str, ...] | None]:
+    height, _time, _job = reader.uint(8), reader.uint(8), reader.take(8)
+    if not reader.flag():
+        return height, None
+    _id, _index = reader.take(16), reader.uint(4)
+    runs = reader.listed(lambda run: (read_outcome(run), run.uint(2)))
+    require(sum(count for _, count in runs) <= TRANSFERS_MAX, "there are too many outcomes")
+    return height, tuple(outcome for outcome, count in runs for _ in range(count))

@@ -14,6 +14,7 @@ from . import zip215
 class Purpose(IntEnum):
     SUBMISSION = 1
     STATEMENT = 2
+    WITNESS = 32
 
 
 def digest(label: str, data: bytes) -> bytes:
@@ -41,6 +42,8 @@ class SecretKey:
     @classmethod
     def load(cls, path: Path) -> Self:
         """Reads a key file, as `switchyard keygen` writes it."""
+        if path.stat().st_mode & 0o077:
+            raise PermissionError(f"other users can read or change {path}: run `chmod 600` on it")
         return cls(bytes.fromhex(path.read_text()))
 
     def sign(self, signed: bytes) -> bytes:

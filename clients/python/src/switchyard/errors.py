@@ -1,0 +1,23 @@
+"""How a request ends without a proved answer."""
+
+
+class Refused(Exception):
+    """More validators signed this cause than can lie, and asking again would not help."""
+
+    def __init__(self, cause: str, detail: str) -> None:
+        self.cause = cause
+        super().__init__(f"{cause}: {detail}")
+
+
+class AlreadyFinal(Exception):
+    """An earlier submission with this name and these contents is final, and its receipt is pruned."""
+
+    def __init__(self, height: int, outcomes: tuple[str, ...] | None) -> None:
+        self.height = height
+        self.outcomes = outcomes
+        """None if release 0.3.0 ordered it, which kept no result."""
+        super().__init__(f"it is final since block {height}, and nothing was done again")
+
+
+class Unanswered(Exception):
+    """The time ran out. A submission may still settle: submit it again to find out."""
