@@ -38,6 +38,9 @@ pub struct Chain {
     ledger: Ledger,
     random: ChaCha8Rng,
     time: Timestamp,
+    /// How many named payments each batch has beside its others.
+    names_per_batch: usize,
+    names_used: u32,
 }
 
 impl Chain {
@@ -65,8 +68,17 @@ impl Chain {
             ledger,
             random,
             time,
+            names_per_batch: 0,
+            names_used: 0,
         };
         chain.note_states();
+        (0..commits).for_each(|_| chain.grow());
+        chain
+    }
+
+    /// One in ten of the named payments is the rerun of an earlier one.
+    pub fn with_names(seed: u64, commits: usize, names_per_batch: usize) -> Self {
+        let mut chain = Self { names_per_batch, ..Self::new(seed, 0) };
         (0..commits).for_each(|_| chain.grow());
         chain
     }
@@ -146,8 +158,21 @@ impl Chain {
     }
 
     fn batch(&mut self) -> Batch {
-        let submissions: Vec<_> = (0..self.random.random_range(1..4)).map(|_| self.submission()).collect();
+        let mut submissions: Vec<_> =
+            (0..self.random.random_range(1..4)).map(|_| self.submission()).collect();
+        submissions.extend((0..self.names_per_batch).map(|_| self.named_payment()));
         Batch::of(&submissions).unwrap()
+    }
+
+    fn named_payment(&mut self) -> Submission {
+        self.names_used += 1;
+        let is_rerun = self.random.random_ratio(1, 10);
+        let number = if is_rerun { self.random.random_range(..=self.names_used) } else { self.names_used };
+        let [from, to] = [number, number / PAYERS].map(|account| AccountId(account % PAYERS));
+        let action = Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }]);
+        let name = Some(Name { label: number.to_string(), part: 0, job: [0; 16] });
+        let content = Content { id: SubmissionId::new(self.time, &self.random.random()), name, action };
+        Submission::sign(self.epochs.network(), &self.test.key(TestKey::Account(from)), content)
     }
 
     fn submission(&mut self) -> Submission {

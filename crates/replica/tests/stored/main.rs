@@ -7,5 +7,6 @@ mod formats;
 mod history;
 mod machine;
 mod mending;
+mod names;
 mod restarts;
 mod snapshots;

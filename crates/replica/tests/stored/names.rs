@@ -1,0 +1,203 @@
+//! The archive of names: through pruning, crashes, damage and downloads. Every chain here reruns old names, so a
+//! replica that has lost one makes other blocks than the chain's.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use switchyard_engine::LedgerJob;
+use switchyard_engine::wire::Message;
+use switchyard_replica::*;
+use switchyard_store::Disk;
+use switchyard_types::*;
+
+use crate::chain::{Chain, Turn};
+use crate::machine::*;
+
+const PAGE_BYTES: u64 = 64 << 10;
+/// The first byte of a page of names in a reply.
+const REPLY_NAMES: u8 = 6;
+const KEEPING: Settings = Settings { segment_bytes: 256 << 10, ..SETTINGS };
+const FORGETTING: Settings = Settings { segment_bytes: 256 << 10, ..PRUNING };
+
+/// About fifteen pages.
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_names(9, 80, 100));
+static USES: LazyLock<Vec<(Scope, String, Height)>> = LazyLock::new(|| {
+    let named = |Block { header, entries }| {
+        let contents = entries.into_iter().map(|entry: Entry| entry.submission.content);
+        contents.filter_map(move |content| Some((content.scope(), content.name?.label, header.height)))
+    };
+    CHAIN.blocks().into_iter().flat_map(named).collect()
+});
+static PEER: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&CHAIN, FORGETTING).1.replica.reader);
+
+/// Checks the process's state, and one name in `step`.
+#[track_caller]
+fn assert_whole(process: &Process, step: usize) {
+    let reader = &process.replica.reader;
+    assert_eq!(*reader.ledger().read().certified(), CHAIN.tip.header);
+    for (scope, label, height) in USES.iter().step_by(step) {
+        let heights =
+            [0, 1].map(|part| reader.first_use(*scope, label, part).unwrap().map(|first| first.height));
+        assert_eq!(heights, [Some(*height), None], "{label}");
+    }
+}
+
+/// Runs the chores for a while, or until they want a new start. Each reply passes through `spoil`. Returns how
+/// many pages of names came.
+fn talk(process: &mut Process, seconds: u64, mut spoil: impl FnMut(ValidatorId, &mut Vec<u8>)) -> usize {
+    let (end, mut pages) = (process.now + Duration::from_secs(seconds), 0);
+    while process.now < end && !process.replica.chores.must_reopen() {
+        process.do_chores().unwrap();
+        for (peer, frame) in process.replica.chores.take_frames() {
+            let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
+            let Ok(Message::Snapshot(mut bytes)) = Message::decode(&PEER.serve(&request).frames[0]) else {
+                continue;
+            };
+            spoil(peer, &mut bytes);
+            pages += usize::from(bytes.first() == Some(&REPLY_NAMES));
+            process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes }).unwrap();
+        }
+    }
+    pages
+}
+
+fn download(process: &mut Process, spoil: impl FnMut(ValidatorId, &mut Vec<u8>)) -> usize {
+    let peers = (1..4).map(ValidatorId).collect();
+    process.replica.chores.download(process.now, DownloadInput::Wanted { peers }).unwrap();
+    talk(process, 10, spoil)
+}
+
+fn first_peer_forges(peer: ValidatorId, reply: &mut Vec<u8>) {
+    if peer == ValidatorId(1) && reply[0] == REPLY_NAMES {
+        reply[1000] ^= 1;
+    }
+}
+
+/// Whether the executor answers a proposal that reruns the chain's first names.
+fn executes_old_names(process: &mut Process) -> bool {
+    let Some(Turn::Vote { step, .. }) =
+        CHAIN.turns.iter().find(|turn| matches!(turn, Turn::Vote { step, .. } if !step.batches.is_empty()))
+    else {
+        unreachable!()
+    };
+    let (parent, time) = (&CHAIN.tip.anchor, CHAIN.tip.header.time + Duration::from_secs(3600));
+    let proposal = ProposalContent {
+        parent: parent.id,
+        sequence: parent.sequence.next(),
+        time,
+        ..ProposalContent::clone(&step.proposal)
+    };
+    let job = LedgerJob::Execute { proposal: Proposal::new(proposal), batches: step.batches.clone() };
+    process.replica.executor.run(job).is_some()
+}
+
+#[test]
+fn names_outlast_pruning_and_a_restart_and_only_the_newest_are_in_memory() {
+    let (mut machine, process) = Machine::at_tip(&CHAIN, FORGETTING);
+    assert!(process.history().oldest() > Height(50) && USES.len() > 10_000, "{} names", USES.len());
+    assert_eq!(process.replica.reader.ledger().read().closed_name_pages(0).count(), 0);
+    let runs = machine.files(".names-index");
+    assert!(runs.len() <= 3 && runs[0].starts_with("0000000000-0000000008"), "{runs:?}");
+    assert_whole(&process, 1);
+    machine.crash(None);
+    assert_whole(&machine.run_to(usize::MAX), 1);
+}
+
+#[test]
+fn a_crash_at_any_step_loses_no_name() {
+    for seed in 0..6 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut machine = Machine::new(&CHAIN, [KEEPING, FORGETTING][seed as usize % 2]);
+        for _ in 0..16 {
+            machine.data.fail_after(Some(random.random_range(0..400)));
+            if let Ok(mut process) = machine.start() {
+                assert_eq!(process.replica.recovered.amnesia, None, "seed {seed}");
+                _ = machine.follow(&mut process, usize::MAX);
+            }
+            machine.crash(random.random_ratio(4, 5).then(|| random.random()));
+        }
+        assert_whole(&machine.run_to(usize::MAX), 7);
+    }
+}
+
+#[test]
+fn a_download_brings_only_the_pages_that_are_lacking_and_takes_no_false_one() {
+    let pages_after = |turns| {
+        let mut machine = Machine::new(&CHAIN, FORGETTING);
+        let mut process = machine.run_to(turns);
+        let pages = download(&mut process, first_peer_forges);
+        assert!(process.replica.chores.must_reopen());
+        machine.crash(None);
+        let process = machine.run_to(usize::MAX);
+        assert_whole(&process, 1);
+        pages
+    };
+    assert!(pages_after(CHAIN.turns.len() / 2) < pages_after(0));
+}
+
+#[test]
+fn a_download_that_was_cut_short_does_not_fetch_its_pages_again() {
+    let mut machine = Machine::new(&CHAIN, FORGETTING);
+    let all = download(&mut machine.backup().start().unwrap(), |_, _| {});
+    let mut process = machine.start().unwrap();
+    let withhold_the_oldest = |_, reply: &mut Vec<u8>| {
+        if reply[0] == REPLY_NAMES && reply[1] < 3 {
+            reply.clear();
+        }
+    };
+    download(&mut process, withhold_the_oldest);
+    assert!(!process.replica.chores.must_reopen() && all > 10);
+    assert_eq!(download(&mut machine.start().unwrap(), |_, _| {}), 3);
+    assert_whole(&machine.run_to(usize::MAX), 7);
+}
+
+#[test]
+fn damaged_pages_are_found_unasked_and_fetched_while_the_validator_runs() {
+    for harm in HARMS {
+        let (machine, _) = Machine::at_tip(&CHAIN, FORGETTING);
+        let mut process = machine.start().unwrap();
+        [1, 2, 5].iter().for_each(|slot| harm(&machine, "names", slot * PAGE_BYTES + 900));
+        talk(&mut process, 5, first_peer_forges);
+        assert!(!process.replica.chores.must_reopen());
+        assert_whole(&process, 1);
+    }
+}
+
+#[test]
+fn an_executor_that_meets_damage_stands_still_until_it_is_mended() {
+    let (whole, _) = Machine::at_tip(&CHAIN, FORGETTING);
+    let index = whole.files(".names-index").remove(0);
+    let buckets =
+        (2..whole.data.open(&index).unwrap().unwrap().size().unwrap() / 2048).map(|slot| slot * 2048 + 20);
+    for (file, offsets) in [("names", vec![PAGE_BYTES + 900]), (&index, buckets.collect())] {
+        let machine = whole.backup();
+        let mut process = machine.start().unwrap();
+        offsets.into_iter().for_each(|offset| machine.spoil(file, offset));
+        assert!(!executes_old_names(&mut process));
+        talk(&mut process, 5, |_, _| {});
+        assert!(process.replica.chores.must_reopen());
+        let mut process = machine.start().unwrap();
+        assert_eq!(process.replica.recovered.amnesia, None);
+        assert_whole(&process, 7);
+        assert!(executes_old_names(&mut process));
+    }
+}
+
+#[test]
+fn lost_names_are_made_again_from_a_whole_log_and_fetched_after_a_pruned_one() {
+    let harms: [fn(&Machine); 2] = [
+        |machine| machine.data.remove("names").unwrap(),
+        // The start's own replay then meets the damage.
+        |machine| (1..8).for_each(|slot| machine.spoil("names", slot * PAGE_BYTES + 900)),
+    ];
+    for (harm, settings) in harms.into_iter().flat_map(|harm| [(harm, KEEPING), (harm, FORGETTING)]) {
+        let (mut machine, _) = Machine::at_tip(&CHAIN, settings);
+        harm(&machine);
+        let mut process = machine.start().unwrap();
+        assert_eq!(process.replica.recovered.amnesia.is_some(), settings.retain.is_some());
+        download(&mut process, |_, _| {});
+        assert_whole(&machine.run_to(usize::MAX), 7);
+    }
+}
