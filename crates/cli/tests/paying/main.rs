@@ -1,6 +1,8 @@
 //! The commands of those who pay and govern, on real processes.
 
 mod accounts;
+mod bad_disks;
+mod calendar;
 mod evidence;
 mod files;
 #[allow(dead_code, reason = "the operators' tests use the rest")]

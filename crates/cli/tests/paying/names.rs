@@ -1,104 +1,24 @@
-//! Names over days, on a network that prunes. To let days pass, every process stops, and starts again with its
-//! clock ahead.
+//! Names over days, on a network that prunes.
 
-use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_client::{Cause, Client, Network, Options, now};
-use switchyard_harness::processes::Processes;
-use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 
-use crate::fixture::{Folder, Net, Ran, number};
+use crate::calendar::{Calendar, DAY, OPENING, PAYERS};
+use crate::fixture::{Ran, number};
 
-const DAY: Duration = Duration::from_secs(24 * 3600);
-const OPENING: u64 = 10_000_000;
-const PAYERS: u32 = 3_000;
-
-struct Calendar {
-    net: Net,
-    /// How far the clocks are ahead.
-    ahead: Duration,
-}
-
-impl Calendar {
-    /// Starts at the next noon, so that no test runs into a midnight.
-    fn start() -> Self {
-        let (folder, mut spec) =
-            (Folder::new(), Spec::local(4, PAYERS + 10, "pbft", FaultModel::Byzantine).unwrap());
-        (spec.test.opening_balance, spec.prune_after_seconds) = (OPENING, 600.try_into().ok());
-        let network = spec.write(&folder.path("")).unwrap();
-        let mut rustc = Command::new("rustc");
-        rustc.args(["--edition=2024", "--crate-type=cdylib", "tests/paying/clock.rs", "-o"]);
-        assert!(rustc.arg(folder.path("clock.so")).status().unwrap().success());
-        let processes =
-            Processes::new(env!("CARGO_BIN_EXE_switchyard").as_ref(), &folder.path(""), network.committee());
-        let mut calendar = Self { net: Net { processes, folder }, ahead: Duration::ZERO };
-        calendar.pass(DAY + DAY / 2 - Duration::from_secs(now().0 / 1_000_000 % DAY.as_secs()));
-        calendar
-    }
-
-    fn command(&self, line: &str) -> Command {
-        let mut command = self.net.folder.command(line);
-        command.env("LD_PRELOAD", self.net.folder.path("clock.so"));
-        command.env("CLOCK_AHEAD_SECONDS", self.ahead.as_secs().to_string());
-        command
-    }
-
-    fn spawn(&self, line: &str) -> std::process::Child {
-        self.command(line).arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
-    }
-
-    fn run(&self, line: &str) -> Ran {
-        Ran::of(self.spawn(line))
-    }
-
-    fn balance(&self, account: u32) -> u64 {
-        number(&self.run(&format!("balance {account}")).done()["balance"])
-    }
-
-    fn pass(&mut self, span: Duration) {
-        self.net.processes.kill_all();
-        self.ahead += span;
-        self.start_all();
-    }
-
-    fn start_all(&mut self) {
-        for validator in (0..4).map(ValidatorId) {
-            let config = self.net.processes.folder(validator).join("config.toml");
-            let command = self.command(&format!("node --config {}", config.display()));
-            self.net.processes.start_as(validator, command).unwrap();
-        }
-        self.net.start_all();
-    }
-
-    fn write_file(&self, name: &str, lines: impl IntoIterator<Item = (u32, u32, u64)>) {
-        let rows: String =
-            lines.into_iter().map(|(from, to, amount)| format!("{from},{to},{amount}\n")).collect();
-        self.net.folder.write(name, &format!("from,to,amount\n{rows}"));
-    }
-
-    /// Lets nine days pass, busy enough that every validator prunes all that there was before.
-    fn pass_nine_days(&mut self) {
-        self.write_file("others.csv", (0..260_000).map(|_| (8, 9, 1)));
-        let newest = self.run("transfer --from 8 --to 9 --amount 1").done()["height"].clone();
-        for _ in 0..4 {
-            self.pass(2 * DAY);
-            self.run("submit others.csv --results others-results.csv").done();
-        }
-        self.pass(DAY);
-        self.run("transfer --from 8 --to 9 --amount 1").done();
-        for validator in 0..4 {
-            self.await_answer(&format!("block {newest} --validator {validator}"), |ran| {
-                ran.json["error"] == "pruned"
-            });
-        }
-    }
-
-    fn await_answer(&self, line: &str, is_wanted: impl Fn(&Ran) -> bool) {
-        let tries = (0..1200).inspect(|_| std::thread::sleep(Duration::from_millis(100)));
-        assert!(tries.map(|_| self.run(line)).any(|ran| is_wanted(&ran)), "{:?}", self.run(line));
+/// They are busy enough that every validator prunes all that there was before.
+fn pass_nine_days(calendar: &mut Calendar) {
+    let newest = calendar.run("transfer --from 8 --to 9 --amount 1").done()["height"].clone();
+    (0..4).for_each(|_| calendar.pass_busy_days());
+    calendar.pass(DAY);
+    calendar.run("transfer --from 8 --to 9 --amount 1").done();
+    for validator in 0..4 {
+        calendar.await_answer(&format!("block {newest} --validator {validator}"), |ran| {
+            ran.json["error"] == "pruned"
+        });
     }
 }
 
@@ -111,7 +31,7 @@ fn wages() -> impl Iterator<Item = (u32, u32, u64)> {
 #[test]
 fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_finishes() {
     const PAID: u64 = PAYERS as u64 + 400_000 - 400;
-    let mut calendar = Calendar::start();
+    let mut calendar = Calendar::start(Some(600));
     let key = crate::new_key(&calendar.net.folder, "new.key");
     let commands = [
         "transfer --from 1 --to 2 --amount 1050 --name invoice-17".into(),
@@ -127,10 +47,11 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
     job.kill().unwrap();
     job.wait().unwrap();
     calendar.pass(Duration::from_secs(120));
+
+    pass_nine_days(&mut calendar);
     let paid_before = calendar.balance(4) - OPENING;
     assert!(paid_before < PAID, "the job had finished");
 
-    calendar.pass_nine_days();
     let days = |ran: &Ran| ran.json["time"].as_str().unwrap()[..10].parse::<jiff::civil::Date>().unwrap();
     let today = days(&calendar.run("transfer --from 1 --to 9 --amount 1 --name invoice-18"));
     assert_eq!((today - days(&firsts[0])).get_days(), 9);
@@ -180,7 +101,7 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
 
 #[test]
 fn a_changed_file_sends_nothing_whichever_payer_it_shares_with_the_first() {
-    let calendar = Calendar::start();
+    let calendar = Calendar::start(Some(600));
     calendar.write_file("first.csv", [(PAYERS, 4, 1)]);
     calendar.run("submit first.csv --name wages").done();
     calendar.write_file("changed.csv", (10..=PAYERS).map(|payer| (payer, 4, 1)));
@@ -191,7 +112,7 @@ fn a_changed_file_sends_nothing_whichever_payer_it_shares_with_the_first() {
 /// Accounts 0 and 4 are at one member.
 #[test]
 fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
-    let mut calendar = Calendar::start();
+    let mut calendar = Calendar::start(Some(600));
     let client =
         || Client::new(Network::load(&calendar.net.folder.path("")).unwrap(), Options::default()).unwrap();
     let results = tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -1,0 +1,138 @@
+//! What names cost as they pile up, on a real disk: `cargo run --release -p switchyard-replica --example names
+//! [MILLIONS]`. It runs the executor and the chores on one thread, without signatures or a log.
+
+use std::time::{Duration, Instant};
+
+use switchyard_engine::LedgerJob;
+use switchyard_replica::*;
+use switchyard_types::*;
+
+const ACCOUNTS: u32 = 100_000;
+const BLOCK: u64 = 500;
+/// That makes 20,000 a second.
+const BLOCK_INTERVAL: Duration = Duration::from_millis(25);
+
+struct Bench {
+    replica: Replica,
+    key: PublicKey,
+    parent: Anchor,
+    time: Timestamp,
+    serial: u64,
+    /// Time spent in the chores, and their longest step.
+    chores: (Duration, Duration),
+}
+
+impl Bench {
+    fn payment(&mut self, number: u64, is_named: bool) -> Submission {
+        self.serial += 1;
+        let from = AccountId((number * 7919 % u64::from(ACCOUNTS)) as u32);
+        let transfer = Transfer { from, to: AccountId(0), amount: 1, reference: String::new() };
+        let id = SubmissionId::new(
+            self.time,
+            &std::array::from_fn(|i| u128::from(self.serial).to_be_bytes()[i + 6]),
+        );
+        let name = is_named.then(|| Name { label: number.to_string(), part: 0, job: [0; 16] });
+        let content = Content { id, name, action: Action::Transfers(vec![transfer]) };
+        Submission { key: self.key, signature: Signature([0; 64]), content }
+    }
+
+    /// Returns the time that the executor took.
+    fn block(&mut self, submissions: &[Submission], is_due: fn(&Fate) -> bool) -> Duration {
+        self.time = self.time + BLOCK_INTERVAL;
+        let (batches, source) = (vec![Batch::of(submissions).unwrap()], ValidatorId(0));
+        let proposal = Proposal::new(ProposalContent {
+            parent: self.parent.id,
+            sequence: self.parent.sequence.next(),
+            round: Round(0),
+            proposer: source,
+            time: self.time,
+            memo: Vec::new(),
+            batches: vec![BatchRef { id: batches[0].id(), source }],
+        });
+        self.parent = proposal.anchor();
+        let slot = Slot { kind: SEAL, round: Round(0), sequence: self.parent.sequence };
+        let statement = Statement { slot, subject: self.parent.id, claim: Claim::None };
+        let (executor, start) = (&mut self.replica.executor, Instant::now());
+        let execution = executor
+            .run(LedgerJob::Execute { proposal: proposal.clone(), batches: batches.clone() })
+            .unwrap();
+        assert!(execution.fates.iter().all(is_due));
+        let (steps, certificate) =
+            (vec![Step { proposal, batches, execution }], Certificate { statement, signatures: Vec::new() });
+        executor.run(LedgerJob::Commit(Commit { epoch: EpochNumber(1), steps, certificate }.into()));
+        let executed = Instant::now();
+        if self.parent.sequence.0.is_multiple_of(2) {
+            self.replica.chores.run(Time(0)).unwrap();
+            self.chores = (self.chores.0 + executed.elapsed(), self.chores.1.max(executed.elapsed()));
+        }
+        executed - start
+    }
+
+    /// The executor's time for each of these payments.
+    fn pay(
+        &mut self,
+        numbers: impl Iterator<Item = u64>,
+        is_named: bool,
+        is_due: fn(&Fate) -> bool,
+    ) -> Duration {
+        let (mut numbers, mut took, mut count) = (numbers.peekable(), Duration::ZERO, 0);
+        while numbers.peek().is_some() {
+            let submissions: Vec<_> =
+                numbers.by_ref().take(BLOCK as usize).map(|number| self.payment(number, is_named)).collect();
+            took += self.block(&submissions, is_due);
+            count += submissions.len() as u32;
+        }
+        took / count
+    }
+}
+
+fn resident() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or_default().trim().into()
+}
+
+fn main() {
+    let millions: u64 =
+        std::env::args().nth(1).map_or(16, |text| text.parse().expect("a number of millions"));
+    let test = TestNetwork { seed: 1, accounts: ACCOUNTS, opening_balance: 1 << 30 };
+    let genesis = test.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
+    let (folder, account) = (tempfile::tempdir().unwrap(), genesis.account(AccountId(0)).unwrap());
+    let disks = Disks::real(&folder.path().join("data"), folder.path()).unwrap();
+    set_up(&disks, &genesis).unwrap();
+    let start = || {
+        let accounts = || std::iter::repeat_n(account, ACCOUNTS as usize);
+        let settings = Settings { snapshot_period: Duration::from_secs(1 << 30), ..Settings::default() };
+        open(&disks, &genesis, accounts, &[("pbft", FaultModel::Byzantine)], settings).unwrap()
+    };
+    let replica = start();
+    let (parent, chores) = (replica.recovered.tip.anchor.clone(), Default::default());
+    let mut bench = Bench { replica, key: account.key, parent, time: genesis.time, serial: 0, chores };
+    let (is_new, is_rerun): (fn(&Fate) -> bool, fn(&Fate) -> bool) =
+        (|fate| *fate == Fate::Included, |fate| matches!(fate, Fate::Duplicate { .. }));
+    println!("no names: {:?} a payment; resident {}", bench.pay(0..2_000_000, false, is_new), resident());
+    for million in 1..=millions {
+        let names = million * 1_000_000;
+        let named = bench.pay(names - 1_000_000..names, true, is_new);
+        let (chores, longest) = std::mem::take(&mut bench.chores);
+        if (million + 1).is_power_of_two() || million == millions {
+            let unnamed = bench.pay(0..200_000, false, is_new);
+            let in_order = bench.pay(0..50_000, true, is_rerun);
+            let scattered = bench.pay((0..20_000).map(|i| i * 104_729 % names), true, is_rerun);
+            println!(
+                "{million} million: new {named:?}, unnamed {unnamed:?}, rerun {in_order:?} or scattered {scattered:?}; \
+                 chores {chores:.1?} a million, longest {longest:.1?}; resident {}",
+                resident()
+            );
+        }
+    }
+    drop(bench);
+    let files = disks.data.list().unwrap().into_iter().filter(|name| name.contains("names"));
+    let bytes: u64 = files.map(|name| disks.data.open(&name).unwrap().unwrap().size().unwrap()).sum();
+    let began = Instant::now();
+    start();
+    println!(
+        "{} bytes a name on disk; opening them takes {:.1?}",
+        bytes / (millions * 1_000_000),
+        began.elapsed()
+    );
+}
