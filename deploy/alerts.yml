@@ -131,3 +131,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Validator {{ $labels.peer }}'s clock is more than a second from the network's."
+
+      - alert: SwitchyardNamesRefused
+        expr: increase(switchyard_names_refused_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "An account has used all its names for today, so its named payments are refused until midnight UTC."

@@ -78,12 +78,6 @@ impl Ledger {
         self.state.recall(&name_key(scope, label, part), Some(&self.certified_version().outline))
     }
 
-    /// How many names are left today of the member's share, and of the pool.
-    pub fn names_left(&self, member: ValidatorId) -> (u32, u32) {
-        let version = self.certified_version();
-        version.outline.added.quota.left(member, version.header.time, &self.state.charter.capacity.names)
-    }
-
     /// The pages of names that can never change, from number `first` on, for a shelf that holds those before.
     pub fn closed_name_pages(&self, first: u64) -> impl Iterator<Item = Arc<NamePage>> {
         let end = self.certified_version().outline.added.book.closed_pages;

@@ -101,6 +101,7 @@ pub struct DiskSpace {
 struct Totals {
     blocks: u64,
     transfers: u64,
+    names_refused: u64,
     longest_turn: Duration,
 }
 

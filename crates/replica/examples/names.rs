@@ -107,8 +107,8 @@ fn main() {
     let replica = start();
     let (parent, chores) = (replica.recovered.tip.anchor.clone(), Default::default());
     let mut bench = Bench { replica, key: account.key, parent, time: genesis.time, serial: 0, chores };
-    let (is_new, is_rerun): (fn(&Fate) -> bool, fn(&Fate) -> bool) =
-        (|fate| *fate == Fate::Included, |fate| matches!(fate, Fate::Duplicate { .. }));
+    let is_new = |fate: &Fate| *fate == Fate::Included;
+    let is_rerun = |fate: &Fate| matches!(fate, Fate::Duplicate { .. });
     println!("no names: {:?} a payment; resident {}", bench.pay(0..2_000_000, false, is_new), resident());
     for million in 1..=millions {
         let names = million * 1_000_000;

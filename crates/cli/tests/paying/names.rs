@@ -1,9 +1,12 @@
 //! Names over days, on a network that prunes.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_client::{Cause, Client, Network, Options, now};
+use switchyard_node::Config;
 use switchyard_types::*;
 
 use crate::calendar::{Calendar, DAY, OPENING, PAYERS};
@@ -109,6 +112,20 @@ fn a_changed_file_sends_nothing_whichever_payer_it_shares_with_the_first() {
     assert_eq!(calendar.balance(4), OPENING + 1);
 }
 
+/// The highest count that a validator's metrics give.
+fn names_refused(calendar: &Calendar) -> u64 {
+    let count = |validator| {
+        let config = Config::load(&calendar.net.processes.folder(ValidatorId(validator)).join("config.toml"));
+        let mut stream = TcpStream::connect(config.unwrap().listen.http).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let page = std::io::read_to_string(stream).unwrap();
+        page.lines()
+            .find_map(|line| line.strip_prefix("switchyard_names_refused_total ")?.parse().ok())
+            .unwrap()
+    };
+    (0..4).map(count).max().unwrap()
+}
+
 /// Accounts 0 and 4 are at one member.
 #[test]
 fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
@@ -144,6 +161,8 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
         refusals.len() == 100 && refusals.iter().all(|error| error.is_refusal(Cause::OutOfNames)),
         "{refusals:?}"
     );
+
+    calendar.await_answer("balance 4", |_| names_refused(&calendar) >= 100);
 
     let transfer = "transfer --from 4 --to 5 --amount 1 --name rent";
     let refused = calendar.run(transfer);

@@ -72,14 +72,6 @@ pub struct QuotaOutline {
     drawn: Arc<Drawn>,
 }
 
-impl QuotaOutline {
-    /// What is left at `now` of the member's share, and of the pool.
-    pub fn left(&self, member: ValidatorId, now: Timestamp, limits: &NameLimits) -> (u32, u32) {
-        let (share, pool) = self.drawn.on(day_of(now), member);
-        (limits.member_share.saturating_sub(share), limits.pool.saturating_sub(pool))
-    }
-}
-
 pub struct Quota {
     /// A [`Count`] for each account, in a table of the same shape as the balances.
     pub counts: Balances,

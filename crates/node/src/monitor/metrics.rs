@@ -135,6 +135,7 @@ impl Page<'_> {
         );
         self.counter("blocks", "Blocks committed", totals.blocks);
         self.counter("transfers", "Transfers committed, settled or refused", totals.transfers);
+        self.counter("names_refused", "Submissions whose account was out of names", totals.names_refused);
     }
 
     fn links(&mut self, snapshot: &Snapshot) {

@@ -92,6 +92,8 @@ impl Recorder {
             self.totals.blocks += 1;
             self.totals.transfers += u64::from(header.transfers);
         }
+        let fates = commit.steps.iter().flat_map(|step| &step.execution.fates);
+        self.totals.names_refused += fates.filter(|fate| **fate == Fate::OutOfNames).count() as u64;
         for batch in commit.steps.iter().flat_map(|step| own(self.monitor.me, &step.proposal)) {
             if let Some(Journey { submitted, proposed: Some(proposed) }) = self.own_batches.remove(&batch) {
                 self.monitor.observe(Stage::Proposal, proposed - submitted);

@@ -69,7 +69,7 @@ fn download(process: &mut Process, spoil: impl FnMut(ValidatorId, &mut Vec<u8>))
     talk(process, 10, spoil)
 }
 
-fn first_peer_forges(peer: ValidatorId, reply: &mut Vec<u8>) {
+fn first_peer_forges(peer: ValidatorId, reply: &mut [u8]) {
     if peer == ValidatorId(1) && reply[0] == REPLY_NAMES {
         reply[1000] ^= 1;
     }
@@ -127,7 +127,7 @@ fn a_download_brings_only_the_pages_that_are_lacking_and_takes_no_false_one() {
     let pages_after = |turns| {
         let mut machine = Machine::new(&CHAIN, FORGETTING);
         let mut process = machine.run_to(turns);
-        let pages = download(&mut process, first_peer_forges);
+        let pages = download(&mut process, |peer, reply| first_peer_forges(peer, reply));
         assert!(process.replica.chores.must_reopen());
         machine.crash(None);
         let process = machine.run_to(usize::MAX);
@@ -159,7 +159,7 @@ fn damaged_pages_are_found_unasked_and_fetched_while_the_validator_runs() {
         let (machine, _) = Machine::at_tip(&CHAIN, FORGETTING);
         let mut process = machine.start().unwrap();
         [1, 2, 5].iter().for_each(|slot| harm(&machine, "names", slot * PAGE_BYTES + 900));
-        talk(&mut process, 5, first_peer_forges);
+        talk(&mut process, 5, |peer, reply| first_peer_forges(peer, reply));
         assert!(!process.replica.chores.must_reopen());
         assert_whole(&process, 1);
     }
