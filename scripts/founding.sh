@@ -28,6 +28,9 @@ at() { (cd "$1" && "$binary" "${@:2}"); }
 # The same, as that member's client.
 client() { at "$@" --net client; }
 
+# The same, with nothing of the network but its genesis.
+offline() { at "$@" --net "$work/offline"; }
+
 expect() {
   [[ $2 == "$3" ]] || { echo "FAILED: $1 is $2, not $3" >&2 && exit 1; }
   echo "ok: $1 is $3"
@@ -101,6 +104,9 @@ for member in "${members[@]}"; do
   at "$member" init --net founding --dir . --fingerprint "$fingerprint" --tls >/dev/null
 done
 
+mkdir offline
+cp draft/genesis.json offline/
+
 step "The members admit each other's clients, and start their validators on Raft"
 exchange_certificates
 for member in "${members[@]}"; do start "$member"; done
@@ -170,15 +176,63 @@ client birch transfer --from "$customer" --to 2 --amount 300 --key next.key --na
 start birch
 await "$all_vote"
 
+step "Damson's operator key has leaked. The other three approve a new one, and no operator key goes online"
+mv damson/operator.key damson/leaked.key
+client damson operator propose change.json --member 3 --public-key "$(at damson keygen --out operator.key)"
+for member in alder birch cedar; do
+  cp damson/change.json "$member/change.json"
+  offline "$member" operator approve change.json --key operator.key
+  cp "$member/change.json" "alder/change-by-$member.json"
+done
+epoch=$(client alder status --json | jq .epoch)
+offline alder operator submit change-by-{alder,birch,cedar}.json --key operator.key --sign-to order.json
+client alder order send order.json
+await "$all_vote and .epoch > $epoch"
+refusal=$(client damson account freeze 3 --key leaked.key --json | jq -r .error || true)
+expect "an order under the old key" "$refusal" unauthorised
+offline damson account freeze 3 --key operator.key --member 3 --sign-to freeze.json
+expect "the first sending's repeat" "$(client damson order send freeze.json --json | jq .repeat)" false
+client damson account unfreeze 3 --key operator.key
+expect "the second sending's repeat" "$(client damson order send freeze.json --json | jq .repeat)" true
+expect "whether the account is frozen" "$(client damson balance 3 --json | jq .frozen)" false
+
+step "Three of the four lose their disks at once, and one of them restores a backup. Nothing settles"
+crash birch
+cp -r birch/data birch/backup
+start birch
+await "$all_vote"
+client alder transfer --from 0 --to "$customer" --amount 40 --key treasury.key --name last --receipt last.json
+for member in alder birch cedar; do
+  crash "$member"
+  rm -r "$member/data"
+done
+mv birch/backup birch/data
+for member in alder birch cedar; do start "$member"; done
+await '.state == "stalled" and ([.validators[] | select(.answered).height] | length == 4 and min == max)'
+
+step "The members decide to go on. One of them cannot do that alone"
+client birch recover propose decision.json
+for member in alder cedar damson; do
+  cp birch/decision.json "$member/decision.json"
+  client "$member" recover show decision.json >/dev/null
+  offline "$member" recover approve decision.json --key operator.key
+  cp "$member/decision.json" "birch/decision-by-$member.json"
+done
+refusal=$(client birch recover submit decision-by-damson.json --json | jq -r .error || true)
+expect "the decision of one" "$refusal" not_approved
+client birch recover submit decision-by-{alder,cedar,damson}.json
+await "$all_vote"
+client alder transfer --from 0 --to "$customer" --amount 2 --key treasury.key --name first --receipt first.json
+
 step "The statement reconciles to the cent, receipts check offline, and the audit passes"
 client birch statement --account "$customer" --since "$since" --until now --out statement.csv
 cat birch/statement.csv
-closing=$((50000 - 1234 - 20001 - 7 + 501 - 300))
+closing=$((50000 - 1234 - 20001 - 7 + 501 - 300 + 40 + 2))
 column() { awk -F, -v kind="$1" -v column="$2" '$1 == kind { sum += $column } END { print sum + 0 }' birch/statement.csv; }
 expect "opening + credits - debits" "$(($(column opening 11) + $(column credit 8) - $(column debit 8)))" $closing
 expect "the closing balance" "$(column closing 11)" $closing
 expect "the balance at damson" "$(client damson balance "$customer" --validator 3 --json | jq .balance)" $closing
-for receipt in birch/funded.json alder/refund.json; do
+for receipt in birch/funded.json alder/{refund,last,first}.json; do
   expect "$receipt" "$("$binary" verify --genesis draft/genesis.json "$receipt" --json | jq -r .status)" settled
 done
 expect "the audit's [valid, agreeing]" "$(client alder audit --json | jq -c '[.valid, .agreeing]')" "[true,[0,1,2,3]]"

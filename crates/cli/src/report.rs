@@ -28,6 +28,16 @@ impl Report {
         Self::new("", Value::Null)
     }
 
+    /// Adds the lines and the fields of `more`.
+    #[must_use]
+    pub fn followed_by(mut self, more: Self) -> Self {
+        self.text = format!("{}\n{}", self.text.trim_end(), more.text);
+        if let (Value::Object(fields), Value::Object(more)) = (&mut self.json, more.json) {
+            fields.extend(more);
+        }
+        self
+    }
+
     /// For a full result that is not a success, such as a receipt for a refused transfer.
     #[must_use]
     pub fn exit(self, exit: Exit) -> Self {

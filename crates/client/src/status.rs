@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::Deserialize;
-use switchyard_api::{Cause, StatusReply, StatusRequest};
+use switchyard_api::{Cause, RecoverRequest, Refusal, StatusReply, StatusRequest};
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
@@ -78,6 +78,19 @@ impl Client {
     pub async fn status(&self, validator: ValidatorId) -> Result<StatusReply, Error> {
         self.checked_link(validator)?;
         self.only(validator).read(None, |link| status(link, *self.network_id())).await
+    }
+
+    /// Gives one validator the members' decision to recover. It judges it by its own seals, and says no more.
+    pub async fn recover(&self, validator: ValidatorId, decision: &Approved<Decision>) -> Result<(), Error> {
+        let request = RecoverRequest { decision: encode(decision).into() };
+        let answer = tokio::time::timeout(self.timeout, self.api(validator)?.recover(request)).await;
+        let status = answer.map_err(|_| Error::Unavailable { detail: "it does not answer".into() })?.err();
+        status.map_or(Ok(()), |status| {
+            Err(match Refusal::from_status(&status) {
+                Some(refusal) => Error::Refused { cause: refusal.cause(), detail: refusal.detail },
+                None => Error::Unavailable { detail: status.message().into() },
+            })
+        })
     }
 
     pub async fn overview(&self, validator: ValidatorId) -> Result<Overview, Error> {

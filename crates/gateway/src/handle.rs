@@ -32,7 +32,7 @@ pub struct Sources {
     /// The validator's key, which signs nothing here but answers to `Witness`.
     pub key: SecretKey,
     pub reader: Reader,
-    /// Gives the engine [`Input::Submit`] and [`Input::Read`], in the order of the calls.
+    /// Gives the engine [`Input::Submit`], [`Input::Read`] and [`Input::Decision`], in the order of the calls.
     pub engine: Box<dyn Fn(Input) + Send + Sync>,
     /// None until the engine has first run.
     pub status: Box<dyn Fn() -> Option<NodeStatus> + Send + Sync>,

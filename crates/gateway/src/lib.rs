@@ -11,6 +11,7 @@
 mod allowance;
 mod connection;
 mod context;
+mod decision;
 mod events;
 mod handle;
 mod limits;

@@ -68,6 +68,8 @@ pub const RETRY_SHIFT: Duration = Duration::from_millis(5);
 
 pub const READS_PER_SECOND_MAX: u32 = 20_000;
 pub const STATUS_READS_PER_SECOND_MAX: u32 = 500;
+/// Each costs a quorum of signature checks.
+pub const DECISIONS_PER_SECOND_MAX: u32 = 50;
 pub const HANDOFF_READS_PER_SECOND_MAX: u32 = 1_000;
 /// A read that would wait longer than this for its turn is answered `busy`.
 pub const READ_WAIT_MAX: Duration = Duration::from_millis(500);

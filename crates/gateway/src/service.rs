@@ -9,7 +9,7 @@ use tonic::{Request, Response, Status, Streaming};
 use crate::context::Context;
 use crate::outlet::Replies;
 use crate::room::Caller;
-use crate::{read, submit};
+use crate::{decision, read, submit};
 
 pub struct Service(pub Arc<Context>);
 
@@ -68,6 +68,10 @@ impl Validator for Service {
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
         reply(read::status(&self.0).await)
+    }
+
+    async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {
+        reply(decision::recover(&self.0, request.into_inner()).await)
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {

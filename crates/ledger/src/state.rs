@@ -31,7 +31,7 @@ impl Charter {
     pub fn new(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Self {
         Self {
             network: genesis.id(),
-            operators: genesis.members.iter().map(|member| member.operator_key).collect(),
+            operators: genesis.operators(),
             protocols: protocols.iter().map(|&(name, model)| (name.to_owned(), model)).collect(),
             capacity: Capacity::default(),
         }

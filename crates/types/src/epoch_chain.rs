@@ -49,6 +49,15 @@ impl Handoffs {
         self.last().map_or(EpochNumber(1), |newest| newest.header.epoch.next())
     }
 
+    /// The members' operator keys in that epoch. Version 1 lists none, and has those of the genesis.
+    pub fn operators(&self, genesis: &Genesis) -> Vec<PublicKey> {
+        let listed = self
+            .last()
+            .and_then(|newest| newest.header.next_epoch.as_ref())
+            .map(|epoch| epoch.operators.clone());
+        listed.filter(|keys| !keys.is_empty()).unwrap_or_else(|| genesis.operators())
+    }
+
     /// Those that are news to whoever knows the epochs up to `known`.
     pub fn after(&self, known: EpochNumber) -> &[Handoff] {
         &self[self.partition_point(|handoff| handoff.header.epoch < known)..]
@@ -78,7 +87,7 @@ impl EpochChain {
         let header = genesis.header();
         Self {
             network: header.parent,
-            founding_operators: genesis.members.iter().map(|member| member.operator_key).collect(),
+            founding_operators: genesis.operators(),
             epochs: vec![Epoch::after(&header).expect("the genesis names the first epoch")],
             handoffs: Handoffs::default(),
             trusted_from: EpochNumber(0),

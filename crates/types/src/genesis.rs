@@ -122,6 +122,11 @@ impl Genesis {
         Committee::new(self.members.len())
     }
 
+    /// The founding operator keys, by member.
+    pub fn operators(&self) -> Vec<PublicKey> {
+        self.members.iter().map(|member| member.operator_key).collect()
+    }
+
     /// The opening state of `account`.
     pub fn account(&self, account: AccountId) -> Option<Account> {
         let Some(test) = self.test else { return self.accounts.get(account.0 as usize).copied() };

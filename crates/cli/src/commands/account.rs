@@ -1,9 +1,8 @@
 use switchyard_types::*;
 
+use super::order::OrderOptions;
 use crate::failure::Failure;
-use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::signing::{self, OperatorOptions};
 use crate::user::values;
 
 /// Open, freeze or re-key an account, as the member that holds it
@@ -43,44 +42,6 @@ struct Target {
     account: AccountId,
     #[command(flatten)]
     options: OrderOptions,
-}
-
-#[derive(clap::Args)]
-pub struct OrderOptions {
-    /// Your name for this order. Giving it again under this name, at any time, does nothing more
-    #[arg(long, value_parser = values::name)]
-    name: Option<String>,
-    #[command(flatten)]
-    operator: OperatorOptions,
-    #[command(flatten)]
-    net: NetOptions,
-}
-
-impl OrderOptions {
-    /// On a test network, the holder of `account` gives the order unless the options say who does.
-    pub async fn give(self, order: MemberOrder, account: Option<AccountId>) -> Result<Report, Failure> {
-        self.give_made(|_, _| order, account).await
-    }
-
-    /// The client, and the member that would give the order.
-    pub fn giver(&self) -> Result<(switchyard_client::Client, ValidatorId), Failure> {
-        let client = self.net.connect()?;
-        let (member, _) = self.operator.operator(&client.network().genesis, None)?;
-        Ok((client, member))
-    }
-
-    /// For an order that names its network and its member.
-    pub async fn give_made(
-        self,
-        make: impl FnOnce(&NetworkId, ValidatorId) -> MemberOrder,
-        account: Option<AccountId>,
-    ) -> Result<Report, Failure> {
-        let client = self.net.connect()?;
-        let holder = account.and_then(|account| client.network().member_of(account));
-        let operator = self.operator.operator(&client.network().genesis, holder)?;
-        let order = make(client.network_id(), operator.0);
-        Ok(signing::order(&client, operator, self.name, order).await?.report())
-    }
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {

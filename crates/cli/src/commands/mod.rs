@@ -12,7 +12,10 @@ mod genesis;
 mod init;
 mod keygen;
 mod node;
+mod operator;
+mod order;
 mod receipt;
+mod recover;
 mod statement;
 mod status;
 mod submit;
@@ -44,10 +47,13 @@ pub enum Command {
     Block(block::Args),
     Account(account::Args),
     Validator(validator::Args),
+    Operator(operator::Args),
+    Order(order::Args),
     Submit(submit::Args),
     Statement(statement::Args),
     Credits(credits::Args),
     Switch(switch::Args),
+    Recover(recover::Args),
     Evidence(evidence::Args),
     // Founding a network.
     Keygen(keygen::Args),
@@ -72,10 +78,13 @@ impl Command {
             Self::Block(args) => block_on(block::run(args)),
             Self::Account(args) => block_on(account::run(args)),
             Self::Validator(args) => block_on(validator::run(args)),
+            Self::Operator(args) => block_on(operator::run(args)),
+            Self::Order(args) => block_on(order::run(args)),
             Self::Submit(args) => block_on(submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Credits(args) => block_on(credits::run(args, json)),
             Self::Switch(args) => block_on(switch::run(args)),
+            Self::Recover(args) => block_on(recover::run(args)),
             Self::Evidence(args) => block_on(evidence::run(args)),
             Self::Keygen(args) => keygen::run(args),
             Self::Genesis(args) => genesis::run(args),

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use switchyard_client::{Client, key_file};
 use switchyard_types::*;
 
-use super::account::OrderOptions;
+use super::order::{OrderOptions, Risks};
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -32,15 +32,12 @@ enum Order {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let Order::Rekey { new_key, accept_stall, options } = args.order;
     let key = key_file::read(&new_key)?;
-    if !accept_stall {
-        let (client, member) = options.giver()?;
-        require_spare_voter(&client, member).await?;
-    }
-    options.give_made(|network, member| MemberOrder::rekey_validator(network, member, &key), None).await
+    let make = |network: &_, member| MemberOrder::rekey_validator(network, member, &key);
+    options.give_made(make, |_| None, Risks { accept_stall, ..Risks::default() }).await
 }
 
 /// A validator cannot vote from the epoch that replaces its key until it is restarted with the new one.
-async fn require_spare_voter(client: &Client, member: ValidatorId) -> Result<(), Failure> {
+pub async fn require_spare_voter(client: &Client, member: ValidatorId) -> Result<(), Failure> {
     let support = client.support_without(member, &client.latest_header().await?).await?;
     let (others, needed) = (support.able.len(), support.needed);
     let message = format!(

@@ -5,6 +5,7 @@ pub mod document;
 pub mod holder;
 pub mod job;
 pub mod motion_file;
+pub mod order_file;
 pub mod payment_file;
 pub mod receipts;
 pub mod signing;

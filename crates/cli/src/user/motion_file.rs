@@ -1,38 +1,120 @@
-//! A motion on its way round the members.
+//! A motion on its way round the members, whatever it moves.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use switchyard_client::{Client, Network, read_genesis};
 use switchyard_types::*;
 
 use crate::failure::Failure;
+use crate::report::Report;
 use crate::user::document::Document;
+use crate::user::signing::{OperatorOptions, operators_after};
+
+/// A kind of motion, as files hold it and commands show it.
+pub trait Business: Approvable + Serialize + DeserializeOwned + Clone + PartialEq {
+    const FORMAT: &str;
+
+    /// Completes "the motion to".
+    fn describe(&self) -> String;
+
+    fn to_json(&self) -> Value {
+        json!(self)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct MotionFile {
+pub struct MotionFile<M> {
     pub network: NetworkId,
-    pub motion: Motion,
+    pub motion: M,
     pub approvals: BTreeMap<ValidatorId, Signature>,
+    /// The members' keys when it was written, if any differs from the genesis. They let a member approve
+    /// offline, and count for nothing more: validators know the keys for themselves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    operators: Option<Vec<PublicKey>>,
 }
 
-impl Document for MotionFile {
-    const FORMAT: &str = "switchyard switch";
+impl<M: Business> Document for MotionFile<M> {
+    const FORMAT: &str = M::FORMAT;
     const VERSION: u32 = 1;
 }
 
-impl MotionFile {
+/// Add a member's approval to a motion. Works offline
+#[derive(clap::Args)]
+pub struct ApproveArgs {
+    file: PathBuf,
+    #[command(flatten)]
+    operator: OperatorOptions,
+    /// The folder with the network's genesis.json
+    #[arg(long, value_name = "DIR", env = "SWITCHYARD_NET")]
+    net: PathBuf,
+}
+
+pub fn approvals_needed(genesis: &Genesis) -> usize {
+    genesis.committee().quorum(FaultModel::Byzantine)
+}
+
+impl<M: Business> MotionFile<M> {
+    /// Writes a file without approvals, for the members as they are after the block `newest`.
+    pub async fn propose(
+        client: &Client,
+        newest: &Header,
+        motion: M,
+        path: &Path,
+    ) -> Result<Report, Failure> {
+        if path.exists() {
+            return Err(Failure::file(path, "it exists, and may hold approvals: name a new file"));
+        }
+        let genesis = &client.network().genesis;
+        let operators =
+            Some(operators_after(client, newest).await?).filter(|keys| *keys != genesis.operators());
+        let file = Self { network: *client.network_id(), motion, approvals: BTreeMap::new(), operators };
+        file.write(path)?;
+        Ok(file.report(format!("wrote {}: the motion to", path.display()), genesis))
+    }
+
+    pub fn approve(args: ApproveArgs) -> Result<Report, Failure> {
+        let genesis = read_genesis(&args.net.join(Network::GENESIS_FILE))?;
+        let mut file = Self::load(&args.file, &genesis)?;
+        let operators = file.operators(&genesis);
+        let (member, key) = args.operator.operator(&genesis, &operators, None)?;
+        if operators.get(member.index()) != Some(&key.public_key()) {
+            return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
+        }
+        file.approvals.insert(member, file.motion.approve(&file.network, &key));
+        file.write(&args.file)?;
+        Ok(file.report(format!("member {member} approves the motion to"), &genesis))
+    }
+
+    fn operators(&self, genesis: &Genesis) -> Vec<PublicKey> {
+        self.operators.clone().unwrap_or_else(|| genesis.operators())
+    }
+
+    pub fn report(&self, opening: String, genesis: &Genesis) -> Report {
+        let (approvals, needed, mut json) =
+            (self.approvals.len(), approvals_needed(genesis), self.motion.to_json());
+        (json["approvals"], json["approvals_needed"]) = (approvals.into(), needed.into());
+        let motion = self.motion.describe();
+        Report::new(
+            format!("{opening} {motion}\nit has {approvals} of the {needed} approvals that it needs"),
+            json,
+        )
+    }
+
     /// Reads a file and checks every approval in it.
-    pub fn load(path: &Path, genesis: &Genesis) -> Result<Self, Failure> {
+    fn load(path: &Path, genesis: &Genesis) -> Result<Self, Failure> {
         let file = Self::read(path)?;
         if file.network != genesis.id() {
             return Err(Failure::file(path, "the motion is for a network with another genesis"));
         }
+        let operators = file.operators(genesis);
         for (member, approval) in &file.approvals {
-            let operator = genesis.members.get(member.index()).map(|member| member.operator_key);
-            if !operator
-                .is_some_and(|operator| file.motion.is_approved_by(&file.network, &operator, approval))
+            let operator = operators.get(member.index());
+            if !operator.is_some_and(|operator| file.motion.is_approved_by(&file.network, operator, approval))
             {
                 let message =
                     format!("{}: the approval of member {member} is not for this motion", path.display());
@@ -47,7 +129,7 @@ impl MotionFile {
         let mut all = Self::load(&paths[0], genesis)?;
         for path in &paths[1..] {
             let copy = Self::load(path, genesis)?;
-            if copy.motion != all.motion {
+            if (&copy.motion, &copy.operators) != (&all.motion, &all.operators) {
                 return Err(Failure::file(
                     path,
                     format!("it holds another motion than {}", paths[0].display()),
@@ -58,10 +140,13 @@ impl MotionFile {
         Ok(all)
     }
 
-    pub fn approved(&self) -> ApprovedMotion {
-        ApprovedMotion {
-            motion: self.motion.clone(),
-            approvals: self.approvals.clone().into_iter().collect(),
+    /// Refuses a motion that lacks approvals.
+    pub fn into_approved(self, genesis: &Genesis) -> Result<Approved<M>, Failure> {
+        let (approvals, needed) = (self.approvals.len(), approvals_needed(genesis));
+        if approvals < needed {
+            let message = format!("the motion has {approvals} of the {needed} approvals that it needs");
+            return Err(Failure::refused(Outcome::NotApproved.name(), message));
         }
+        Ok(Approved { motion: self.motion, approvals: self.approvals.into_iter().collect() })
     }
 }

@@ -130,7 +130,7 @@ fn describe_transfer(Transfer { from, to, amount, reference }: &Transfer) -> Str
     format!("{amount} from account {from} to account {to}{reference}")
 }
 
-fn describe_order(order: &MemberOrder) -> String {
+pub fn describe_order(order: &MemberOrder) -> String {
     match order {
         MemberOrder::OpenAccount { key } => format!("opens an account under the key {key}"),
         MemberOrder::FreezeAccount { account, frozen: true } => format!("freezes account {account}"),

@@ -29,30 +29,57 @@ pub struct OperatorOptions {
     /// The member's operator key
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// On a test network, the member whose key to derive
-    #[arg(long, value_name = "M", conflicts_with = "key")]
+    /// The member, if its key is not the one in the genesis and the command is offline. On a test network,
+    /// without --key, the member whose key to derive
+    #[arg(long, value_name = "M")]
     member: Option<ValidatorId>,
 }
 
 impl OperatorOptions {
-    /// `implied` is the member to act as on a test network if the options name none.
+    /// Finds the key's member among `operators`, unless the options name it. `implied` is the member to act
+    /// as on a test network if they name none.
     pub fn operator(
         &self,
         genesis: &Genesis,
+        operators: &[PublicKey],
         implied: Option<ValidatorId>,
     ) -> Result<(ValidatorId, SecretKey), Failure> {
-        let mut members = genesis.committee().validators();
         if let Some(path) = &self.key {
             let key = key_file::read(path)?;
-            let member =
-                members.find(|member| genesis.members[member.index()].operator_key == key.public_key());
-            return Ok((member.ok_or_else(|| Failure::file(path, "it is no member's operator key"))?, key));
+            let holder = (0..)
+                .zip(operators)
+                .find(|(_, listed)| **listed == key.public_key())
+                .map(|(member, _)| ValidatorId(member));
+            let unlisted = "it is no member's operator key. To sign offline with one that has replaced another, give --member";
+            let member = self.member.or(holder).ok_or_else(|| Failure::file(path, unlisted))?;
+            return Ok((check_member(genesis, member)?, key));
         }
         let test = test_keys(genesis, "--key")?;
         let member =
             self.member.or(implied).ok_or_else(|| Failure::input("usage", "give --key or --member"))?;
         Ok((check_member(genesis, member)?, test.key(TestKey::Operator(member))))
     }
+
+    /// The same, but asks the network about a key that the genesis does not list.
+    pub async fn current_operator(
+        &self,
+        client: &Client,
+        implied: Option<ValidatorId>,
+    ) -> Result<(ValidatorId, SecretKey), Failure> {
+        let genesis = &client.network().genesis;
+        let (key, mut operators) =
+            (self.key.as_deref().map(key_file::read).transpose()?, genesis.operators());
+        if self.member.is_none() && key.is_some_and(|key| !operators.contains(&key.public_key())) {
+            operators = operators_after(client, &client.latest_header().await?).await?;
+        }
+        self.operator(genesis, &operators, implied)
+    }
+}
+
+/// The members' operator keys once the block `newest` is final, as the chain proves them.
+pub async fn operators_after(client: &Client, newest: &Header) -> Result<Vec<PublicKey>, Failure> {
+    client.epoch(newest.next_epoch.as_ref().map_or(newest.epoch, |next| next.number)).await?;
+    Ok(client.epochs().operators().to_vec())
 }
 
 pub fn check_member(genesis: &Genesis, member: ValidatorId) -> Result<ValidatorId, Failure> {
@@ -62,8 +89,6 @@ pub fn check_member(genesis: &Genesis, member: ValidatorId) -> Result<ValidatorI
     (member.index() < members).then_some(member).ok_or_else(|| Failure::input("usage", message()))
 }
 
-/// Waits for a validator that is ready, and only then signs, so that the id has its whole life ahead.
-/// A rerun whose first block is pruned gets its result, but no receipt.
 pub async fn send(
     client: &Client,
     key: &SecretKey,
@@ -72,8 +97,20 @@ pub async fn send(
 ) -> Result<(Option<Confirmation>, Summary), Failure> {
     let name = label.map(|label| Name { label, part: 0, job: job_digest(&action) });
     let scope = Content { id: SubmissionId([0; 16]), name: None, action: action.clone() }.scope();
+    send_signed(client, scope, false, || Ok(client.sign(key, name, action))).await
+}
+
+/// Waits for a validator that is ready, and only then has `sign` make the submission, so that its id has its
+/// life ahead. A rerun whose first block is pruned gets its result, but no receipt. `is_repeat` is for a
+/// caller that knows of an earlier run, which may have had the same id.
+pub async fn send_signed(
+    client: &Client,
+    scope: Scope,
+    is_repeat: bool,
+    sign: impl FnOnce() -> Result<Submission, Failure>,
+) -> Result<(Option<Confirmation>, Summary), Failure> {
     let validator = client.ready(client.validator_for(scope)).await?;
-    let submission = client.sign(key, name, action);
+    let submission = sign()?;
     let content = &submission.content;
     let confirmation = match (client.submit(&submission, Some(validator)).await, &content.name) {
         (Err(error), Some(name)) if error.is_refusal(Cause::Used) => {
@@ -82,7 +119,7 @@ pub async fn send(
         (result, _) => result.map_err(|error| explain(error, content))?,
     };
     let mut summary = Summary::of(&confirmation);
-    let repeat = confirmation.id() != content.id;
+    let repeat = is_repeat || confirmation.id() != content.id;
     summary.json["repeat"] = repeat.into();
     if repeat {
         summary.text += "This is the receipt of an earlier run under this name. Nothing was done again.\n";
@@ -143,14 +180,4 @@ fn explain(error: Error, content: &Content) -> Failure {
         _ => error.into(),
     };
     failure.with("id", id.to_string())
-}
-
-/// Has a member's order carried out.
-pub async fn order(
-    client: &Client,
-    (member, key): (ValidatorId, SecretKey),
-    label: Option<String>,
-    order: MemberOrder,
-) -> Result<Summary, Failure> {
-    Ok(send(client, &key, label, Action::Member { member, order }).await?.1)
 }

@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod fixture;
 mod founding;
+mod recovery;
 mod runbooks;
 mod status;
 mod switches;

@@ -265,6 +265,10 @@ impl Validator for Service {
         not_served()
     }
 
+    async fn recover(&self, _: Request<RecoverRequest>) -> Reply<RecoverReply> {
+        not_served()
+    }
+
     async fn follow_commits(&self, _: Request<Span>) -> Reply<Replies<CommitReply>> {
         not_served()
     }

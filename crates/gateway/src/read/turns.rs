@@ -23,6 +23,7 @@ pub struct Turns {
     pub(super) handoffs: Pace,
     /// When a block was last asked for, to close a period.
     pub(super) closed_at: Mutex<Option<Instant>>,
+    pub decisions: Pace,
     followers: Arc<Semaphore>,
     disk: Arc<Semaphore>,
     ledger: Arc<Semaphore>,
@@ -41,6 +42,7 @@ impl Turns {
             status: Pace::new(STATUS_READS_PER_SECOND_MAX),
             handoffs: Pace::new(HANDOFF_READS_PER_SECOND_MAX),
             closed_at: Mutex::default(),
+            decisions: Pace::new(DECISIONS_PER_SECOND_MAX),
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
             disk: Arc::new(Semaphore::new(DISK_READS_MAX)),
             ledger: Arc::new(Semaphore::new(LEDGER_READS_MAX)),

@@ -98,6 +98,10 @@ impl Validator for Front {
         self.validator.clone().get_status(request.into_inner()).await
     }
 
+    async fn recover(&self, request: Request<RecoverRequest>) -> Reply<RecoverReply> {
+        self.validator.clone().recover(request.into_inner()).await
+    }
+
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Streaming<CommitReply>> {
         self.validator.clone().follow_commits(request.into_inner()).await
     }

@@ -5,8 +5,10 @@ mod submit;
 
 use switchyard_types::*;
 
+pub use self::submit::require_ready;
 use crate::failure::Failure;
 use crate::report::Report;
+use crate::user::motion_file::{ApproveArgs, MotionFile};
 
 /// Change the agreement protocol, by a motion that members approve
 #[derive(clap::Args)]
@@ -18,7 +20,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Step {
     Propose(draft::ProposeArgs),
-    Approve(draft::ApproveArgs),
+    Approve(ApproveArgs),
     Show(submit::ShowArgs),
     Submit(submit::SubmitArgs),
     Cancel(draft::CancelArgs),
@@ -28,7 +30,7 @@ enum Step {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose(args) => draft::propose(args).await,
-        Step::Approve(args) => draft::approve(args),
+        Step::Approve(args) => MotionFile::<Motion>::approve(args),
         Step::Show(args) => submit::show(args).await,
         Step::Submit(args) => submit::submit(args).await,
         Step::Cancel(args) => draft::cancel(args).await,
@@ -67,8 +69,4 @@ fn protocol(name: &str) -> Result<(&'static str, FaultModel), String> {
     found.ok_or_else(|| {
         format!("expected one of {}", all.iter().map(|protocol| protocol.name).collect::<Vec<_>>().join(", "))
     })
-}
-
-fn approvals_needed(genesis: &Genesis) -> usize {
-    genesis.committee().quorum(FaultModel::Byzantine)
 }

@@ -29,7 +29,7 @@ pub fn obstacle(motion: &Motion, newest: &Header, running: &str) -> Option<(Outc
     Some(match &newest.pending_switch {
         _ if *number != newest.motions => (
             Outcome::Lapsed,
-            "a switch has been scheduled, cancelled or made since this motion was written".into(),
+            "a motion has been carried, or a switch made, since this motion was written".into(),
         ),
         Some(pending) if *cancel && pending == switch => return None,
         _ if *cancel => (Outcome::NoSuchSwitch, "that switch is not pending".into()),

@@ -3,17 +3,17 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use switchyard_client::now;
+use switchyard_client::{Client, now};
 use switchyard_types::limits::EMPTY_BLOCKS_MAX;
 use switchyard_types::*;
 
-use super::{approvals_needed, prospects};
+use super::prospects;
+use crate::commands::order::{OrderOptions, Risks};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::motion_file::MotionFile;
+use crate::user::motion_file::{MotionFile, approvals_needed};
 use crate::user::receipts::describe_motion;
-use crate::user::signing::{self, OperatorOptions};
 use crate::user::values::show_time;
 
 /// List a motion's approvals, who can run its protocol, and when the switch would come
@@ -29,10 +29,11 @@ pub struct ShowArgs {
 /// Have an approved motion ordered, if enough validators are live and can run its protocol
 #[derive(clap::Args)]
 pub struct SubmitArgs {
+    /// Copies of one motion, whose approvals are joined
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
     #[command(flatten)]
-    motion: ShowArgs,
-    #[command(flatten)]
-    operator: OperatorOptions,
+    options: OrderOptions,
     /// Go ahead although some validators lack the protocol, and will halt at the switch
     #[arg(long)]
     leave_behind: bool,
@@ -41,7 +42,7 @@ pub struct SubmitArgs {
 pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let genesis = &client.network().genesis;
-    let MotionFile { motion, approvals, .. } = MotionFile::load_all(&args.files, genesis)?;
+    let MotionFile { motion, approvals, .. } = MotionFile::<Motion>::load_all(&args.files, genesis)?;
     let (switch, needed) = (&motion.switch, approvals_needed(genesis));
     let newest = client.latest_header().await?;
     let support = client.support(switch, &newest).await?;
@@ -88,25 +89,22 @@ pub async fn show(args: ShowArgs) -> Result<Report, Failure> {
     Ok(Report::new(text, json))
 }
 
-pub async fn submit(
-    SubmitArgs { motion: args, operator, leave_behind }: SubmitArgs,
-) -> Result<Report, Failure> {
-    let client = args.net.connect()?;
-    let genesis = &client.network().genesis;
-    let file = MotionFile::load_all(&args.files, genesis)?;
-    let operator = operator.operator(genesis, Some(ValidatorId(0)))?;
-    let (approvals, needed) = (file.approvals.len(), approvals_needed(genesis));
-    if approvals < needed {
-        let message = format!("the motion has {approvals} of the {needed} approvals that it needs");
-        return Err(Failure::refused(Outcome::NotApproved.name(), message));
-    }
+pub async fn submit(SubmitArgs { files, options, leave_behind }: SubmitArgs) -> Result<Report, Failure> {
+    let genesis = options.genesis()?;
+    let approved = MotionFile::<Motion>::load_all(&files, &genesis)?.into_approved(&genesis)?;
+    let switch = Report::new("", json!({"switch": approved.motion.switch}));
+    let (order, risks) =
+        (MemberOrder::Switch(Box::new(approved)), Risks { leave_behind, ..Risks::default() });
+    Ok(options.give_made(|_, _| order, |_| Some(ValidatorId(0)), risks).await?.followed_by(switch))
+}
+
+/// Refuses a motion that the ledger would refuse, or whose switch would stall the network.
+pub async fn require_ready(client: &Client, motion: &Motion, leave_behind: bool) -> Result<(), Failure> {
     let newest = client.latest_header().await?;
-    prospects::require_open(&client, &file.motion, &newest).await?;
-    if !file.motion.cancel {
-        prospects::require_support(&client, &file.motion.switch, &newest, leave_behind).await?;
+    prospects::require_open(client, motion, &newest).await?;
+    if motion.cancel {
+        Ok(())
+    } else {
+        prospects::require_support(client, &motion.switch, &newest, leave_behind).await
     }
-    let mut summary =
-        signing::order(&client, operator, None, MemberOrder::Switch(Box::new(file.approved()))).await?;
-    summary.json["switch"] = json!(file.motion.switch);
-    Ok(summary.report())
 }

@@ -1,0 +1,129 @@
+//! A member's orders: signed and sent at once, or signed offline and sent from another machine.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use switchyard_client::{Client, Network, read_genesis};
+use switchyard_types::*;
+
+use super::{operator, switch, validator};
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::order_file::OrderFile;
+use crate::user::signing::{self, OperatorOptions};
+use crate::user::values;
+
+/// Send an order that was signed offline with --sign-to
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Have the order carried out. It takes no key, and sending it again does nothing more
+    Send {
+        file: PathBuf,
+        #[command(flatten)]
+        risks: Risks,
+        #[command(flatten)]
+        net: NetOptions,
+    },
+}
+
+/// The checks that an order may go ahead without.
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct Risks {
+    /// For a switch: go ahead although some validators lack the protocol, and will halt at it
+    #[arg(long)]
+    pub leave_behind: bool,
+    /// For a validator's new key: go ahead although the network stalls until the validator runs with it
+    #[arg(long)]
+    pub accept_stall: bool,
+}
+
+#[derive(clap::Args)]
+pub struct OrderOptions {
+    /// Your name for this order. Giving it again under this name, at any time, does nothing more
+    #[arg(long, value_parser = values::name)]
+    pub name: Option<String>,
+    #[command(flatten)]
+    operator: OperatorOptions,
+    /// Sign offline: write the order to this file, for `order send`. Of --net, only genesis.json is read
+    #[arg(long, value_name = "FILE")]
+    sign_to: Option<PathBuf>,
+    /// For how long the file can be sent, by whoever holds it
+    #[arg(long, value_name = "HOURS", default_value = "24", requires = "sign_to", value_parser = clap::value_parser!(u64).range(1..=168))]
+    valid_hours: u64,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+impl OrderOptions {
+    pub fn genesis(&self) -> Result<Genesis, Failure> {
+        Ok(read_genesis(&self.net.net.join(Network::GENESIS_FILE))?)
+    }
+
+    /// On a test network, the holder of `account` gives the order unless the options say who does.
+    pub async fn give(self, order: MemberOrder, account: Option<AccountId>) -> Result<Report, Failure> {
+        let holder = |genesis: &Genesis| Some(genesis.account(account?)?.member);
+        self.give_made(|_, _| order, holder, Risks::default()).await
+    }
+
+    /// For an order that names its network and its member. `implied` gives the member on a test network.
+    pub async fn give_made(
+        self,
+        make: impl FnOnce(&NetworkId, ValidatorId) -> MemberOrder,
+        implied: impl FnOnce(&Genesis) -> Option<ValidatorId>,
+        risks: Risks,
+    ) -> Result<Report, Failure> {
+        if let Some(path) = &self.sign_to {
+            let genesis = self.genesis()?;
+            let (member, key) = self.operator.operator(&genesis, &genesis.operators(), implied(&genesis))?;
+            let (network, valid) = (genesis.id(), Duration::from_secs(self.valid_hours * 3600));
+            return OrderFile::sign(network, &key, member, make(&network, member), self.name, valid)
+                .save(path);
+        }
+        let client = self.net.connect()?;
+        let (member, key) =
+            self.operator.current_operator(&client, implied(&client.network().genesis)).await?;
+        let order = make(client.network_id(), member);
+        check(&client, member, &order, risks).await?;
+        Ok(signing::send(&client, &key, self.name, Action::Member { member, order }).await?.1.report())
+    }
+}
+
+/// Refuses an order that the ledger would refuse, or that would stall the network.
+async fn check(
+    client: &Client,
+    member: ValidatorId,
+    order: &MemberOrder,
+    risks: Risks,
+) -> Result<(), Failure> {
+    match order {
+        MemberOrder::RekeyValidator { .. } if !risks.accept_stall => {
+            validator::require_spare_voter(client, member).await
+        }
+        MemberOrder::Switch(approved) => {
+            switch::require_ready(client, &approved.motion, risks.leave_behind).await
+        }
+        MemberOrder::ChangeOperator(approved) => {
+            operator::require_open(client, &approved.motion, &client.latest_header().await?).await
+        }
+        _ => Ok(()),
+    }
+}
+
+pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> Result<Report, Failure> {
+    let client = net.connect()?;
+    let file = OrderFile::load(&path, client.network_id())?;
+    let (scope, order) = (Scope::Member(file.member), file.order(&path)?);
+    // A motion that this very order has carried would fail its check.
+    let was_sent = client.first_uses(&file.name, &[(scope, 0)]).await?.uses[0].is_some();
+    if !was_sent {
+        check(&client, file.member, &order, risks).await?;
+    }
+    Ok(signing::send_signed(&client, scope, was_sent, || file.submission_for_now(&path)).await?.1.report())
+}

@@ -1,0 +1,138 @@
+mod findings;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+use switchyard_client::{Client, now};
+use switchyard_types::*;
+use tokio::time::{Instant, sleep};
+
+use self::findings::Findings;
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
+
+/// Validators may first have to catch up, so the decision is given to them again this often.
+const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Go on in a new epoch after more disks are lost than the network can spare, by a decision that members approve
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Ask every validator how far it has come, say what is and is not known, and write the decision
+    Propose {
+        /// The file to write
+        file: PathBuf,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Check a decision against what the validators say now. Do this before you approve it
+    Show(Copies),
+    Approve(ApproveArgs),
+    /// Give an approved decision to every validator, and wait until they vote in the new epoch. It takes no key
+    Submit(Copies),
+}
+
+#[derive(clap::Args)]
+struct Asking {
+    /// Disregard what these validators say, such as one that names a proposal which nobody can fetch
+    #[arg(long, value_name = "N", value_delimiter = ',')]
+    without: Vec<ValidatorId>,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+#[derive(clap::Args)]
+struct Copies {
+    /// Copies of one decision, whose approvals are joined
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    asking: Asking,
+}
+
+impl Business for Decision {
+    const FORMAT: &str = "switchyard recovery";
+
+    fn describe(&self) -> String {
+        let Self { epoch, base: Frontier { height, block, .. }, starts, .. } = self;
+        format!(
+            "end epoch {epoch} after block {height} ({block}), and go on with {} validators. Any later block is given up",
+            starts.len()
+        )
+    }
+
+    fn to_json(&self) -> Value {
+        json!({"epoch": self.epoch, "height": self.base.height, "block": self.base.block})
+    }
+}
+
+pub async fn run(args: Args) -> Result<Report, Failure> {
+    match args.step {
+        Step::Propose { file, asking } => {
+            let client = asking.net.connect()?;
+            let findings = Findings::gather(&client, &asking.without).await?;
+            let decision = findings.draft(now());
+            findings.require_sound(&decision)?;
+            let report = MotionFile::propose(&client, &findings.certified, decision.clone(), &file).await?;
+            Ok(report.followed_by(findings.report(&decision)))
+        }
+        Step::Show(Copies { files, asking }) => {
+            let client = asking.net.connect()?;
+            let genesis = &client.network().genesis;
+            let file = MotionFile::<Decision>::load_all(&files, genesis)?;
+            let findings = Findings::gather(&client, &asking.without).await?;
+            findings.require_sound(&file.motion)?;
+            let opening = "the validators bear out the motion to".into();
+            Ok(file.report(opening, genesis).followed_by(findings.report(&file.motion)))
+        }
+        Step::Approve(args) => MotionFile::<Decision>::approve(args),
+        Step::Submit(Copies { files, asking }) => {
+            let client = asking.net.connect()?;
+            let genesis = &client.network().genesis;
+            submit(&client, &MotionFile::load_all(&files, genesis)?.into_approved(genesis)?, &asking).await
+        }
+    }
+}
+
+async fn submit(client: &Client, approved: &Approved<Decision>, asking: &Asking) -> Result<Report, Failure> {
+    let (decision, deadline) = (&approved.motion, Instant::now() + asking.net.timeout);
+    let mut findings = Findings::gather(client, &asking.without).await?;
+    if !findings.has_carried_out(client, decision).await {
+        findings.require_sound(decision)?;
+        approved.check(client.network_id(), client.epochs().operators()).map_err(|error| {
+            Failure::refused(
+                Outcome::NotApproved.name(),
+                format!("the members' present keys do not approve it: {error}"),
+            )
+        })?;
+    }
+    while !(findings.has_carried_out(client, decision).await && findings.has_quorum()) {
+        let hasty = client.with_timeout(DELIVERY_INTERVAL);
+        let answers = join_all(client.validators().map(|validator| hasty.recover(validator, approved))).await;
+        if Instant::now() > deadline {
+            let refusals = answers.iter().enumerate().filter_map(|(validator, answer)| {
+                Some(format!("\nvalidator {validator}: {}", answer.as_ref().err()?))
+            });
+            let message = format!(
+                "validators have the decision, but no quorum votes in a new epoch yet. Their logs say why one refuses. \
+                 It is safe to submit it again, or to propose another{}",
+                refusals.collect::<String>()
+            );
+            return Err(Failure::unknown("unknown", message));
+        }
+        sleep(DELIVERY_INTERVAL).await;
+        findings = Findings::gather(client, &asking.without).await.unwrap_or(findings);
+    }
+    let (epoch, height) = (decision.epoch.next(), decision.base.height);
+    let text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
+    Ok(Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height})))
+}

@@ -1,0 +1,129 @@
+//! An order that was signed offline.
+//!
+//! A submission can be ordered for only a minute after the time in its id. So the file holds the order's
+//! signature under one id for each half minute, and its name sees to it that only one of them takes effect.
+
+use std::path::Path;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use switchyard_client::now;
+use switchyard_types::limits::ID_LATE_MAX;
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::user::document::Document;
+use crate::user::receipts::describe_order;
+use crate::user::signing::job_digest;
+use crate::user::values::show_time;
+
+const ID_STEP: Duration = Duration::from_secs(ID_LATE_MAX.as_secs() / 2);
+/// The clock of a machine that is never online drifts, so the ids begin this long before its present.
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OrderFile {
+    network: NetworkId,
+    pub member: ValidatorId,
+    key: PublicKey,
+    pub name: String,
+    /// A [`MemberOrder`], encoded, in hexadecimal.
+    order: String,
+    /// The time in the first id.
+    from: Timestamp,
+    signatures: Vec<Signature>,
+}
+
+impl Document for OrderFile {
+    const FORMAT: &str = "switchyard order";
+    const VERSION: u32 = 1;
+}
+
+impl OrderFile {
+    pub fn sign(
+        network: NetworkId,
+        key: &SecretKey,
+        member: ValidatorId,
+        order: MemberOrder,
+        name: Option<String>,
+        valid: Duration,
+    ) -> Signed {
+        let name = name.unwrap_or_else(|| format!("order-{}", hex::encode(rand::random::<[u8; 16]>())));
+        let from = Timestamp(0) + (now() - Timestamp(0)).saturating_sub(CLOCK_ERROR_MAX);
+        let (encoded, signatures) = (hex::encode(encode(&order)), Vec::new());
+        let mut file =
+            Self { network, member, key: key.public_key(), name, order: encoded, from, signatures };
+        let steps = 0..(CLOCK_ERROR_MAX + valid).div_duration_f64(ID_STEP) as u32;
+        file.signatures = steps
+            .map(|step| Submission::sign(&network, key, file.content(order.clone(), step)).signature)
+            .collect();
+        Signed { file, order }
+    }
+
+    fn content(&self, order: MemberOrder, step: u32) -> Content {
+        let action = Action::Member { member: self.member, order };
+        let job = job_digest(&action);
+        let id =
+            SubmissionId::new(self.from + ID_STEP * step, job.first_chunk().expect("a job has 16 bytes"));
+        Content { id, name: Some(Name { label: self.name.clone(), part: 0, job }), action }
+    }
+
+    fn until(&self) -> Timestamp {
+        self.from + ID_STEP * self.signatures.len() as u32
+    }
+
+    pub fn load(path: &Path, network: &NetworkId) -> Result<Self, Failure> {
+        let file = Self::read(path)?;
+        if file.network != *network {
+            return Err(Failure::file(path, "the order is for a network with another genesis"));
+        }
+        file.submission_for_now(path).map(|_| file)
+    }
+
+    pub fn order(&self, path: &Path) -> Result<MemberOrder, Failure> {
+        let order = hex::decode(&self.order).ok().and_then(|bytes| borsh::from_slice(&bytes).ok());
+        order.ok_or_else(|| Failure::file(path, "its order cannot be decoded"))
+    }
+
+    /// The copy whose id has at least half of its life ahead.
+    pub fn submission_for_now(&self, path: &Path) -> Result<Submission, Failure> {
+        let time = now();
+        if !(self.from..self.until()).contains(&time) {
+            let (from, until) = (show_time(self.from), show_time(self.until()));
+            let message = format!(
+                "nothing was sent: the order holds from {from} until {until}. Sign it again, under its name"
+            );
+            return Err(Failure::refused(if time < self.from { "early" } else { "expired" }, message));
+        }
+        let step = (time - self.from).div_duration_f64(ID_STEP) as u32;
+        let (signature, content) = (self.signatures[step as usize], self.content(self.order(path)?, step));
+        let submission = Some(Submission { key: self.key, signature, content })
+            .filter(|its| its.is_signed_for(&self.network));
+        submission.ok_or_else(|| Failure::file(path, "it has been changed since it was signed"))
+    }
+}
+
+/// A file that has yet to be written, with the order that it holds.
+pub struct Signed {
+    file: OrderFile,
+    order: MemberOrder,
+}
+
+impl Signed {
+    pub fn save(self, path: &Path) -> Result<Report, Failure> {
+        self.file.write(path)?;
+        let (OrderFile { member, name, .. }, until) = (&self.file, show_time(self.file.until()));
+        let text = format!(
+            "wrote {}: member {member} {}\nnothing was sent. Anyone with the file can `switchyard order send` it until {until}",
+            path.display(),
+            describe_order(&self.order)
+        );
+        Ok(Report::new(
+            text,
+            json!({"status": "signed", "member": member, "name": name, "valid_until": until}),
+        ))
+    }
+}

@@ -1,0 +1,125 @@
+//! Decisions to recover, new operator keys, and orders that are signed offline.
+
+use serde_json::{Value, json};
+use switchyard_types::ValidatorId;
+
+use crate::fixture::*;
+
+fn wipe(Net { processes, folder }: &mut Net, validators: &[u16]) {
+    for &validator in validators {
+        processes.kill(ValidatorId(validator));
+        std::fs::remove_dir_all(folder.path(format!("validator-{validator}/data"))).unwrap();
+    }
+    validators.iter().for_each(|&validator| processes.start(ValidatorId(validator)).unwrap());
+}
+
+/// Waits until these validators, and no others, answer with this height.
+fn await_stall(folder: &Folder, validators: &[u16], height: &Value) {
+    folder.await_status(|status| {
+        let rows = status["validators"].as_array().unwrap().iter().filter(|row| row["answered"] == true);
+        let level: Vec<_> = rows.map(|row| (row["validator"].clone(), &row["height"])).collect();
+        status["state"] == "stalled"
+            && level == validators.iter().map(|validator| (json!(validator), height)).collect::<Vec<_>>()
+    });
+}
+
+fn approve(folder: &Folder, line: &str) {
+    (0..3).for_each(|member| _ = folder.run(&format!("{line} --member {member}")).done());
+}
+
+#[test]
+fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
+    let net = &mut Net::start(10);
+    let paid = net.folder.run("transfer --from 0 --to 1 --amount 3").done();
+    net.folder.run("recover propose decision.json").fails(1, "nothing to recover from");
+    net.folder.run("balance 1 --validator 2").done();
+    wipe(net, &[0, 1]);
+    let folder = &net.folder;
+    await_stall(folder, &[0, 1, 2, 3], &paid["height"]);
+
+    let proposed = folder.run("recover propose decision.json").done();
+    assert_eq!((&proposed["height"], &proposed["own_disks"]), (&paid["height"], &json!([2, 3])));
+    assert_eq!(proposed["may_lose_receipts"], false);
+    folder.run("recover submit decision.json").fails(1, "0 of the 3 approvals");
+    approve(folder, "recover approve decision.json");
+    for _run in 0..2 {
+        assert_eq!(folder.run("recover submit decision.json").done()["epoch"], 2);
+    }
+    assert_eq!(folder.run("transfer --from 0 --to 1 --amount 4").done()["epoch"], 2);
+    assert_eq!(folder.run("balance 1 --validator 0").done()["balance"], 17);
+    assert_eq!(folder.run("audit").done()["valid"], true);
+}
+
+#[test]
+fn a_decision_is_refused_once_a_validator_with_a_higher_certificate_is_back() {
+    let net = &mut Net::start(10);
+    net.processes.kill(ValidatorId(3));
+    let paid = net.folder.run("transfer --from 0 --to 1 --amount 3 --validator 0").done();
+    net.processes.kill(ValidatorId(0));
+    wipe(net, &[1, 2]);
+    net.processes.start(ValidatorId(3)).unwrap();
+    await_stall(&net.folder, &[1, 2, 3], &json!(0));
+    let proposed = net.folder.run("recover propose stale.json").done();
+    assert_eq!((&proposed["may_lose_receipts"], &proposed["no_answer"]), (&json!(true), &json!([0])));
+    approve(&net.folder, "recover approve stale.json");
+
+    net.processes.start(ValidatorId(0)).unwrap();
+    let folder = &net.folder;
+    // The holder may have been killed before it wrote the certificate, and then has only its seal.
+    folder.await_status(|status| status["validators"][0]["answered"] == true);
+    folder.run("recover submit stale.json").fails(1, "propose another decision");
+    assert_eq!(folder.run("recover propose fresh.json").done()["height"], paid["height"]);
+    approve(folder, "recover approve fresh.json");
+    folder.run("recover submit fresh.json").done();
+    assert_eq!(folder.run("balance 1").done()["balance"], 13);
+}
+
+#[test]
+fn a_decision_that_too_many_have_restarted_since_is_not_sent() {
+    let net = &mut Net::start(10);
+    wipe(net, &[0, 1]);
+    await_stall(&net.folder, &[0, 1, 2, 3], &json!(0));
+    net.folder.run("recover propose decision.json").done();
+    approve(&net.folder, "recover approve decision.json");
+    wipe(net, &[0, 1]);
+    await_stall(&net.folder, &[0, 1, 2, 3], &json!(0));
+    net.folder.run("recover submit decision.json").fails(3, "2 validators would vote");
+}
+
+#[test]
+fn an_order_that_was_signed_offline_is_refused_if_changed_or_out_of_date() {
+    let Net { folder, .. } = &Net::start(10);
+    folder.run("account freeze 1 --sign-to order.json --valid-hours 1").done();
+    assert_eq!(folder.run("balance 1").done()["frozen"], false);
+    let signed: Value = serde_json::from_str(&folder.read("order.json")).unwrap();
+    let send = |field: &str, value: Value| {
+        let mut order = signed.clone();
+        order[field] = value;
+        folder.write("order.json", &order.to_string());
+        folder.run("order send order.json")
+    };
+    send("order", json!("010500000001")).fails(2, "changed since it was signed");
+    send("name", json!("another")).fails(2, "changed since it was signed");
+    send("from", json!(0)).fails(1, "Sign it again");
+    send("name", signed["name"].clone()).done();
+    assert_eq!(folder.run("balance 1").done()["frozen"], true);
+}
+
+#[test]
+fn a_replaced_operator_key_approves_later_motions_and_the_old_one_does_not() {
+    let Net { folder, .. } = &Net::start(10);
+    let public_key = folder.run("keygen --out new.key").done()["public_key"].as_str().unwrap().to_owned();
+    folder.run(&format!("operator propose change.json --member 2 --public-key {public_key}")).done();
+    approve(folder, "operator approve change.json");
+    folder.run("operator submit change.json").done();
+    folder.await_status(|status| status["epoch"] == 2);
+    folder.run("operator submit change.json").fails(1, "has been carried");
+
+    folder.run("switch propose switch.json --to hotstuff --in-blocks 20").done();
+    folder.run("switch approve switch.json --member 2").fails(2, "not the operator key of member 2");
+    for signer in ["--member 0", "--member 1", "--key new.key"] {
+        folder.run(&format!("switch approve switch.json {signer}")).done();
+    }
+    folder.run("switch submit switch.json --key new.key").done();
+    folder.await_status(|status| status["protocol"] == "hotstuff");
+}
