@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use crate::context::Context;
 use crate::events::{Event, Events};
 use crate::limits::{DISK_READS_MAX, LEDGER_READS_MAX};
-use crate::submit::{Intake, Retries};
+use crate::submit::{Intake, Junk, Retries};
 use crate::{Tls, read, server};
 
 pub struct Config {
@@ -92,19 +92,22 @@ impl Gateway {
         let context = Arc::new(Context::new(config, sources, questions));
         let serve = server::prepare(listener, &context)?;
         let (events, received) = mpsc::unbounded_channel();
-        let handler = Events::new(context.clone(), Retries::start(&context)?);
+        let retries = Retries::start(&context)?;
+        let (junk, answer_junk) = Junk::new(context.clone(), retries.clone());
+        let handler = Events::new(context.clone(), retries);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_name("reads")
             .max_blocking_threads(DISK_READS_MAX + LEDGER_READS_MAX)
             .build()?;
         runtime.spawn(serve);
+        runtime.spawn(answer_junk);
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));
             runtime.shutdown_background();
         })?;
         let gateway = Self { context: context.clone(), events, server: Some(server) };
-        thread::Builder::new().name("intake".into()).spawn(move || Intake::new(context).run())?;
+        thread::Builder::new().name("intake".into()).spawn(move || Intake::new(context, junk).run())?;
         Ok(gateway)
     }
 

@@ -57,7 +57,7 @@ impl State {
     }
 
     /// The member that answers for the submission, if its key owns all that it acts on.
-    fn authorise(&self, submission: &Submission) -> Result<ValidatorId, Fate> {
+    pub fn authorise(&self, submission: &Submission) -> Result<ValidatorId, Fate> {
         let listed = |keys: &[PublicKey], member: ValidatorId| {
             if keys.get(member.index()) == Some(&submission.key) {
                 Ok(member)

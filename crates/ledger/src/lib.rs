@@ -10,6 +10,7 @@ mod column;
 mod cutter;
 mod genesis;
 mod governance;
+mod junk;
 mod ledger;
 mod memo;
 mod names;

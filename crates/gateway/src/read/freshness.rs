@@ -36,7 +36,7 @@ pub fn channel() -> (Freshness, Questions) {
 
 impl Context {
     /// The state at this height or later holds all that any validator had acknowledged before the call.
-    pub(super) async fn fresh_height(&self) -> Result<Height, Refusal> {
+    pub(crate) async fn fresh_height(&self) -> Result<Height, Refusal> {
         let (waiter, answer) = oneshot::channel();
         self.freshness.0.send(waiter).ok();
         let height = timeout(FRESHNESS_WAIT_MAX, answer).await.ok().and_then(Result::ok);

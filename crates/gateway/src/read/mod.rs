@@ -20,5 +20,5 @@ pub use movements::movements;
 pub use names::names;
 pub use receipt::receipt;
 pub use status::status;
-pub use turns::Turns;
+pub use turns::{Source, Turns};
 pub use witness::witness;

@@ -102,7 +102,7 @@ impl Context {
     }
 
     /// Runs `read` on another thread, and again for a while if its source has not reached the view.
-    pub(super) async fn read<T: Send + 'static>(
+    pub(crate) async fn read<T: Send + 'static>(
         self: &Arc<Self>,
         source: Source,
         read: impl Fn(&Self) -> Result<T, Refusal> + Send + Sync + 'static,

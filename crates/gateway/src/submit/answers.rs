@@ -53,32 +53,37 @@ impl Answerer<'_> {
             for ticket in pending.copies.iter_mut().filter_map(|slots| slots[place].take()) {
                 match &proof {
                     Some(proof) => ticket.answer(Ok(proof.clone())),
-                    None => self.answer_excluded(ticket, fate),
+                    None => answer_excluded(self.context, self.retries, ticket, fate, self.finality.last),
                 }
             }
         }
     }
+}
 
-    fn answer_excluded(&self, ticket: Ticket, fate: Fate) {
-        let refusal = |cause, detail| Refusal::new(cause, self.finality.last.0, detail);
-        let refusal = match fate {
-            Fate::Included => unreachable!("an included submission has a proof"),
-            Fate::Duplicate { first } => return self.retries.duplicate(self.context, ticket, first),
-            Fate::Late => return self.retries.late(self.context, ticket, self.finality.last),
-            Fate::Conflict { first } => conflict(first),
-            Fate::Early => {
-                refusal(Cause::Early, "the time in its id is ahead of the network's: check the clock")
-            }
-            Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account that it debits does not exist"),
-            Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
-            Fate::OutOfOrder => refusal(Cause::OutOfOrder, "the part before it is not in a block"),
-            Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
-            Fate::OutOfNames => {
-                refusal(Cause::OutOfNames, "the paying account may use no further name before midnight UTC")
-            }
-        };
-        ticket.refuse(refusal);
-    }
+/// `certified` is a height at which the submission had this fate.
+pub(super) fn answer_excluded(
+    context: &Context,
+    retries: &Retries,
+    ticket: Ticket,
+    fate: Fate,
+    certified: Height,
+) {
+    let refusal = |cause, detail| Refusal::new(cause, certified.0, detail);
+    let refusal = match fate {
+        Fate::Included => unreachable!("an included submission has a proof"),
+        Fate::Duplicate { first } => return retries.duplicate(context, ticket, first),
+        Fate::Late => return retries.late(context, ticket, certified),
+        Fate::Conflict { first } => conflict(first),
+        Fate::Early => refusal(Cause::Early, "the time in its id is ahead of the network's: check the clock"),
+        Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account that it debits does not exist"),
+        Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
+        Fate::OutOfOrder => refusal(Cause::OutOfOrder, "the part before it is not in a block"),
+        Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
+        Fate::OutOfNames => {
+            refusal(Cause::OutOfNames, "the paying account may use no further name before midnight UTC")
+        }
+    };
+    ticket.refuse(refusal);
 }
 
 /// Walks the included submissions of one execution.

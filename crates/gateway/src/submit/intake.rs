@@ -10,18 +10,19 @@ use switchyard_types::*;
 
 use super::door::Cut;
 use super::ticket::Ticket;
-use super::{BEHIND, BUSY};
+use super::{BEHIND, BUSY, Junk};
 use crate::Stage;
 use crate::context::Context;
 use crate::limits::ROOM_POLL_INTERVAL;
 
 pub struct Intake {
     context: Arc<Context>,
+    junk: Junk,
 }
 
 impl Intake {
-    pub fn new(context: Arc<Context>) -> Self {
-        Self { context }
+    pub fn new(context: Arc<Context>, junk: Junk) -> Self {
+        Self { context, junk }
     }
 
     pub fn run(self) {
@@ -36,54 +37,59 @@ impl Intake {
                 continue;
             };
             due = Instant::now() + Duration::from_micros(context.batch_interval_us.load(Relaxed));
-            self.take(runs.into_iter().map(|run| self.sift(run, check_form)).collect());
+            let (sound, suspects): (Vec<_>, Vec<_>) = runs.into_iter().map(|run| self.sort(run)).unzip();
+            self.take(sound, |batch, tickets| self.submit(batch, tickets));
             (context.sources.observe)(Stage::Intake, first_arrival.elapsed());
+            self.take(suspects, |_, tickets| {
+                tickets.into_iter().for_each(|ticket| self.junk.push(context, ticket))
+            });
         }
     }
 
-    /// After a bad signature, the streams that sent none go first, and only the others' submissions are
-    /// checked one by one.
-    fn take(&self, runs: Vec<Vec<Ticket>>) {
-        if let Some(batch) = self.check(runs.iter().flatten()) {
-            return self.submit(batch, runs.into_iter().flatten().collect());
+    /// Refuses the malformed. Returns those that a block could include, and those that look like junk.
+    fn sort(&self, run: Vec<Ticket>) -> (Vec<Ticket>, Vec<Ticket>) {
+        let (mut sound, mut suspects) = (Vec::with_capacity(run.len()), Vec::new());
+        for ticket in run {
+            let ledger = self.context.sources.reader.ledger();
+            match read_whole(&ticket.submission).map(|submission| ledger.read().junk_fate(&submission)) {
+                Ok(None) => sound.push(ticket),
+                Ok(Some(_)) => suspects.push(ticket),
+                Err(error) => self.refuse(ticket, &error),
+            }
         }
+        (sound, suspects)
+    }
+
+    /// Gives `pass` the well-signed tickets, as batches. After a bad signature, the streams that sent none go
+    /// first, and only the others' submissions are checked one by one.
+    fn take(&self, mut runs: Vec<Vec<Ticket>>, pass: impl Fn(Verified<Batch>, Vec<Ticket>)) {
+        runs.retain(|run| !run.is_empty());
+        if let Some(batch) = self.check(runs.iter().flatten()) {
+            return pass(batch, runs.into_iter().flatten().collect());
+        }
+        let pass_good = |tickets: Vec<Ticket>| {
+            if !tickets.is_empty() {
+                pass(self.check(tickets.iter()).expect("batch and single checks agree"), tickets);
+            }
+        };
         let several = runs.len() > 1;
         let (clean, tainted): (Vec<_>, Vec<_>) =
             runs.into_iter().partition(|run| several && self.check(run.iter()).is_some());
-        self.submit_good(clean.into_iter().flatten().collect());
-        let check_signature = |ticket: &Ticket| {
-            let signed = ticket.decode().is_signed_for(&self.context.network);
-            if signed { Ok(()) } else { Err(SubmissionError::BadSignature) }
-        };
-        self.submit_good(self.sift(tainted.into_iter().flatten().collect(), check_signature));
+        pass_good(clean.into_iter().flatten().collect());
+        let is_signed = |ticket: &Ticket| ticket.decode().is_signed_for(&self.context.network);
+        let (signed, forged): (Vec<_>, Vec<_>) = tainted.into_iter().flatten().partition(is_signed);
+        forged.into_iter().for_each(|ticket| self.refuse(ticket, &SubmissionError::BadSignature));
+        pass_good(signed);
     }
 
-    /// Refuses those that fail `check`, and returns the rest.
-    fn sift(
-        &self,
-        tickets: Vec<Ticket>,
-        check: impl Fn(&Ticket) -> Result<(), SubmissionError>,
-    ) -> Vec<Ticket> {
-        let sift = |ticket| match check(&ticket) {
-            Ok(()) => Some(ticket),
-            Err(error) => {
-                ticket.refuse(self.context.refusal(cause_of(&error), error.to_string()));
-                None
-            }
-        };
-        tickets.into_iter().filter_map(sift).collect()
+    fn refuse(&self, ticket: Ticket, error: &SubmissionError) {
+        ticket.refuse(self.context.refusal(cause_of(error), error.to_string()));
     }
 
     /// None if a signature is bad, or if there are no tickets.
     fn check<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> Option<Verified<Batch>> {
         let encodings: Vec<_> = tickets.map(|ticket| &ticket.submission[..]).collect();
         Batch::new(encodings.concat().into()).ok()?.check(&self.context.network)
-    }
-
-    fn submit_good(&self, tickets: Vec<Ticket>) {
-        if !tickets.is_empty() {
-            self.submit(self.check(tickets.iter()).expect("batch and single checks agree"), tickets);
-        }
     }
 
     fn submit(&self, batch: Verified<Batch>, mut tickets: Vec<Ticket>) {
@@ -99,11 +105,10 @@ impl Intake {
     }
 }
 
-fn check_form(ticket: &Ticket) -> Result<(), SubmissionError> {
-    let mut rest = &ticket.submission[..];
-    Submission::read(&mut rest)?;
+fn read_whole(mut rest: &[u8]) -> Result<Submission, SubmissionError> {
+    let submission = Submission::read(&mut rest)?;
     match rest.len() {
-        0 => Ok(()),
+        0 => Ok(submission),
         bytes => Err(SubmissionError::Malformed { reason: format!("{bytes} bytes follow its end") }),
     }
 }

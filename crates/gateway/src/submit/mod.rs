@@ -1,9 +1,11 @@
 //! A submission's way: [`call`], the [`Door`], [`Intake`], [`Pending`], then [`answer`] or [`Retries`].
+//! What no block could include leaves the way at the intake, for [`Junk`].
 
 mod answers;
 pub mod call;
 mod door;
 mod intake;
+mod junk;
 mod pending;
 mod retries;
 mod ticket;
@@ -11,6 +13,7 @@ mod ticket;
 pub use answers::answer;
 pub use door::Door;
 pub use intake::Intake;
+pub use junk::Junk;
 pub use pending::Pending;
 pub use retries::Retries;
 

@@ -15,11 +15,13 @@ use crate::context::Context;
 use crate::limits::*;
 use crate::stored::{self, Proof, StoredBlock};
 
+#[derive(Clone)]
 pub struct Retries {
     duplicates: Queue,
     searches: Queue,
 }
 
+#[derive(Clone)]
 struct Queue {
     jobs: mpsc::Sender<Job>,
     allowance: Arc<Allowance>,

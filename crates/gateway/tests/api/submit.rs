@@ -113,6 +113,53 @@ async fn the_ledgers_other_refusals_name_their_cause() {
 }
 
 #[tokio::test]
+async fn junk_is_refused_without_being_ordered() {
+    let mut validator = Validator::new();
+    let content = validator.chain.pay(1, 2, 5).content;
+    let id = SubmissionId::new(START + Duration::from_secs(60), &[0; 10]);
+    let chain = &mut validator.chain;
+    let junk = [
+        chain.sign(&account_key(2), content.clone()),
+        chain.sign(&account_key(2), Content { id, ..content }),
+        chain.pay(TEST.accounts, 2, 5),
+    ];
+    let mut stream = validator.stream().await;
+    stream.send(&junk);
+    let causes = [Cause::Unauthorised, Cause::Unauthorised, Cause::UnknownPayer];
+    assert_eq!(validator.run(stream.answers(3)).await, causes.map(Err));
+    assert_eq!(validator.chain.tip().height, Height(0));
+}
+
+#[tokio::test]
+async fn a_lagging_validator_takes_a_payment_from_an_account_that_another_has_seen_opened() {
+    let mut validator = Validator::new();
+    let payment = validator.chain.pay(TEST.accounts, 2, 0);
+    let mut stream = validator.stream().await;
+    stream.send(std::slice::from_ref(&payment));
+    let token = validator.next_read().await;
+    let opening = validator.chain.order(MemberOrder::OpenAccount { key: payment.key });
+    validator.commit(vec![vec![batch(&[opening])]]).await;
+    validator.gateway.read_settled(token, Some(Height(1)));
+    let answers = validator.run(stream.answers(1)).await;
+    stream.assert_proves(&validator.chain, &answers[0], &payment);
+}
+
+#[tokio::test]
+async fn a_retry_that_has_lost_its_authority_gets_the_first_receipt_without_being_ordered() {
+    let mut validator = Validator::new();
+    let [first, rerun] =
+        [5, 5].map(|amount| validator.chain.pay_all(name("rent"), vec![transfer(0, 2, amount)]));
+    let receipt = validator.submit(&first).await.unwrap();
+    let rekey = validator
+        .chain
+        .order(MemberOrder::RekeyAccount { account: AccountId(0), key: account_key(2).public_key() });
+    validator.submit(&rekey).await.unwrap();
+    assert_eq!(validator.submit(&first).await.unwrap(), receipt);
+    assert_eq!(validator.submit(&rerun).await.unwrap(), receipt);
+    assert_eq!(validator.chain.tip().height, Height(2));
+}
+
+#[tokio::test]
 async fn a_dropped_batch_is_busy_only_if_no_peer_has_seen_it() {
     let mut validator = Validator::new();
     let mut stream = validator.stream().await;

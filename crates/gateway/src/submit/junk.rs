@@ -1,0 +1,92 @@
+//! Answers submissions that no block could include, without having them ordered and stored.
+//!
+//! The intake goes by this validator's own state, which may lag. So the verdict waits for a state that holds all
+//! that any validator had acknowledged, such as the opening of the payer's account.
+
+use std::sync::Arc;
+
+use switchyard_api::{Cause, Refusal};
+use switchyard_types::*;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+
+use super::answers::answer_excluded;
+use super::ticket::Ticket;
+use super::{BUSY, Retries};
+use crate::allowance::{Allowance, Held};
+use crate::context::Context;
+use crate::limits::ANSWER_OVERHEAD_BYTES;
+use crate::read::Source;
+use crate::stored::behind;
+
+/// The part of the clients' room that junk can fill.
+const WAITING_BYTES_MAX: usize = switchyard_engine::budget::CLIENT_BYTES_MAX / 8;
+
+pub struct Junk {
+    suspects: UnboundedSender<(Ticket, Held)>,
+    allowance: Arc<Allowance>,
+}
+
+impl Junk {
+    /// The future runs on the gateway's thread.
+    pub fn new(context: Arc<Context>, retries: Retries) -> (Self, impl Future<Output = ()>) {
+        let (suspects, received) = mpsc::unbounded_channel();
+        (Self { suspects, allowance: Allowance::new(WAITING_BYTES_MAX) }, run(context, retries, received))
+    }
+
+    /// Takes a well-signed submission that looks like junk.
+    pub(super) fn push(&self, context: &Context, ticket: Ticket) {
+        match self.allowance.take(ticket.submission.len() + ANSWER_OVERHEAD_BYTES) {
+            Some(held) => drop(self.suspects.send((ticket, held))),
+            None => ticket.refuse(context.refusal(Cause::Busy, BUSY)),
+        }
+    }
+}
+
+async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedReceiver<(Ticket, Held)>) {
+    let mut suspects = Vec::new();
+    while received.recv_many(&mut suspects, usize::MAX).await > 0 {
+        let submissions: Vec<_> = suspects.iter().map(|(ticket, _)| ticket.decode()).collect();
+        let fates = match context.fresh_height().await {
+            Ok(fresh) => {
+                let all = move |context: &Context| {
+                    submissions.iter().map(|one| fate(context, one, fresh)).collect()
+                };
+                context.read::<Vec<_>>(Source::Disk, all).await
+            }
+            Err(refusal) => Err(refusal),
+        };
+        let mut cleared = Vec::new();
+        for (place, (ticket, _held)) in suspects.drain(..).enumerate() {
+            match fates.as_ref().map(|fates| fates[place]) {
+                Ok(Some((fate, height))) => answer_excluded(&context, &retries, ticket, fate, height),
+                Ok(None) => cleared.push(ticket),
+                Err(refusal) => ticket.refuse(refusal.clone()),
+            }
+        }
+        for ticket in context.door.push(context.door.new_stream(), cleared) {
+            ticket.refuse(context.refusal(Cause::Busy, BUSY));
+        }
+    }
+}
+
+/// Its fate and the certified height, if it is still junk at `fresh`. A retry learns of its first inclusion even
+/// if it has since become late or lost its authority.
+fn fate(
+    context: &Context,
+    submission: &Submission,
+    fresh: Height,
+) -> Result<Option<(Fate, Height)>, Refusal> {
+    let ledger = context.sources.reader.ledger().read();
+    let (height, content) = (ledger.certified().height, &submission.content);
+    if height < fresh {
+        return Err(behind(height));
+    }
+    let Some(fate) = ledger.junk_fate(submission) else { return Ok(None) };
+    let by_id = ledger.find_id(content.scope(), &content.id);
+    let name = content.name.as_ref().map(|name| ledger.recall(content.scope(), &name.label, name.part));
+    drop(ledger);
+    let by_name = name.map(|name| name.first_use()).transpose();
+    let by_name = by_name.map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?;
+    let first = by_id.or(by_name.flatten().map(|first| first.height));
+    Ok(Some((first.map_or(fate, |first| Fate::Duplicate { first }), height)))
+}
