@@ -7,15 +7,20 @@ use switchyard_types::link::{HANDSHAKE_BYTES_MAX, Lane};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
-/// The batches that a leader keeps in uncertified proposals.
+/// The most that a leader's window of uncertified batches widens to.
 pub const PIPELINE_BYTES_MAX: usize = 10 << 20;
 /// The batches that a validator pins for proposals on their proposer's word.
 /// The same on every validator, so that each can take any run of proposals that another has certified.
-pub const PINNED_BYTES_MAX: usize = 16 << 20;
-/// Those, and all that quorums can back beyond one anchor. More than half of the honest validators took each such
-/// proposal on its proposer's word, so together they come to less than twice the room for that.
+pub const PINNED_BYTES_MAX: usize = 12 << 20;
+/// Those, and all that quorums can back beyond one anchor, which is under three times as much:
+///
+/// - More than half of the honest validators took each proposal that a quorum of everyone backs on its proposer's
+///   word. So all such proposals come to less than twice the room for that.
+/// - A panel's quorum may have one honest signer. But a panel narrows only after a certificate of its view, so the
+///   panels' quorums beyond the newest certificate are of one view. They lie on one chain, which that signer holds.
+///
 /// Records that wait for the disk hold the same batches, perhaps for longer, and so share this room.
-pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 3 * PINNED_BYTES_MAX;
+pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 4 * PINNED_BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// A leader's newest proposals, kept for those whose relays have failed them.
@@ -27,7 +32,7 @@ pub const CLIENT_BYTES_MAX: usize = 24 << 20;
 /// Clients' connections have this, and one part in so many of what the cap has beyond the least that will do.
 const CONNECTIONS_BYTES_MIN: usize = 4 << 20;
 const SPARE_PARTS: usize = 6;
-/// Each peer's votes, claims and messages for the next epoch.
+/// Each peer's votes, reports and messages for the next epoch.
 pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
 
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
@@ -87,16 +92,39 @@ impl Budget {
 
 #[cfg(test)]
 mod tests {
+    use switchyard_types::FaultModel;
+    use switchyard_types::limits::VALIDATORS_MAX;
+
     use super::*;
 
     #[test]
-    fn the_terms_add_up_to_no_more_than_the_cap() {
+    fn all_that_quorums_can_back_fits_beside_a_proposers_word_at_every_size() {
+        for committee in (1..=VALIDATORS_MAX).map(Committee::new) {
+            let honest = committee.size() - committee.liars_max();
+            let honest_signers = committee.quorum(FaultModel::Byzantine) - committee.liars_max();
+            let (word, wide, narrow) =
+                (PINNED_BYTES_MAX, PINNED_BYTES_MAX * honest / honest_signers, PINNED_BYTES_MAX);
+            assert!(word + wide + narrow <= PINNED_OR_UNWRITTEN_BYTES_MAX, "{committee:?}");
+        }
+    }
+
+    #[test]
+    fn the_least_cap_that_is_asked_for_will_do_and_each_byte_beyond_it_is_given_out_at_most_once() {
+        let given = |budget: Budget, validators: usize| {
+            let each =
+                budget.inbound_bytes_per_peer + budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
+            budget.connections_bytes + validators * each
+        };
         for validators in [1, 4, 49, 199] {
-            let budget = Budget::new(CAP_BYTES_DEFAULT, Committee::new(validators)).unwrap();
-            let elastic_bytes = budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
-            assert!(elastic_bytes >= ELASTIC_BYTES_PER_PEER_MIN);
-            let peers_bytes = validators * (FIXED_BYTES_PER_PEER + elastic_bytes);
-            assert!(SHARED_BYTES + budget.connections_bytes + peers_bytes <= CAP_BYTES_DEFAULT);
+            let committee = Committee::new(validators);
+            let needed_bytes = Budget::new(0, committee).unwrap_err().needed_bytes;
+            let least = Budget::new(needed_bytes, committee).unwrap();
+            assert!(
+                least.pool_bytes_per_peer * 3 / 4 > BATCH_BYTES_MAX,
+                "a validator can send a whole batch"
+            );
+            let usual = Budget::new(CAP_BYTES_DEFAULT, committee).unwrap();
+            assert!(given(usual, validators) - given(least, validators) <= CAP_BYTES_DEFAULT - needed_bytes);
         }
     }
 }

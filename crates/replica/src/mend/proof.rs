@@ -3,13 +3,13 @@
 //!
 //! Nothing covers the reason for which a submission was left out of the blocks, and no reader relies on it.
 
-use switchyard_engine::budget::PINNED_BYTES_MAX;
+use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_store::{Point, Reach, StoreError};
 use switchyard_types::*;
 
 /// Holds the batches that a validator has room for, their executions, and a whole window of steps. This much
 /// can go to disk before a certificate shows it to be false.
-const COMMIT_BYTES_MAX: usize = 5 * PINNED_BYTES_MAX;
+const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3;
 /// What even an empty step counts for.
 const STEP_BYTES_MIN: usize = 4 << 10;
 
