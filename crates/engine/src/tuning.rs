@@ -62,8 +62,9 @@ pub const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
 pub const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
 /// A quarantined batch that is not available after this long was given to few.
 pub const UNAVAILABLE_AGE: Duration = ms(1000);
-/// Between empty blocks that lead up to the end of an epoch.
-pub const EMPTY_BLOCK_INTERVAL: Duration = ms(20);
+/// One empty block is made in each such slot up to the end of an epoch. Their rate is thus the same on every
+/// network, and the time of a switch can be forecast.
+pub const EMPTY_BLOCK_INTERVAL: Duration = ms(50);
 
 // Chain and sync
 

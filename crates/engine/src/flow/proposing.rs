@@ -32,6 +32,7 @@ impl Core {
     pub(super) fn wants_empty_block(&self, parent: ProposalId) -> bool {
         let made = self.chain.tree.get(parent).map_or(self.chain.last_commit, |node| node.since);
         let wanted = |newest: &Header| newest.wants_successor() && !self.chain.ends_epoch(newest);
-        self.now >= made + EMPTY_BLOCK_INTERVAL && self.chain.newest_after(parent).is_some_and(wanted)
+        let slot = |time: Time| (time - Time(0)).as_micros() / EMPTY_BLOCK_INTERVAL.as_micros();
+        slot(self.now) > slot(made) && self.chain.newest_after(parent).is_some_and(wanted)
     }
 }

@@ -1,0 +1,72 @@
+//! Validators that send junk, floods or private batches, and what that costs the others.
+
+use switchyard_engine::wire::{Message, Overdue};
+
+use crate::fixture::*;
+
+#[test]
+fn a_validator_that_sends_junk_is_rationed_and_the_others_are_not() {
+    let mut cluster = quiet(lean("pbft", 4));
+    let (liar, honest) = (3, [0, 1, 2]);
+    let before = cluster.machines[1].data_disk.used();
+    for _ in 0..200 {
+        let junk = Message::Batch(batch_of(&junk(&mut cluster, 2000)));
+        honest.iter().for_each(|&to| cluster.inject(liar, id(to), &junk));
+        cluster.run_for(millis(25));
+    }
+    let stored = cluster.machines[1].data_disk.used() - before;
+    assert!(stored < 4 << 20, "{stored} bytes of 22 MB of junk were stored");
+    all_settle(&mut cluster, &honest);
+    cluster.run_for(seconds(10));
+    cluster.settle(liar, &honest, SOON);
+}
+
+/// Each follower reports other batches of the liars', and only the followers get one member's batches.
+#[test]
+fn floods_of_private_batches_neither_depose_a_leader_nor_hide_a_member_from_it() {
+    let mut cluster = quiet(lean("pbft", 7));
+    cluster.run_for(seconds(3));
+    let leader = cluster.leader().unwrap();
+    let [first, second, member, ..] = cluster.others(&[leader])[..] else { unreachable!() };
+    let followers = cluster.others(&[leader, first, second]);
+    cluster.impose(Rule::one_way(&[member], &[leader], Effect::Lose));
+    for round in 0..10 {
+        for liar in [first, second] {
+            let hidden = batch_of(&cluster.payment(1));
+            let mut sent = vec![Vec::new(); 7];
+            for &to in &followers {
+                let private: Vec<_> = (0..300 * (round % 2)).map(|_| batch_of(&cluster.payment(1))).collect();
+                for batch in private.into_iter().chain([hidden.clone()]) {
+                    let named = BatchRef { id: batch.id(), source: id(liar) };
+                    sent[to].insert(0, Overdue { batch: named, available: true });
+                    cluster.inject(liar, id(to), &Message::Batch(batch));
+                }
+            }
+            let lie = move |_: &mut liars::Pen, to: ValidatorId, mut message| {
+                if let Message::Heartbeat(heartbeat) = &mut message {
+                    heartbeat.overdue = sent[to.index()].clone();
+                }
+                vec![message]
+            };
+            cluster.corrupt(liar, Box::new(lie));
+        }
+        let payment = cluster.pay(member);
+        cluster.expect("the member is served", seconds(1), |cluster| cluster.is_final(&payment));
+        cluster.run_for(millis(700));
+        assert_eq!(cluster.status(followers[1]).unwrap().round, Round(0));
+    }
+}
+
+#[test]
+fn a_leader_that_leaves_out_one_member_is_replaced_within_a_second_and_a_half() {
+    let mut cluster = quiet(lean("pbft", 7));
+    let (leader, everyone) = (cluster.leader().unwrap(), cluster.everyone());
+    cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(millis(45))));
+    cluster.run_for(seconds(3));
+    let victim = cluster.others(&[leader])[0];
+    let censor = move |rival: &mut ProposalContent| rival.batches.retain(|batch| batch.source != id(victim));
+    cluster.corrupt(leader, liars::equivocator((0..7).map(id).collect(), censor));
+    let payment = cluster.pay(victim);
+    cluster.expect("it settles", millis(1500), |cluster| cluster.is_final(&payment));
+    assert_ne!(cluster.leader(), Some(leader));
+}
