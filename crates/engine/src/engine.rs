@@ -125,7 +125,7 @@ impl Engine {
         let new_epoch =
             std::mem::replace(&mut self.epoch, self.core.epoch_number()) != self.core.epoch_number();
         if new_epoch || self.module.is_none() {
-            self.module = self.core.start_module();
+            self.module = self.core.start_module(self.module.as_ref().map(|module| module.reputation()));
         }
         if new_epoch {
             self.core.replay_early();

@@ -13,6 +13,7 @@ pub struct Replica {
     pub me: ValidatorId,
     pub committee: Committee,
     succession: Vec<ValidatorId>,
+    reputation: Reputation,
     origin: ProposalId,
     pub anchor: Anchor,
 
@@ -54,6 +55,7 @@ impl Replica {
             me: start.me,
             committee: start.committee,
             succession: start.succession,
+            reputation: start.reputation,
             origin: start.origin,
             anchor: start.anchor,
             voted,
@@ -195,5 +197,9 @@ impl Module for Replica {
             quorums: self.lock.iter().cloned().collect(),
             ..Note::of(&Saved { voted: self.voted })
         }
+    }
+
+    fn reputation(&self) -> Reputation {
+        self.reputation.clone()
     }
 }

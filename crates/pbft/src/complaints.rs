@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_protocol::*;
 
 /// A complaint lapses unless it is repeated, so that passing doubts never add up to a view change.
-const LIFETIME: Duration = RESEND_INTERVAL_MAX.saturating_mul(2);
+pub const LIFETIME: Duration = RESEND_INTERVAL_MAX.saturating_mul(2);
 
 /// Each validator's newest complaint.
 pub struct Complaints {

@@ -35,11 +35,14 @@
 //! - The commit vote is the seal, so a commit quorum is already a certificate.
 //! - Pre-prepares are not signed. Links are authenticated, and nobody passes one on.
 //! - The core's certificates take the place of checkpoints and water marks.
-//! - Views may be skipped, to reach a leader that is alive and central, and took part in the last change.
+//! - Views may be skipped, to reach the leader that the schedule prefers.
+//!
+//! [`panel`] is a second protocol on the same code.
 
 mod complaints;
 mod notes;
 mod ordering;
+pub mod panel;
 mod replica;
 mod rules;
 mod view_change;
@@ -52,5 +55,5 @@ pub const PROTOCOL: Protocol = Protocol {
     votes: &[notes::PREPARE],
     panel_votes: &[],
     steady_leader: true,
-    start: |start| Box::new(replica::Replica::new(start)),
+    start: |start| Box::new(replica::Replica::new(start, &PROTOCOL)),
 };

@@ -2,24 +2,24 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Body, PREPARE};
+use crate::notes::{self, Body};
 use crate::replica::Replica;
 use crate::rules;
 
 /// How far a follower runs ahead. It may hear of a certificate later than its leader does.
-const WINDOW: u64 = 2 * PIPELINE_DEPTH_MAX;
+pub const WINDOW: u64 = 2 * PIPELINE_DEPTH_MAX;
 
 impl Replica {
     pub fn propose(&mut self, host: &mut dyn Host) {
-        let Some(tip) = self.tip.filter(|_| self.leader() == self.me && self.offers.is_empty()) else {
-            return;
-        };
+        let Some(tip) = self.tip.filter(|_| self.offers.is_empty()) else { return };
+        let Some((memo, is_called_for)) = self.next_memo(tip, host) else { return };
         let opens_view = tip.round < self.view;
-        if (opens_view || host.is_due(tip.id))
-            && let Some(proposal) = host.propose(tip.id, self.view, Vec::new())
+        if (opens_view || is_called_for || host.is_due(tip.id))
+            && let Some(proposal) = host.propose(tip.id, self.view, memo)
         {
             self.offers.insert(proposal.sequence, proposal.clone());
-            let note = Note { proposals: vec![proposal], ..Note::of(&Body::PrePrepare) };
+            let quorums = self.handover_quorum(tip, host).into_iter().collect();
+            let note = Note { proposals: vec![proposal], quorums, ..Note::of(&Body::PrePrepare) };
             host.send(Recipient::Others, note, Release::Now);
         }
     }
@@ -69,12 +69,13 @@ impl Replica {
         while let Some(tip) = self.tip {
             self.offers.retain(|sequence, _| *sequence > tip.sequence);
             self.accept_offers(tip, host);
-            let Some(next) = self.next_offered(tip, host).or_else(|| self.next_locked(tip, host)) else {
+            let Some((next, panel)) = self.next_offered(tip, host).or_else(|| self.next_locked(tip, host))
+            else {
                 return;
             };
             self.tip = Some(next);
             if next.sequence > tip.sequence {
-                host.vote(next.vote(PREPARE));
+                self.cast_prepare(next, panel, host);
             }
         }
     }
@@ -93,7 +94,7 @@ impl Replica {
         }
     }
 
-    fn next_offered(&self, tip: Place, host: &dyn Host) -> Option<Place> {
+    fn next_offered(&self, tip: Place, host: &dyn Host) -> Option<(Place, Panel)> {
         if tip.round == self.view && tip.sequence.0 >= self.anchor.sequence.0 + WINDOW {
             return None;
         }
@@ -101,14 +102,14 @@ impl Replica {
         let is_fit = rules::may_prepare(self.view, self.leader(), tip, child)
             && host.is_ready(child.id())
             && host.is_timely(child);
-        is_fit.then(|| Place::of(child))
+        is_fit.then(|| Some((Place::of(child), self.panel_for(tip, child, host)?)))?
     }
 
     /// The lock, if it has overtaken the tip. It still gets a vote: liars may have shown theirs to few.
-    fn next_locked(&self, tip: Place, host: &dyn Host) -> Option<Place> {
+    fn next_locked(&self, tip: Place, host: &dyn Host) -> Option<(Place, Panel)> {
         let lock = self.locked();
         (lock != tip && rules::may_follow(self.view, Some(tip), lock) && host.is_ready(lock.id))
-            .then_some(lock)
+            .then(|| (lock, self.locked_panel()))
     }
 
     pub fn on_prepared(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {
@@ -120,11 +121,16 @@ impl Replica {
         if prepared.round > self.view || self.tip.is_none() {
             self.follow(now, prepared);
         }
+        host.fetch(prepared.id, prepared.sequence);
+        self.take_quorum(quorum, host);
+    }
+
+    pub fn commit(&mut self, quorum: Verified<Quorum>, host: &mut dyn Host) {
+        let prepared = Place::of_quorum(&quorum);
         if prepared.rank() > self.locked().rank() {
             self.lock = Some(quorum);
         }
         if rules::may_commit(self.view, self.locked(), prepared) {
-            host.fetch(prepared.id, prepared.sequence);
             host.seal(prepared.id, self.view);
         }
     }

@@ -7,7 +7,8 @@ use switchyard_protocol::*;
 
 use crate::complaints::Complaints;
 use crate::notes::{Body, Saved};
-use crate::view_change::ViewChange;
+use crate::panel::{Chair, Narrow};
+use crate::view_change::{Grievance, ViewChange};
 
 /// Generous, because the core reports a dead or idle leader sooner.
 const STALL_SLACK: Duration = Duration::from_millis(500);
@@ -16,9 +17,11 @@ const STALL_ROUND_TRIPS: u32 = 4;
 pub struct Replica {
     pub me: ValidatorId,
     pub committee: Committee,
-    succession: Vec<ValidatorId>,
+    pub has_panels: bool,
+    pub schedule: Schedule,
     pub origin: ProposalId,
     pub anchor: Place,
+    pub anchor_memo: Vec<u8>,
 
     pub view: Round,
     /// None until the view has started.
@@ -36,9 +39,11 @@ pub struct Replica {
     /// The note with which this validator started the view, if it did.
     pub new_view: Option<Note>,
 
-    pub entered_at: Time,
-    /// How many views in a row certified nothing, or were soon left.
-    pub poor_views: u32,
+    pub narrow: Narrow,
+    pub chair: Chair,
+
+    /// When this validator last found that the view's leader had failed.
+    pub blamed_at: Option<Time>,
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
@@ -56,16 +61,19 @@ pub struct Wait {
 }
 
 impl Replica {
-    pub fn new(start: Start) -> Self {
+    pub fn new(start: Start, protocol: &Protocol) -> Self {
+        let schedule = Schedule::new(&start, protocol);
         let fresh = Saved { view: Round(0), tip: Some(Place::of_lock(None, start.origin)), wished: Round(0) };
         let mut note = start.saved.unwrap_or_else(|| Note::of(&fresh));
         let saved: Saved = note.read().expect("the checkpoint is this module's own");
         let mut replica = Self {
             me: start.me,
             committee: start.committee,
-            succession: start.succession,
+            has_panels: !protocol.panel_votes.is_empty(),
+            schedule,
             origin: start.origin,
             anchor: Place::of_anchor(&start.anchor),
+            anchor_memo: start.anchor.memo,
             view: saved.view,
             tip: saved.tip,
             lock: note.quorums.pop(),
@@ -75,8 +83,9 @@ impl Replica {
             complaints: Complaints::new(start.committee),
             view_changes: vec![None; start.committee.size()],
             new_view: None,
-            entered_at: start.now,
-            poor_views: 0,
+            narrow: Narrow::default(),
+            chair: Chair::new(start.committee),
+            blamed_at: None,
             failures: 0,
             quiet_until: start.now,
             roll_call_at: None,
@@ -88,7 +97,7 @@ impl Replica {
     }
 
     pub fn leader_of(&self, view: Round) -> ValidatorId {
-        self.succession[(view.0 % self.succession.len() as u64) as usize]
+        self.schedule.turn(view.0)
     }
 
     pub fn leader(&self) -> ValidatorId {
@@ -110,13 +119,14 @@ impl Replica {
             Body::PrePrepare => self.on_pre_prepare(now, sender, &note, host),
             Body::Complaint => self.on_complaint(now, sender, &note, host),
             Body::Summons { view } => self.on_summons(now, view, note, host),
-            Body::ViewChange => self.on_view_change(sender, &note, host),
+            Body::ViewChange => self.on_view_change(now, sender, &note, host),
             Body::NewView { view } => self.on_new_view(now, sender, view, &note, host),
         }
     }
 
-    fn on_certified(&mut self, now: Time, anchor: Place) {
-        self.anchor = anchor;
+    fn on_certified(&mut self, now: Time, certified: Anchor) {
+        let anchor = Place::of_anchor(&certified);
+        (self.anchor, self.anchor_memo) = (anchor, certified.memo);
         self.follow(now, anchor);
         if anchor.round == self.view {
             self.failures = 0;
@@ -136,26 +146,26 @@ impl Replica {
         let is_stalled = now >= wait.complain_at;
         let until_complaint = if is_stalled { Duration::MAX } else { wait.complain_at - now };
         wait.resend_at = now + resend_interval(host).min(until_complaint);
-        self.resend(host);
+        self.resend(now, host);
         if is_stalled {
-            self.complain(now, host);
+            self.complain(now, Grievance::LeaderFailed, host);
         }
     }
 
     /// Picks up what a restart interrupted.
     fn resume(&mut self, now: Time, host: &mut dyn Host) {
         if self.tip.is_none() {
-            self.send_view_change(host);
+            self.send_view_change(now, host);
         } else if let Some(lock) = self.lock.clone() {
             self.on_prepared(now, lock, host);
         }
     }
 
-    fn resend(&mut self, host: &mut dyn Host) {
+    fn resend(&mut self, now: Time, host: &mut dyn Host) {
         match self.tip {
             None => {
                 self.send_summons(host);
-                self.send_view_change(host);
+                self.send_view_change(now, host);
             }
             Some(tip) if self.leader() == self.me => self.resend_lead(tip, host),
             Some(_) => {}
@@ -178,21 +188,42 @@ impl Module for Replica {
     fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, note, host)?,
-            Event::Quorum(quorum) => self.on_prepared(now, quorum, host),
-            Event::Certified(anchor) => self.on_certified(now, Place::of_anchor(&anchor)),
+            Event::Quorum(quorum) => {
+                if self.leader() == self.me {
+                    self.take_attendance(now, &quorum, host);
+                }
+                self.on_prepared(now, quorum, host);
+            }
+            Event::Certified(anchor) => self.on_certified(now, anchor),
             Event::Timer => self.on_timer(now, host),
-            Event::Suspect(leader) if leader == self.leader() => self.complain(now, host),
-            Event::Split(view) if view == self.view => self.complain(now, host),
+            Event::Suspect(leader) if leader == self.leader() => {
+                self.complain(now, Grievance::LeaderFailed, host)
+            }
+            Event::Split(view) if view == self.view => self.complain(now, Grievance::LeaderFailed, host),
             Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
+        self.commit_checked(host);
         self.prepare(host);
-        self.propose(host);
+        if self.leader() == self.me {
+            self.review_panel(now, host);
+            self.propose(host);
+        }
+        self.watch_panel(now, host);
+        if self.schedule.survey(now, Some(self.leader()), self.narrow.panel, host) {
+            self.complain(now, Grievance::Misplaced, host);
+        }
         self.watch(now, host);
         Ok(())
     }
 
     fn status(&self) -> Status {
-        let timer = self.wait.map(|wait| wait.resend_at).into_iter().chain(self.roll_call_at).min();
+        let timer = self
+            .wait
+            .map(|wait| wait.resend_at)
+            .into_iter()
+            .chain(self.roll_call_at)
+            .chain(self.narrow.timer())
+            .min();
         Status { leader: Some(self.leader()), round: self.view, timer }
     }
 
@@ -202,5 +233,9 @@ impl Module for Replica {
             quorums: self.lock.iter().cloned().collect(),
             ..Note::of(&Saved { view: self.view, tip: self.tip, wished: self.wished })
         }
+    }
+
+    fn reputation(&self) -> Reputation {
+        self.schedule.reputation.clone()
     }
 }

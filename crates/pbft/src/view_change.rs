@@ -4,16 +4,23 @@ use std::time::Duration;
 
 use switchyard_protocol::*;
 
+use crate::complaints::LIFETIME;
 use crate::notes::{self, Body};
+use crate::panel::{Chair, Narrow};
 use crate::replica::Replica;
 use crate::rules;
 
-/// A view that is left sooner than this had a poor leader.
-const SHORT_VIEW: Duration = Duration::from_secs(5);
-/// After this many poor views in a row, the central validators may all be liars.
-const CENTRAL_ATTEMPTS: u32 = 3;
 /// How long a new leader's own complaint may take to come, beside a round trip.
 const ROLL_CALL_SLACK: Duration = Duration::from_millis(20);
+
+/// Why a validator wants a new view.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Grievance {
+    LeaderFailed,
+    Misplaced,
+    /// Members can stall a panel by themselves, so this blames no leader.
+    PanelStalled,
+}
 
 /// A claim with its proof.
 #[derive(Clone)]
@@ -29,8 +36,11 @@ impl ViewChange {
 }
 
 impl Replica {
-    pub fn complain(&mut self, now: Time, host: &mut dyn Host) {
-        let wished = self.wished.max(self.preferred_view(host));
+    pub fn complain(&mut self, now: Time, grievance: Grievance, host: &mut dyn Host) {
+        if grievance == Grievance::LeaderFailed {
+            self.blamed_at = Some(now);
+        }
+        let wished = self.preferred_view(now, grievance, host);
         if wished == self.wished && now < self.quiet_until {
             return;
         }
@@ -46,24 +56,28 @@ impl Replica {
         self.count_complaint(now, complaint, host);
     }
 
-    /// The next view with a good leader. The longer that fails, the less picky it gets, until every
-    /// validator has its turn. Any liar can claim to be central, so that counts only while views certify.
-    fn preferred_view(&self, host: &dyn Host) -> Round {
-        let size = self.committee.size() as u32;
-        let good_enough = match self.poor_views {
-            failed if failed < CENTRAL_ATTEMPTS && self.anchor.round >= self.view => Standing::Central,
-            failed if failed < CENTRAL_ATTEMPTS + size => Standing::Live,
-            _ => Standing::Unfit,
+    /// The first view with a leader of the best merit, among those that this validator can still ask for. Once
+    /// as many views have failed as there are validators, merit is of no use and they all take turns.
+    fn preferred_view(&self, now: Time, grievance: Grievance, host: &dyn Host) -> Round {
+        let (size, first) = (self.committee.size() as u64, self.wished.max(self.view.next()));
+        if u64::from(self.failures) > size {
+            return first;
+        }
+        let (merits, current) = (self.schedule.merits(now, host), self.leader());
+        let rank = |leader: ValidatorId| {
+            let merit = merits[leader.index()];
+            let is_wanted = match grievance {
+                Grievance::PanelStalled if !self.is_blamed(now) => leader == current && merit != Merit::Unfit,
+                _ => leader != current,
+            };
+            (!is_wanted, merit == Merit::Unfit, merit != Merit::Unfit && self.is_absent(leader), merit)
         };
-        let rank = |leader| {
-            let standing = host.standing(leader).max(good_enough);
-            let is_fit = standing != Standing::Unfit;
-            (!is_fit, is_fit && self.is_absent(leader), is_fit && host.has_withheld(leader), standing)
-        };
-        (1..size)
-            .map(|ahead| Round(self.view.0 + u64::from(ahead)))
-            .min_by_key(|view| rank(self.leader_of(*view)))
-            .unwrap_or(self.view.next())
+        let views = (0..size).map(|ahead| Round(first.0.saturating_add(ahead)));
+        views.min_by_key(|view| rank(self.leader_of(*view))).unwrap_or(first)
+    }
+
+    fn is_blamed(&self, now: Time) -> bool {
+        self.blamed_at.is_some_and(|at| now - at < LIFETIME)
     }
 
     /// Whether it has taken no part in the change to this view, which has certified nothing so far.
@@ -74,7 +88,7 @@ impl Replica {
     /// An honest validator joins the complaints that make it leader, so one that has not is not waited for.
     pub fn call_roll(&mut self, now: Time, host: &mut dyn Host) {
         if self.roll_call_at.take_if(|due| *due <= now).is_some() && self.is_absent(self.leader()) {
-            self.complain(now, host);
+            self.complain(now, Grievance::LeaderFailed, host);
         }
     }
 
@@ -126,14 +140,23 @@ impl Replica {
         if self.leader() == self.me {
             self.send_summons(host);
         }
-        self.send_view_change(host);
+        self.send_view_change(now, host);
     }
 
     fn enter(&mut self, now: Time, view: Round) {
-        let was_poor = self.anchor.round < self.view || now - self.entered_at < SHORT_VIEW;
-        self.poor_views = if was_poor { self.poor_views.saturating_add(1) } else { 0 };
+        let leader = self.leader();
+        if self.is_blamed(now) {
+            self.schedule.reputation.leader_failed(now, leader);
+        }
+        if self.leader_of(view) != leader {
+            self.schedule.reputation.leader_changed(now);
+        }
+        if self.narrow.panel.is_some() {
+            self.schedule.reputation.panel_ended(now);
+        }
+        (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
+        self.blamed_at = None;
         self.failures = self.failures.saturating_add(1);
-        self.entered_at = now;
         self.view = view;
         self.tip = None;
         self.offers.clear();
@@ -155,10 +178,10 @@ impl Replica {
         host.send(Recipient::Others, note, Release::Now);
     }
 
-    pub fn send_view_change(&mut self, host: &mut dyn Host) {
+    pub fn send_view_change(&mut self, now: Time, host: &mut dyn Host) {
         let Some(claim) = host.sign(notes::view_change(self.view, self.locked())) else { return };
         if self.leader() == self.me {
-            self.count_view_change(ViewChange { claim, lock: self.lock.clone() }, host);
+            self.count_view_change(now, ViewChange { claim, lock: self.lock.clone() }, host);
         } else {
             let quorums = self.lock.iter().cloned().collect();
             let note = Note { votes: vec![claim], quorums, ..Note::of(&Body::ViewChange) };
@@ -168,6 +191,7 @@ impl Replica {
 
     pub fn on_view_change(
         &mut self,
+        now: Time,
         sender: ValidatorId,
         note: &Note,
         host: &mut dyn Host,
@@ -176,11 +200,11 @@ impl Replica {
         let is_proved = rules::is_proved_claim(&claim.statement, Place::of_lock(lock, self.origin));
         require(is_proved, "a claim comes with its quorum")?;
         require(self.leader_of(claim.statement.slot.round) == self.me, "a claim goes to the view's leader")?;
-        self.count_view_change(ViewChange { claim: claim.clone(), lock: lock.cloned() }, host);
+        self.count_view_change(now, ViewChange { claim: claim.clone(), lock: lock.cloned() }, host);
         Ok(())
     }
 
-    fn count_view_change(&mut self, change: ViewChange, host: &mut dyn Host) {
+    fn count_view_change(&mut self, now: Time, change: ViewChange, host: &mut dyn Host) {
         let newest = &mut self.view_changes[change.claim.signer.index()];
         if newest.as_ref().is_none_or(|known| known.view() < change.view()) {
             *newest = Some(change);
@@ -198,7 +222,7 @@ impl Replica {
             ..Note::of(&Body::NewView { view: self.view })
         };
         host.send(Recipient::Others, note.clone(), Release::Now);
-        self.start_from(self.entered_at, self.view, base, host);
+        self.start_from(now, self.view, base, host);
         self.new_view = Some(note);
     }
 

@@ -9,10 +9,12 @@
 //! executes them, catches up by certificate, and watches for dead and censoring leaders. Notes may be
 //! lost, repeated or reordered, so a module repeats those that matter.
 
+mod schedule;
 mod toolkit;
 
 use std::time::Duration;
 
+pub use schedule::*;
 pub use switchyard_types::link::Recipient;
 pub use switchyard_types::{
     Anchor, Claim, Committee, Digest, FaultModel, KINDS_MAX, Proposal, ProposalId, Quorum, Round, Sequence,
@@ -54,6 +56,8 @@ pub struct Start {
     /// This epoch's last durable checkpoint, which may be older than the anchor. With none, this validator
     /// has sent nothing in this epoch that waited for the disk.
     pub saved: Option<Note>,
+    /// What the last epoch's module had learnt, if this process ran one.
+    pub reputation: Reputation,
     /// The only source of randomness.
     pub seed: u64,
 }
@@ -67,6 +71,9 @@ pub trait Module: Send {
     /// All that must survive a crash. After a step that calls [`Host::sign`], [`Host::vote`], [`Host::seal`]
     /// or [`Host::persist`], the core saves it, and holds back what depends on it until it is durable.
     fn checkpoint(&self) -> Note;
+
+    /// What the next epoch's module should know of who has failed.
+    fn reputation(&self) -> Reputation;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,7 +103,7 @@ pub enum Event {
     Certified(Anchor),
     /// [`Status::timer`] has passed. Also the first event that a module gets.
     Timer,
-    /// [`Host::is_due`] may have become true.
+    /// [`Host::is_due`] may have become true. It comes at least every 50 ms.
     Work,
     /// This leader is unreachable or silent, neglects work that a quorum holds, or is badly placed.
     /// Repeated about every 50 ms while that holds. It is one validator's opinion.

@@ -17,6 +17,7 @@ const DOUBT: Duration = Duration::from_millis(200);
 pub struct Server {
     pub me: ValidatorId,
     pub committee: Committee,
+    pub schedule: Schedule,
     pub state: Saved,
     pub role: Role,
     pub anchor: Place,
@@ -61,6 +62,7 @@ impl Server {
         let mut server = Self {
             me: start.me,
             committee: start.committee,
+            schedule: Schedule::new(&start, &crate::PROTOCOL),
             state,
             role: Role::Follower { stand_at: None },
             anchor,
@@ -184,5 +186,9 @@ impl Module for Server {
 
     fn checkpoint(&self) -> Note {
         Note::of(&self.state)
+    }
+
+    fn reputation(&self) -> Reputation {
+        self.schedule.reputation.clone()
     }
 }

@@ -3,16 +3,18 @@
 //!
 //! `cargo run --profile sim -p switchyard-sim --example wan -- hotstuff mute third`
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
+use switchyard_engine::wire::Message;
 use switchyard_sim::liars::Starved;
 use switchyard_sim::*;
-use switchyard_types::{Submission, Time, ValidatorId};
+use switchyard_types::{Claim, Submission, Time, ValidatorId};
 
 const HOTSTUFF_STRIDE: usize = 18;
 const SWITCH_NOTICE_BLOCKS: u64 = 100;
-const WARM_UP: Duration = Duration::from_secs(8);
+const START: Duration = Duration::from_secs(8);
 const PAYMENT_GAP: Duration = Duration::from_millis(5);
 const SLOW_DELAY: Duration = Duration::from_millis(200);
 const POLL: Duration = Duration::from_millis(1);
@@ -42,6 +44,12 @@ struct Args {
     /// The help gives the victims among 49; among fewer they keep their share.
     #[arg(long, default_value_t = 49)]
     validators: usize,
+    /// Another map, in the form of `wan5.toml`.
+    #[arg(long)]
+    wan: Option<PathBuf>,
+    /// Seconds of payments before the fault.
+    #[arg(long, default_value_t = 8)]
+    warm_up: u64,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -72,6 +80,12 @@ enum Fault {
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Victims {
     Leader,
+    /// The leader, and all in its region.
+    Region,
+    /// A member of the panel other than the leader.
+    Member,
+    /// Three such members, which is one more than the panel can spare.
+    Members,
     /// The leader, and 15 that the seed picks.
     Drawn,
     /// The first 16.
@@ -97,14 +111,20 @@ fn main() {
         ..Setup::new(first_protocol, args.validators)
     };
     let mut cluster = Cluster::start(setup, None);
-    impose_wan(&mut cluster);
+    let wan = args.wan.as_ref().map(|path| std::fs::read_to_string(path).expect("the map can be read"));
+    let regions = impose_wan(&mut cluster, wan.as_deref().unwrap_or(include_str!("../../../wan5.toml")));
     let everyone = cluster.everyone();
-    cluster.expect_voting(&everyone, WARM_UP);
-    load(&mut cluster, &everyone, 1, WARM_UP);
+    cluster.expect_voting(&everyone, START);
+    load(&mut cluster, &everyone, 1, Duration::from_secs(args.warm_up));
 
     let most = cluster.genesis.committee().liars_max();
+    let leader = cluster.leader().expect("the network has started");
+    let members = panel(&cluster).into_iter().filter(|member| *member != leader);
     let victims: Vec<_> = match args.victims {
-        Victims::Leader => cluster.leader().into_iter().collect(),
+        Victims::Leader => vec![leader],
+        Victims::Region => (leader % regions..args.validators).step_by(regions).collect(),
+        Victims::Member => members.take(1).collect(),
+        Victims::Members => members.take(3).collect(),
         Victims::Drawn => draw_with_leader(&mut cluster, most),
         Victims::Row => (0..most).collect(),
         Victims::Third => (0..3 * most).step_by(3).collect(),
@@ -124,7 +144,7 @@ fn main() {
     waits.sort();
     let percentile = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_millis();
     println!(
-        "{protocol} {:?} {:?}: p50 {} p99 {} max {} longest gap {} ms, {} changes of leader, to {:?}",
+        "{protocol} {:?} {:?}: p50 {} p99 {} max {} longest gap {} ms, {} changes of leader, to {:?}, panel of {}",
         args.fault,
         args.victims,
         percentile(50),
@@ -133,9 +153,21 @@ fn main() {
         gap.as_millis(),
         cluster.status(rest[0]).expect("it is running").counters.leader_changes - before.leader_changes,
         cluster.leader(),
+        panel(&cluster).len(),
     );
     if args.back {
         println!("back to voting in {} ms", bring_back(&mut cluster, &victims).as_millis());
+    }
+}
+
+/// Those that may cast the newest first vote.
+fn panel(cluster: &Cluster) -> Vec<MachineId> {
+    match cluster.overheard.about(Topic::Vote).next_back() {
+        Some(Message::Vote {
+            statement: switchyard_types::Statement { claim: Claim::Panel(panel), .. },
+            ..
+        }) => panel.iter().map(ValidatorId::index).collect(),
+        _ => cluster.everyone(),
     }
 }
 
@@ -157,8 +189,9 @@ fn bring_back(cluster: &mut Cluster, victims: &[MachineId]) -> Duration {
     cluster.now() - began
 }
 
-fn impose_wan(cluster: &mut Cluster) {
-    let wan: toml::Table = include_str!("../../../wan5.toml").parse().unwrap();
+/// Returns the number of regions.
+fn impose_wan(cluster: &mut Cluster, wan: &str) -> usize {
+    let wan: toml::Table = wan.parse().expect("the map is TOML");
     let round_trips: Vec<Vec<u64>> = wan["round_trip_ms"].clone().try_into().unwrap();
     let validators = cluster.setup.validators;
     let region = |first: usize| (first..validators).step_by(round_trips.len()).collect::<Vec<_>>();
@@ -168,6 +201,7 @@ fn impose_wan(cluster: &mut Cluster) {
             cluster.impose(Rule::one_way(&region(from), &region(to), delay));
         }
     }
+    round_trips.len()
 }
 
 fn afflict(cluster: &mut Cluster, victim: MachineId, victims: &[MachineId], fault: Fault) {

@@ -1,7 +1,7 @@
 //! Starting from a disk, saving to it, and earning the right to sign again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_protocol::{Note, Start};
+use switchyard_protocol::{Note, Reputation, Start};
 
 use super::*;
 use crate::chain::Sealed;
@@ -248,7 +248,10 @@ impl Core {
     }
 
     /// Starts the epoch's module, if this validator may sign in it.
-    pub fn start_module(&mut self) -> Option<Box<dyn switchyard_protocol::Module>> {
+    pub fn start_module(
+        &mut self,
+        reputation: Option<Reputation>,
+    ) -> Option<Box<dyn switchyard_protocol::Module>> {
         if !self.may_sign() {
             return None;
         }
@@ -272,6 +275,7 @@ impl Core {
             origin: epoch.id,
             anchor: self.chain.tree.anchor.clone(),
             saved: self.epoch.saved_module.take().map(check),
+            reputation: reputation.unwrap_or_else(|| Reputation::new(epoch.committee())),
             seed: (self.config.nonce >> 64) as u64 ^ epoch.config.number.0,
         });
         self.epoch.events = [Event::Timer].into();

@@ -3,6 +3,7 @@
 mod every_module;
 mod hotstuff;
 mod network;
+mod panel;
 mod pbft;
 mod raft;
 mod world;

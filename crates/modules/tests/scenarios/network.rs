@@ -9,6 +9,7 @@ use switchyard_types::SEAL;
 use crate::world::{Content, Packet, World};
 
 const TICK: Duration = Duration::from_millis(10);
+const WORK_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Validator {
     module: Box<dyn Module>,
@@ -51,6 +52,7 @@ impl Network {
             origin: self.world.epoch.id,
             anchor: core.anchor.clone(),
             saved: saved.clone(),
+            reputation: Reputation::new(self.world.epoch.committee()),
             seed: index as u64,
         });
         Validator { module, saved, tally: HashMap::new() }
@@ -104,6 +106,9 @@ impl Network {
         let end = self.now + Duration::from_millis(milliseconds);
         while self.now < end {
             self.now = self.now + TICK;
+            if self.now.0.is_multiple_of(WORK_INTERVAL.as_micros() as u64) {
+                self.world.cores.iter_mut().for_each(|core| core.events.push_back(Event::Work));
+            }
             self.settle();
         }
     }
@@ -175,7 +180,9 @@ impl Network {
     fn count(&mut self, index: usize, vote: Verified<Vote>) {
         let statement = vote.statement;
         let votes = self.validators[index].tally.entry(statement).or_default();
-        if votes.insert(vote.signer, vote).is_some() || votes.len() != self.world.epoch.quorum() {
+        if votes.insert(vote.signer, vote).is_some()
+            || votes.len() != self.world.epoch.signers_needed(&statement)
+        {
             return;
         }
         if statement.slot.kind == SEAL {

@@ -7,7 +7,9 @@ use crate::world::Packet;
 #[test]
 fn a_dead_leader_is_replaced_by_a_central_one_without_waiting() {
     let mut network = Network::new(PROTOCOL, 7);
-    network.world.standings[..3].copy_from_slice(&[Standing::Unfit, Standing::Unfit, Standing::Live]);
+    network.world.round_trip_ms = Box::new(|one, other| Some(if one == 2 || other == 2 { 80 } else { 2 }));
+    network.run(400);
+    network.world.standings[..2].fill(Standing::Unfit);
     network.cut_off(&[0, 1]);
     network.suspect(0, 2..7);
     assert_eq!(network.proposers(), [3]);

@@ -57,6 +57,7 @@ pub struct World {
     pub stale: BTreeSet<ProposalId>,
     pub in_flight: VecDeque<Packet>,
     pub standings: Vec<Standing>,
+    pub round_trip_ms: Box<dyn Fn(usize, usize) -> Option<u64>>,
     /// There is work for every proposal up to this one.
     pub work_until: Sequence,
     /// Whose core the module is calling.
@@ -84,7 +85,8 @@ impl World {
         };
         let (cores, standings) = (keys().map(core).collect(), vec![Standing::Central; size]);
         let (proposals, stale, in_flight, work_until, me) = Default::default();
-        Self { epoch, cores, proposals, stale, in_flight, standings, work_until, me }
+        let round_trip_ms = Box::new(|_, _| None);
+        Self { round_trip_ms, epoch, cores, proposals, stale, in_flight, standings, work_until, me }
     }
 
     /// `id` and its ancestors, newest first.
@@ -185,8 +187,8 @@ impl Host for World {
         self.standings[validator.index()]
     }
 
-    fn distance(&self, _: ValidatorId, _: ValidatorId) -> Option<Duration> {
-        None
+    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {
+        (self.round_trip_ms)(one.index(), other.index()).map(Duration::from_millis)
     }
 
     fn round_trip(&self) -> Duration {

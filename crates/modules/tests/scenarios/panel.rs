@@ -1,0 +1,206 @@
+use std::time::Duration;
+
+use switchyard_pbft::panel::{PROTOCOL, Seating};
+use switchyard_protocol::*;
+use switchyard_types::ProposalContent;
+
+use crate::network::Network;
+use crate::world::{Content, Packet};
+
+const SIZE: usize = 13;
+/// The first so many validators are close together. With one other they make a panel of 9 that needs 7, where everyone needs 9.
+const NEAR: usize = 8;
+
+fn seating(proposal: &Proposal) -> Seating {
+    borsh::from_slice(&proposal.memo).unwrap()
+}
+
+fn members(network: &Network) -> Option<Vec<usize>> {
+    let last = seating(network.chain().last().unwrap());
+    Some(last.handover.unwrap_or(last.panel)?.iter().map(ValidatorId::index).collect())
+}
+
+fn set(validators: impl IntoIterator<Item = usize>) -> Panel {
+    Some(validators.into_iter().map(|index| ValidatorId(index as u16)).collect())
+}
+
+fn on_two_continents(is_near: fn(usize) -> bool) -> Network {
+    let mut network = Network::new(PROTOCOL, SIZE);
+    network.world.round_trip_ms =
+        Box::new(move |one, other| Some(if is_near(one) == is_near(other) { 2 } else { 80 }));
+    network
+}
+
+/// Validator 0 leads a panel of the first nine.
+fn narrow() -> Network {
+    let mut network = on_two_continents(|index| index < NEAR);
+    network.run(600);
+    assert_eq!(members(&network), Some((0..9).collect()));
+    network.sent.clear();
+    network
+}
+
+fn preparers(network: &Network) -> Vec<usize> {
+    let senders: ValidatorSet = network
+        .sent
+        .iter()
+        .filter(|packet| packet.is_vote())
+        .map(|packet| ValidatorId(packet.from as u16))
+        .collect();
+    senders.iter().map(ValidatorId::index).collect()
+}
+
+/// Has view 0's leader send everyone a child of `parent`, as a liar might.
+fn offer(
+    network: &mut Network,
+    parent: Option<&Proposal>,
+    panel: Panel,
+    handover: Option<Panel>,
+) -> Proposal {
+    let proposal = Proposal::new(ProposalContent {
+        parent: parent.map_or(network.world.epoch.id, Proposal::id),
+        sequence: parent.map_or(Sequence(1), |parent| parent.sequence.next()),
+        round: Round(0),
+        proposer: ValidatorId(0),
+        time: Default::default(),
+        memo: encode(&Seating { panel, handover }),
+        batches: Vec::new(),
+    });
+    network.sent.retain(Packet::is_seal);
+    let content = Content::Note(Note { body: vec![0], proposals: vec![proposal.clone()], ..Note::default() });
+    network.world.in_flight.extend((1..SIZE).map(|to| Packet { from: 0, to, content: content.clone() }));
+    network.settle();
+    proposal
+}
+
+#[test]
+fn members_prepare_and_all_seal() {
+    let mut network = narrow();
+    network.submit(3);
+    assert_eq!(network.certified(), [5; SIZE]);
+    assert_eq!(preparers(&network), (0..9).collect::<Vec<_>>());
+    assert!(
+        (0..SIZE).all(|index| network.sent.iter().any(|packet| packet.is_seal() && packet.from == index))
+    );
+    network.run(10_000);
+    assert_eq!(network.certified(), [5; SIZE], "a placed network stays put");
+}
+
+#[test]
+fn a_far_leader_gives_way_to_one_that_can_seat_a_panel_beside_it() {
+    let mut network = on_two_continents(|index| index >= SIZE - NEAR);
+    network.run(3000);
+    assert_eq!(network.leader(0), Some(SIZE - NEAR));
+    assert_eq!(members(&network), Some([0].into_iter().chain(5..SIZE).collect()));
+}
+
+#[test]
+fn a_view_opens_wide_and_a_child_inherits_its_panel() {
+    let mut network = Network::new(PROTOCOL, SIZE);
+    offer(&mut network, None, set(0..9), None);
+    assert_eq!(preparers(&network), []);
+
+    let mut network = narrow();
+    let parent = network.chain().pop();
+    offer(&mut network, parent.as_ref(), set(4..13), Some(set(4..13)));
+    assert_eq!(preparers(&network), []);
+}
+
+#[test]
+fn a_handover_waits_for_a_certificate_of_its_view() {
+    let mut network = Network::new(PROTOCOL, SIZE);
+    network.lose(Packet::is_seal);
+    let first = offer(&mut network, None, None, None);
+    offer(&mut network, Some(&first), None, Some(set(0..9)));
+    assert_eq!(preparers(&network), []);
+    network.deliver_lost(Packet::is_seal);
+    assert_eq!(preparers(&network).len(), SIZE);
+}
+
+#[test]
+fn a_new_panel_waits_for_the_quorum_of_the_old() {
+    let mut network = narrow();
+    let parent = network.chain().pop();
+    network.lose(Packet::is_vote);
+    let handover = offer(&mut network, parent.as_ref(), set(0..9), Some(set(4..13)));
+    assert_eq!(preparers(&network), (1..9).collect::<Vec<_>>());
+    let prepares = network.sent.clone();
+    offer(&mut network, Some(&handover), set(4..13), None);
+    assert_eq!(preparers(&network), []);
+    network.lose(Packet::is_seal);
+    network.world.in_flight.extend(prepares.into_iter().filter(|packet| packet.is_vote() && packet.to >= 10));
+    network.settle();
+    assert!(network.sent.iter().any(|packet| packet.from == 10 && packet.is_vote()));
+    assert!(!network.sent.iter().any(|packet| packet.from == 9 && packet.is_vote()));
+}
+
+#[test]
+fn the_leader_passes_on_a_handovers_quorum() {
+    let mut network = on_two_continents(|index| index < NEAR);
+    network.submit(1);
+    let is_wide = |packet: &Packet| matches!(&packet.content, Content::Vote(vote) if vote.statement.claim == Claim::None);
+    network.lose(move |packet| is_wide(packet) && packet.to != 0 && packet.is_vote());
+    network.run(350);
+    assert_eq!(network.certified(), [1; SIZE]);
+    network.submit(2);
+    assert_eq!(network.certified(), [3; SIZE]);
+}
+
+#[test]
+fn a_narrow_quorum_is_no_reason_to_seal_a_proposal_with_a_wrong_time() {
+    let mut network = narrow();
+    network.lose(Packet::is_vote);
+    network.submit(1);
+    network.world.stale = network.world.proposals.keys().copied().collect();
+    network.deliver_lost(Packet::is_vote);
+    assert!(!network.sent.iter().any(Packet::is_seal));
+    network.world.stale.clear();
+    network.run(50);
+    assert_eq!(network.certified(), [3; SIZE]);
+}
+
+#[test]
+fn a_lost_member_is_replaced_without_a_change_of_view() {
+    let mut network = narrow();
+    network.cut_off(&[3]);
+    network.world.standings[3] = Standing::Unfit;
+    network.run(100);
+    assert_eq!(members(&network), Some(vec![0, 1, 2, 4, 5, 6, 7]));
+    assert_eq!(network.status(0).round, Round(0));
+}
+
+/// Runs with three members that do all but prepare. Returns how long the network stays wide after each stall.
+fn wide_spells(network: &mut Network, count: usize) -> Vec<Duration> {
+    network.lose(|packet| packet.is_vote() && [1, 2, 3].contains(&packet.from));
+    let spell = |_| {
+        network.submit(1);
+        network.run(200);
+        assert_eq!((members(network), network.leader(5)), (None, Some(0)), "the same leader opens wide");
+        let mut wide = Duration::ZERO;
+        while members(network).is_none() {
+            network.run(50);
+            wide += Duration::from_millis(50);
+        }
+        wide
+    };
+    (0..count).map(spell).collect()
+}
+
+#[test]
+fn each_stall_of_a_panel_keeps_the_network_wide_for_longer() {
+    let spells = wide_spells(&mut narrow(), 3);
+    assert!(spells.windows(2).all(|pair| pair[1] >= pair[0] * 2), "{spells:?}");
+}
+
+#[test]
+fn a_leader_that_narrows_too_soon_after_a_relapse_is_replaced() {
+    let mut network = narrow();
+    wide_spells(&mut network, 2);
+    network.submit(1);
+    network.run(200);
+    // The restart makes the leader forget the stalls.
+    network.heal();
+    network.restart(0);
+    network.run(400);
+    assert_eq!((members(&network), network.leader(5)), (None, Some(1)));
+}

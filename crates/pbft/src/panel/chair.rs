@@ -1,0 +1,99 @@
+//! What the leader does about panels: it seats the best one, and replaces members that are lost or late.
+
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+use super::rules::{self, Seating};
+use crate::replica::Replica;
+
+/// How often the leader looks for members that may no longer sit, and for a better panel.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+const PLAN_INTERVAL: Duration = Duration::from_millis(250);
+/// A member is *overtaken* by a quorum that lacks it, but has a signer whose round trip is this much longer.
+const OVERTAKING: Duration = Duration::from_millis(10);
+/// A member is late once so many quorums in a row have overtaken it, for so long.
+const LATE_QUORUMS: u32 = 8;
+const LATE_SPAN: Duration = Duration::from_millis(300);
+
+/// The leader's state in one view.
+pub struct Chair {
+    /// The panel that the leader would hand over to.
+    wanted: Panel,
+    next_review: Time,
+    next_plan: Time,
+    /// For each member, since when and how often it has been overtaken.
+    overtaken: Vec<Option<(Time, u32)>>,
+}
+
+impl Chair {
+    pub fn new(committee: Committee) -> Self {
+        Self {
+            wanted: None,
+            next_review: Time(0),
+            next_plan: Time(0),
+            overtaken: vec![None; committee.size()],
+        }
+    }
+}
+
+impl Replica {
+    /// The memo for a child of `tip`, and whether the panel calls for that child even with nothing to order.
+    /// None while a handover waits for its quorum.
+    pub fn next_memo(&self, tip: Place, host: &dyn Host) -> Option<(Vec<u8>, bool)> {
+        if !self.has_panels {
+            return Some((Vec::new(), false));
+        }
+        let panel = self.panel_after(tip, host)?;
+        let wanted = Some(self.chair.wanted).filter(|wanted| *wanted != panel);
+        let has_depth = tip.sequence.0 < self.anchor.sequence.0 + PIPELINE_DEPTH_MAX;
+        let handover = wanted.filter(|_| has_depth && rules::may_hand_over(self.view, self.anchor));
+        // An idle epoch has yet to get the certificate that rule 11 asks for.
+        let is_called_for = handover.is_some() || (wanted.is_some() && tip.id == self.origin);
+        Some((encode(&Seating { panel, handover }), is_called_for))
+    }
+
+    /// A handover holds up the next proposal for the old panel's round trip, so a panel stays unless one of its
+    /// members may no longer sit or another panel is clearly better.
+    pub fn review_panel(&mut self, now: Time, host: &dyn Host) {
+        if !self.has_panels || now < self.chair.next_review || self.schedule.reputation.wide().holds(now) {
+            return;
+        }
+        self.chair.next_review = now + REVIEW_INTERVAL;
+        let (seated, eligible) = (self.chair.wanted, self.schedule.eligible(now, host));
+        let is_whole = seated.is_none_or(|members| members.iter().all(|member| eligible.contains(member)));
+        let Some((map, site)) = self.schedule.map().and_then(|map| Some((map, map.site_of(self.me)?))) else {
+            self.chair.wanted = seated.filter(|_| is_whole);
+            return;
+        };
+        if is_whole && now < self.chair.next_plan {
+            return;
+        }
+        self.chair.next_plan = now + PLAN_INTERVAL;
+        let best = map.plan(site, eligible);
+        if !is_whole || best.wait + (best.wait / 100).max(Duration::from_millis(2)) < map.wait(site, seated) {
+            self.chair.wanted = best.panel;
+        }
+    }
+
+    /// Notes who is missing from a quorum that the leader has seen form.
+    pub fn take_attendance(&mut self, now: Time, quorum: &Quorum, host: &dyn Host) {
+        let Some(members) = rules::panel_of(quorum) else { return };
+        let distance = |member| host.distance(self.me, member).unwrap_or_default();
+        let signers: ValidatorSet = quorum.signatures.iter().map(|(signer, _)| *signer).collect();
+        let furthest =
+            quorum.signatures.iter().map(|(signer, _)| distance(*signer)).max().unwrap_or_default();
+        for (member, overtaken) in self.committee.validators().zip(&mut self.chair.overtaken) {
+            if signers.contains(member) || !members.contains(member) {
+                *overtaken = None;
+            } else if distance(member) + OVERTAKING < furthest {
+                let (since, count) = overtaken.get_or_insert((now, 0));
+                *count += 1;
+                if *count >= LATE_QUORUMS && now - *since >= LATE_SPAN {
+                    *overtaken = None;
+                    self.schedule.reputation.member_was_late(now, member);
+                }
+            }
+        }
+    }
+}

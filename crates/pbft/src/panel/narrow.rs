@@ -1,0 +1,122 @@
+//! What every validator does about panels: it follows their memos and quorums, and notices when one has stalled.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+use super::rules::{self, Seating};
+use crate::ordering::WINDOW;
+use crate::replica::Replica;
+use crate::view_change::Grievance;
+
+/// How long a narrow quorum may take beside a round trip. It outlasts a disk's usual stall.
+const QUORUM_SLACK: Duration = Duration::from_millis(110);
+
+/// The state of one view.
+#[derive(Default)]
+pub struct Narrow {
+    /// The panel of the tip's child, as last known.
+    pub panel: Panel,
+    /// Quorums that wait for rule 12.
+    unchecked: BTreeMap<Sequence, Verified<Quorum>>,
+    /// Present while a narrow tip waits for its quorum: the highest proposal that has one, and when to complain.
+    awaited: Option<(Sequence, Time)>,
+}
+
+impl Narrow {
+    pub fn timer(&self) -> Option<Time> {
+        self.awaited.map(|(_, due)| due)
+    }
+}
+
+impl Replica {
+    /// None if the memo cannot be read. Plain PBFT ignores memos.
+    fn seating_in(&self, memo: &[u8]) -> Option<Seating> {
+        if self.has_panels { borsh::from_slice(memo).ok() } else { Some(Seating::default()) }
+    }
+
+    /// None if the proposal is not held.
+    fn seating_of(&self, proposal: Place, host: &dyn Host) -> Option<Seating> {
+        if !self.has_panels || proposal.round < self.view || proposal.id == self.origin {
+            Some(Seating::default())
+        } else if proposal.id == self.anchor.id {
+            self.seating_in(&self.anchor_memo)
+        } else {
+            self.seating_in(&host.proposal(proposal.id)?.memo)
+        }
+    }
+
+    /// The panel of the tip's child, once such a child may be taken.
+    pub fn panel_after(&self, tip: Place, host: &dyn Host) -> Option<Panel> {
+        let seating = self.seating_of(tip, host)?;
+        rules::may_extend(self.view, tip, seating, self.locked(), self.anchor)
+            .then(|| rules::panel_of_child(self.view, tip, seating))
+    }
+
+    /// The panel of `child`, if it may follow the tip.
+    pub fn panel_for(&self, tip: Place, child: &Proposal, host: &dyn Host) -> Option<Panel> {
+        let (panel, seating) = (self.panel_after(tip, host)?, self.seating_in(&child.memo)?);
+        let may_hand_over = rules::may_hand_over(self.view, self.anchor);
+        (seating.panel == panel && (seating.handover.is_none() || may_hand_over)).then_some(panel)
+    }
+
+    /// The lock, if it is the quorum that lets a child follow the tip. Relays may have passed a validator by.
+    pub fn handover_quorum(&self, tip: Place, host: &dyn Host) -> Option<Verified<Quorum>> {
+        let hands_over = self.seating_of(tip, host).is_some_and(|seating| seating.handover.is_some());
+        self.lock.clone().filter(|lock| hands_over && lock.statement.subject == tip.id)
+    }
+
+    pub fn cast_prepare(&self, proposal: Place, panel: Panel, host: &mut dyn Host) {
+        if let Some(statement) = rules::prepare(self.me, proposal, panel) {
+            host.vote(statement);
+        }
+    }
+
+    pub fn locked_panel(&self) -> Panel {
+        self.lock.as_ref().and_then(|lock| rules::panel_of(lock))
+    }
+
+    /// Commits on a quorum of this view, as soon as rule 12 allows.
+    pub fn take_quorum(&mut self, quorum: Verified<Quorum>, host: &mut dyn Host) {
+        if rules::panel_of(&quorum).is_none() {
+            return self.commit(quorum, host);
+        }
+        self.narrow.unchecked.insert(quorum.statement.slot.sequence, quorum);
+        if self.narrow.unchecked.len() > WINDOW as usize {
+            self.narrow.unchecked.pop_first();
+        }
+    }
+
+    pub fn commit_checked(&mut self, host: &mut dyn Host) {
+        let certified = self.anchor.sequence;
+        self.narrow.unchecked.retain(|sequence, _| *sequence > certified);
+        let is_checked =
+            |_: &_, quorum: &mut Verified<Quorum>| rules::is_checked(Place::of_quorum(quorum), host);
+        let checked: Vec<_> = self.narrow.unchecked.extract_if(.., is_checked).collect();
+        checked.into_iter().for_each(|(_, quorum)| self.commit(quorum, host));
+    }
+
+    /// Complains of a panel that has stopped preparing, and of a leader that narrows before its time.
+    pub fn watch_panel(&mut self, now: Time, host: &mut dyn Host) {
+        let Some((tip, seating)) = self.tip.and_then(|tip| Some((tip, self.seating_of(tip, host)?))) else {
+            self.narrow.awaited = None;
+            return;
+        };
+        self.narrow.panel = rules::panel_of_child(self.view, tip, seating);
+        let unchecked = self.narrow.unchecked.keys().next_back().copied();
+        let in_view = [self.locked(), self.anchor].into_iter().filter(|place| place.round == self.view);
+        let prepared = in_view.map(|place| place.sequence).chain(unchecked).max().unwrap_or_default();
+        let is_late = self.narrow.awaited.is_some_and(|(known, due)| known == prepared && now >= due);
+        if seating.panel.is_none() || tip.sequence <= prepared {
+            self.narrow.awaited = None;
+        } else if is_late || self.narrow.awaited.is_none_or(|(known, _)| known != prepared) {
+            self.narrow.awaited = Some((prepared, now + QUORUM_SLACK + host.round_trip()));
+        }
+        if is_late {
+            self.complain(now, Grievance::PanelStalled, host);
+        } else if self.narrow.panel.is_some() && self.schedule.reputation.wide().surely_holds(now) {
+            self.complain(now, Grievance::LeaderFailed, host);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Where the validators are, and how long their clients would wait under a given leader and panel.
+//!
+//! Validators that are close together count as one site, so the work depends on the number of sites and hardly
+//! on the number of validators. Only the network's delays are modelled.
+
+use std::time::Duration;
+
+use crate::*;
+
+/// A map with more places than this has its closest ones merged.
+const SITES_MAX: usize = 24;
+/// Validators within this round trip of a site's first member belong to the site.
+const SITE_RADIUS: Duration = Duration::from_millis(6);
+/// Stands for the round trip between two validators that have not measured each other.
+const UNMEASURED: Duration = Duration::from_millis(400);
+/// The distance between two sites is the median among so many members of each, so no one member sets it.
+const WITNESSES_PER_SITE: usize = 3;
+/// Panels are tried on the way to so many sites. The first sites of a map are its outermost.
+const DIRECTIONS_MAX: usize = 7;
+
+/// Microseconds or validators, for each site.
+type BySite = [u32; SITES_MAX];
+
+/// The validators that cast a proposal's first vote. `None` stands for everyone.
+pub type Panel = Option<ValidatorSet>;
+
+/// A panel, and what clients would wait with it: three parts of the longest wait, and one of the mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub panel: Panel,
+    pub wait: Duration,
+}
+
+pub struct Map {
+    committee: Committee,
+    quorum: usize,
+    sites: Vec<Vec<ValidatorId>>,
+    /// One way, from each site to each other.
+    delays: Vec<BySite>,
+    sizes: BySite,
+}
+
+impl Map {
+    /// The map of `validators`, if they are a quorum. Earlier ones get a panel's seats before their neighbours.
+    pub fn draw(
+        committee: Committee,
+        model: FaultModel,
+        validators: &[ValidatorId],
+        distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>,
+    ) -> Option<Self> {
+        let quorum = committee.quorum(model);
+        if validators.len() < quorum {
+            return None;
+        }
+        let distance = |a, b| if a == b { Duration::ZERO } else { distance(a, b).unwrap_or(UNMEASURED) };
+        let sites = group(validators, distance);
+        let (mut delays, mut sizes) = (vec![BySite::default(); sites.len()], BySite::default());
+        for (here, members) in sites.iter().enumerate() {
+            sizes[here] = members.len() as u32;
+            for (there, others) in sites[..=here].iter().enumerate() {
+                let delay = median_distance(members, others, distance).min(UNMEASURED * 4).as_micros() / 2;
+                (delays[here][there], delays[there][here]) = (delay as u32, delay as u32);
+            }
+        }
+        Some(Self { committee, quorum, sites, delays, sizes })
+    }
+
+    pub fn sites(&self) -> &[Vec<ValidatorId>] {
+        &self.sites
+    }
+
+    pub fn site_of(&self, validator: ValidatorId) -> Option<usize> {
+        self.sites.iter().position(|members| members.contains(&validator))
+    }
+
+    /// The wait under a leader at site `leader`. A panel is judged as if it lacked one member.
+    pub fn wait(&self, leader: usize, panel: Panel) -> Duration {
+        match panel {
+            None => self.wait_with(leader, &self.sizes, self.quorum),
+            Some(panel) => {
+                self.wait_with(leader, &self.count(panel), self.committee.panel_quorum(panel.len()) + 1)
+            }
+        }
+    }
+
+    /// The best panel of `eligible` validators for a leader at site `leader`, or everyone if none gains much.
+    pub fn plan(&self, leader: usize, eligible: ValidatorSet) -> Plan {
+        let wide = Plan { panel: None, wait: self.wait(leader, None) };
+        let available = self.count(eligible);
+        let directions = (0..self.sites.len().min(DIRECTIONS_MAX)).filter(|site| *site != leader);
+        let mut best = None;
+        for towards in directions.chain([leader]) {
+            let mut order: Vec<_> = (0..self.sites.len()).collect();
+            let from_leader = &self.delays[leader];
+            order.sort_by_key(|&site| (from_leader[site] + self.delays[towards][site], from_leader[site]));
+            for (step, size) in self.panel_sizes(available.iter().sum::<u32>() as usize).enumerate() {
+                let seats = fill(&order, &available, size);
+                let wait = self.wait_with(leader, &seats, self.committee.panel_quorum(size) + 1);
+                // Of two panels that are about as quick, the one with more spares is better.
+                let merit = wait - wait * step as u32 / 256;
+                if best.is_none_or(|(least, _, _)| merit < least) {
+                    best = Some((merit, wait, seats));
+                }
+            }
+        }
+        let gains_much = |wait: Duration| wait + (wait / 32).max(Duration::from_millis(5)) < wide.wait;
+        best.filter(|(_, wait, _)| gains_much(*wait))
+            .map_or(wide, |(_, wait, seats)| Plan { panel: Some(self.seat(&seats, eligible)), wait })
+    }
+
+    /// The least sizes of panels that can spare 1, 2, 3, 5, 8 and more members.
+    fn panel_sizes(&self, available: usize) -> impl Iterator<Item = usize> {
+        let spares = std::iter::successors(Some(1), |spares: &usize| Some((spares * 3).div_ceil(2)));
+        let sizes = spares.map(|spares| self.committee.liars_max() + 2 * spares + 1);
+        sizes.take_while(move |size| *size <= available && *size < self.committee.size())
+    }
+
+    fn count(&self, validators: ValidatorSet) -> BySite {
+        let mut counts = BySite::default();
+        for (count, members) in counts.iter_mut().zip(&self.sites) {
+            *count = members.iter().filter(|member| validators.contains(**member)).count() as u32;
+        }
+        counts
+    }
+
+    fn seat(&self, seats: &BySite, eligible: ValidatorSet) -> ValidatorSet {
+        let sites = self.sites.iter().zip(seats);
+        let seated = sites.flat_map(|(members, seats)| {
+            members.iter().copied().filter(move |member| eligible.contains(*member)).take(*seats as usize)
+        });
+        seated.collect()
+    }
+
+    /// A transfer goes to the leader, its proposal to the `voters`, their votes to everyone, and the seals home.
+    fn wait_with(&self, leader: usize, voters: &BySite, needed: usize) -> Duration {
+        let proposed = &self.delays[leader];
+        let mut sealed = self.wave(proposed, voters, needed);
+        sealed.iter_mut().zip(proposed).for_each(|(sealed, proposed)| *sealed = (*sealed).max(*proposed));
+        let certified = self.wave(&sealed, &self.sizes, self.quorum);
+        let (mut longest, mut sum, mut count) = (0, 0, 0);
+        for site in 0..self.sites.len() {
+            let (wait, size) = (u64::from(proposed[site] + certified[site]), u64::from(self.sizes[site]));
+            (longest, sum, count) = (longest.max(wait), sum + wait * size, count + size);
+        }
+        Duration::from_micros((3 * longest + sum / count) / 4)
+    }
+
+    /// When each site holds `needed` of the votes that `voters` send to everyone at `sent`.
+    fn wave(&self, sent: &BySite, voters: &BySite, needed: usize) -> BySite {
+        let mut held = BySite::default();
+        // Each arrival has its time in the upper half and its votes in the lower, since numbers sort fastest.
+        let mut arrivals = [0_u64; SITES_MAX];
+        for (held, delays) in held.iter_mut().zip(&self.delays) {
+            let mut senders = 0;
+            for site in (0..self.sites.len()).filter(|site| voters[*site] > 0) {
+                arrivals[senders] = u64::from(sent[site] + delays[site]) << 32 | u64::from(voters[site]);
+                senders += 1;
+            }
+            arrivals[..senders].sort_unstable();
+            let mut votes = 0;
+            let last = arrivals[..senders].iter().find(|arrival| {
+                votes += **arrival as u32 as usize;
+                votes >= needed
+            });
+            *held = last.map_or(UNMEASURED.as_micros() as u32 * 8, |arrival| (arrival >> 32) as u32);
+        }
+        held
+    }
+}
+
+/// Founds each new site at the validator that is furthest from all sites so far (Gonzalez, 1985).
+fn group(
+    validators: &[ValidatorId],
+    distance: impl Fn(ValidatorId, ValidatorId) -> Duration,
+) -> Vec<Vec<ValidatorId>> {
+    let mut homes = vec![(Duration::MAX, 0); validators.len()];
+    let mut sites = Vec::new();
+    while sites.len() < SITES_MAX {
+        let outsiders = validators.iter().zip(&homes).filter(|(_, (away, _))| *away > SITE_RADIUS);
+        let Some((&founder, _)) = outsiders.max_by_key(|(validator, (away, _))| (*away, **validator)) else {
+            break;
+        };
+        for (validator, home) in validators.iter().zip(&mut homes) {
+            *home = (*home).min((distance(founder, *validator), sites.len()));
+        }
+        sites.push(Vec::new());
+    }
+    validators.iter().zip(homes).for_each(|(validator, (_, site))| sites[site].push(*validator));
+    sites
+}
+
+fn median_distance(
+    these: &[ValidatorId],
+    those: &[ValidatorId],
+    distance: impl Fn(ValidatorId, ValidatorId) -> Duration,
+) -> Duration {
+    let mut distances = [Duration::ZERO; WITNESSES_PER_SITE * WITNESSES_PER_SITE];
+    let mut count = 0;
+    for a in these.iter().take(WITNESSES_PER_SITE) {
+        for b in those.iter().take(WITNESSES_PER_SITE).filter(|b| *b != a) {
+            distances[count] = distance(*a, *b);
+            count += 1;
+        }
+    }
+    distances[..count].sort_unstable();
+    distances[count / 2]
+}
+
+/// Gives out `size` seats to the sites in `order`.
+fn fill(order: &[usize], available: &BySite, size: usize) -> BySite {
+    let (mut seats, mut left) = (BySite::default(), size as u32);
+    for &site in order {
+        seats[site] = available[site].min(left);
+        left -= seats[site];
+    }
+    seats
+}

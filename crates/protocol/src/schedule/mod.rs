@@ -1,0 +1,230 @@
+//! Who should lead, and with which panel: one schedule for all modules.
+//!
+//! It rests on two things. The [`Map`] says how long clients would wait under each leader, from round trips that
+//! nobody can shorten by their own word. The [`Reputation`] says who and what has failed lately. Both are one
+//! validator's opinion, so a module must still have validators agree on their leader.
+
+mod map;
+mod probation;
+
+use std::time::Duration;
+
+pub use map::{Map, Panel, Plan};
+pub use probation::Probation;
+
+use crate::*;
+
+/// The least time between two steps of a survey, and between two maps.
+const STEP_INTERVAL: Duration = Duration::from_millis(20);
+const MAP_INTERVAL: Duration = Duration::from_millis(250);
+/// A step surveys about this number of sites, divided by the square of all sites. That takes up to 0.3 ms.
+const STEP_EFFORT: usize = 500;
+/// How long a leader must look misplaced before it is asked to go. It includes the time to seat a panel.
+const PATIENCE: Duration = Duration::from_millis(900);
+/// A network that must stay wide for longer than this looks for the leader that is best without a panel.
+const WIDE_FOR_LONG: Duration = Duration::from_secs(8);
+
+/// The first probation of each kind.
+const BENCH_FIRST: Duration = Duration::from_secs(10);
+const LATE_FIRST: Duration = Duration::from_secs(1);
+const WIDE_FIRST: Duration = Duration::from_millis(250);
+const MOVE_FIRST: Duration = Duration::from_millis(250);
+
+/// What has failed lately. It passes from each epoch's module to the next, and is lost in a restart.
+#[derive(Clone, Debug)]
+pub struct Reputation {
+    /// For each validator, as a leader.
+    bench: Vec<Probation>,
+    /// For each validator, as a member of a panel.
+    late: Vec<Probation>,
+    /// While it holds, there is no panel.
+    wide: Probation,
+    /// While it holds, places count for nothing. Liars may fill the best site, and each would cost a stall.
+    moves: Probation,
+}
+
+impl Reputation {
+    pub fn new(committee: Committee) -> Self {
+        let (each, wide, moves) =
+            (vec![Probation::default(); committee.size()], Probation::default(), Probation::default());
+        Self { bench: each.clone(), late: each, wide, moves }
+    }
+
+    pub fn leader_failed(&mut self, now: Time, leader: ValidatorId) {
+        self.bench[leader.index()].strike(now, BENCH_FIRST);
+    }
+
+    /// For any reason, a better place included.
+    pub fn leader_changed(&mut self, now: Time) {
+        self.moves.strike(now, MOVE_FIRST);
+    }
+
+    pub fn member_was_late(&mut self, now: Time, member: ValidatorId) {
+        self.late[member.index()].strike(now, LATE_FIRST);
+    }
+
+    /// A view has ended while it had a panel.
+    pub fn panel_ended(&mut self, now: Time) {
+        self.wide.strike(now, WIDE_FIRST);
+    }
+
+    pub fn wide(&self) -> Probation {
+        self.wide
+    }
+}
+
+/// How well a validator would lead, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Merit {
+    WellPlaced,
+    Fit,
+    /// It has failed as a leader lately.
+    Benched,
+    Unfit,
+}
+
+/// A map, with the least wait under a leader at each of its sites so far.
+struct Survey {
+    map: Map,
+    waits: Vec<Duration>,
+}
+
+pub struct Schedule {
+    pub reputation: Reputation,
+    committee: Committee,
+    model: FaultModel,
+    has_panels: bool,
+    succession: Vec<ValidatorId>,
+    under_way: Option<Survey>,
+    finished: Option<Survey>,
+    next_step: Time,
+    next_map: Time,
+    /// The leader that the surveys have found misplaced, and since when.
+    misplaced: Option<(ValidatorId, Time)>,
+}
+
+impl Schedule {
+    pub fn new(start: &Start, protocol: &Protocol) -> Self {
+        Self {
+            reputation: start.reputation.clone(),
+            committee: start.committee,
+            model: protocol.model,
+            has_panels: !protocol.panel_votes.is_empty(),
+            succession: start.succession.clone(),
+            under_way: None,
+            finished: None,
+            next_step: start.now,
+            next_map: start.now,
+            misplaced: None,
+        }
+    }
+
+    /// The validator whose turn has this number.
+    pub fn turn(&self, number: u64) -> ValidatorId {
+        self.succession[(number % self.succession.len() as u64) as usize]
+    }
+
+    /// The newest map.
+    pub fn map(&self) -> Option<&Map> {
+        self.under_way.as_ref().or(self.finished.as_ref()).map(|survey| &survey.map)
+    }
+
+    /// Takes the survey one bounded step further, if it is time. A module calls it on every event, and the core's
+    /// regular [`Event::Work`] keeps it going while nothing else happens.
+    ///
+    /// The `leader` is judged by the `panel` that it uses, against the best that another could do. True if it has
+    /// now been clearly worse for long enough.
+    pub fn survey(&mut self, now: Time, leader: Option<ValidatorId>, panel: Panel, host: &dyn Host) -> bool {
+        if now < self.next_step {
+            return false;
+        }
+        self.next_step = now + STEP_INTERVAL;
+        if self.under_way.is_none() && now >= self.next_map {
+            self.next_map = now + MAP_INTERVAL;
+            self.under_way = self.draw_map(host).map(|map| Survey { map, waits: Vec::new() });
+        } else if self.survey_sites(now, host) {
+            self.finished = self.under_way.take();
+            let misplaced = leader.filter(|leader| self.is_misplaced(now, *leader, panel, host));
+            let known = self.misplaced.filter(|(known, _)| Some(*known) == misplaced);
+            self.misplaced = known.or(misplaced.map(|leader| (leader, now)));
+            return known.is_some_and(|(_, since)| now - since >= PATIENCE)
+                && !self.reputation.moves.holds(now);
+        }
+        false
+    }
+
+    fn draw_map(&self, host: &dyn Host) -> Option<Map> {
+        let fit = || self.succession.iter().copied().filter(|validator| is_fit(*validator, host));
+        let is_measured =
+            |one: &ValidatorId| fit().any(|other| other != *one && host.distance(*one, other).is_some());
+        let validators: Vec<_> = fit().filter(is_measured).collect();
+        Map::draw(self.committee, self.model, &validators, |one, other| host.distance(one, other))
+    }
+
+    /// True if that was the last of them.
+    fn survey_sites(&mut self, now: Time, host: &dyn Host) -> bool {
+        if self.under_way.is_none() {
+            return false;
+        }
+        let may_narrow = self.has_panels && self.reputation.wide.remaining(now) < WIDE_FOR_LONG;
+        let eligible = if may_narrow { self.eligible(now, host) } else { ValidatorSet::default() };
+        let Some(Survey { map, waits }) = &mut self.under_way else { return false };
+        let sites = map.sites().len();
+        let step = (waits.len()..sites).take((STEP_EFFORT / sites.pow(2)).max(1));
+        waits.extend(step.map(|site| map.plan(site, eligible).wait));
+        waits.len() == sites
+    }
+
+    fn is_misplaced(&self, now: Time, leader: ValidatorId, panel: Panel, host: &dyn Host) -> bool {
+        let Some(Survey { map, waits }) = &self.finished else { return false };
+        let (Some(site), Some(least)) = (map.site_of(leader), self.least_wait(now, host)) else {
+            return false;
+        };
+        let wait = if self.reputation.wide.holds(now) { waits[site] } else { map.wait(site, panel) };
+        wait > least + (least / 40).max(Duration::from_millis(5))
+    }
+
+    /// Under any leader that is neither unfit nor benched.
+    fn least_wait(&self, now: Time, host: &dyn Host) -> Option<Duration> {
+        let Survey { map, waits } = self.finished.as_ref()?;
+        let is_free =
+            |leader: &ValidatorId| is_fit(*leader, host) && !self.reputation.bench[leader.index()].holds(now);
+        map.sites()
+            .iter()
+            .zip(waits)
+            .filter(|(members, _)| members.iter().any(is_free))
+            .map(|(_, wait)| *wait)
+            .min()
+    }
+
+    /// Each validator's merit, by its index.
+    pub fn merits(&self, now: Time, host: &dyn Host) -> Vec<Merit> {
+        let mut merits = vec![Merit::Fit; self.committee.size()];
+        let least = self.least_wait(now, host).filter(|_| !self.reputation.moves.holds(now));
+        if let Some((least, Survey { map, waits })) = least.zip(self.finished.as_ref()) {
+            let near_enough = least + (least / 100).max(Duration::from_millis(2));
+            let best = map.sites().iter().zip(waits).filter(|(_, wait)| **wait <= near_enough);
+            best.flat_map(|(members, _)| members)
+                .for_each(|member| merits[member.index()] = Merit::WellPlaced);
+        }
+        for (validator, merit) in self.committee.validators().zip(&mut merits) {
+            if !is_fit(validator, host) {
+                *merit = Merit::Unfit;
+            } else if self.reputation.bench[validator.index()].holds(now) {
+                *merit = Merit::Benched;
+            }
+        }
+        merits
+    }
+
+    /// Those that may sit on a panel.
+    pub fn eligible(&self, now: Time, host: &dyn Host) -> ValidatorSet {
+        let is_eligible =
+            |member: &ValidatorId| is_fit(*member, host) && !self.reputation.late[member.index()].holds(now);
+        self.committee.validators().filter(is_eligible).collect()
+    }
+}
+
+fn is_fit(validator: ValidatorId, host: &dyn Host) -> bool {
+    host.standing(validator) != Standing::Unfit
+}

@@ -1,0 +1,42 @@
+//! The one way in which the schedule loses faith in something, and regains it.
+
+use std::time::Duration;
+
+use crate::*;
+
+/// Each relapse multiplies the time by this.
+const GROWTH: u32 = 4;
+const STRIKES_MAX: u32 = 6;
+/// One strike is forgotten for each such time without another, once the probation is over.
+const FORGIVENESS: Duration = Duration::from_secs(60);
+
+/// A time for which something that has failed is not tried again. It grows with each relapse.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Probation {
+    since: Time,
+    until: Time,
+    strikes: u32,
+}
+
+impl Probation {
+    /// Starts the probation again. It lasts for `first` if no earlier strike is remembered.
+    pub fn strike(&mut self, now: Time, first: Duration) {
+        let forgiven = (now - self.until).as_secs() / FORGIVENESS.as_secs();
+        let strikes = u64::from(self.strikes).saturating_sub(forgiven) as u32;
+        let until = self.until.max(now + first * GROWTH.pow(strikes));
+        *self = Self { since: now, until, strikes: STRIKES_MAX.min(strikes + 1) };
+    }
+
+    pub fn holds(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    /// Whether it would hold even for a validator that has missed a strike, and counts from a little earlier.
+    pub fn surely_holds(&self, now: Time) -> bool {
+        self.strikes > 1 && now - self.since < (self.until - self.since) / (2 * GROWTH)
+    }
+
+    pub fn remaining(&self, now: Time) -> Duration {
+        self.until - now
+    }
+}

@@ -1,0 +1,96 @@
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+const NEW_YORK: usize = 0;
+const CHICAGO: usize = 2;
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn wan5(one: ValidatorId, other: ValidatorId) -> Option<Duration> {
+    static ROUND_TRIPS: std::sync::LazyLock<Vec<Vec<u64>>> = std::sync::LazyLock::new(|| {
+        let wan: toml::Table = include_str!("../../../wan5.toml").parse().unwrap();
+        wan["round_trip_ms"].clone().try_into().unwrap()
+    });
+    Some(Duration::from_millis(ROUND_TRIPS[one.index() % 5][other.index() % 5]))
+}
+
+/// The region of the best leader's site, and its plan.
+fn best(
+    size: usize,
+    eligible: impl Fn(&ValidatorId) -> bool,
+    distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>,
+) -> (usize, Plan) {
+    let committee = Committee::new(size);
+    let validators: Vec<_> = committee.validators().collect();
+    let map = Map::draw(committee, FaultModel::Byzantine, &validators, distance).unwrap();
+    let eligible = committee.validators().filter(eligible).collect();
+    let plans = map
+        .sites()
+        .iter()
+        .enumerate()
+        .map(|(site, members)| (members[0].index() % 5, map.plan(site, eligible)));
+    plans.min_by_key(|(_, plan)| plan.wait).unwrap()
+}
+
+fn seats(plan: Plan, region: usize) -> usize {
+    plan.panel.unwrap().iter().filter(|member| member.index() % 5 == region).count()
+}
+
+#[test]
+fn on_the_reference_map_chicago_leads_a_panel_of_chicago_new_york_and_a_spare() {
+    let (leader, plan) = best(49, |_| true, wan5);
+    assert_eq!((leader, seats(plan, NEW_YORK), seats(plan, CHICAGO)), (CHICAGO, 10, 10));
+    assert_eq!(plan.panel.unwrap().len(), 21);
+    // By hand, the five regions wait for 96, 110, 94, 122 and 140.5 ms.
+    assert_eq!(plan.wait.as_millis(), 133);
+    assert_eq!(best(199, |_| true, wan5).1.wait.as_millis(), 133);
+}
+
+#[test]
+fn without_a_panel_new_york_leads() {
+    let (leader, plan) = best(49, |_| false, wan5);
+    assert_eq!((leader, plan.panel), (NEW_YORK, None));
+}
+
+#[test]
+fn a_panel_seats_only_eligible_validators() {
+    let (_, plan) = best(49, |validator| validator.index() != CHICAGO, wan5);
+    assert_eq!((seats(plan, NEW_YORK), seats(plan, CHICAGO)), (10, 9));
+    assert!(!plan.panel.unwrap().contains(ValidatorId(CHICAGO as u16)));
+}
+
+#[test]
+fn small_networks_and_networks_in_one_place_stay_wide() {
+    for size in 1..=7 {
+        assert_eq!(best(size, |_| true, wan5).1.panel, None, "{size} validators");
+    }
+    assert_eq!(best(49, |_| true, |_, _| Some(Duration::from_millis(1))).1.panel, None);
+}
+
+#[test]
+fn one_member_cannot_move_its_site_by_lengthening_its_round_trips() {
+    let liar = ValidatorId(CHICAGO as u16);
+    let lengthened = |one: ValidatorId, other: ValidatorId| {
+        let is_lengthened =
+            (one == liar || other == liar) && one.index() % 5 + other.index() % 5 == CHICAGO + 1;
+        Some(wan5(one, other)? + Duration::from_millis(if is_lengthened { 200 } else { 0 }))
+    };
+    assert_eq!(best(49, |_| true, lengthened), best(49, |_| true, wan5));
+}
+
+#[test]
+fn a_probation_grows_with_each_relapse_and_is_forgiven_in_time() {
+    let (mut probation, mut now) = (Probation::default(), Time(0));
+    for span in [1, 4, 16, 64].map(seconds) {
+        probation.strike(now, seconds(1));
+        assert_eq!(probation.remaining(now), span);
+        now = now + span;
+        assert!(!probation.holds(now));
+    }
+    now = now + seconds(4 * 60);
+    probation.strike(now, seconds(1));
+    assert_eq!(probation.remaining(now), seconds(1));
+}
