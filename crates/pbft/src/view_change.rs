@@ -70,7 +70,14 @@ impl Replica {
                 Grievance::PanelStalled if !self.is_blamed(now) => leader == current && merit != Merit::Unfit,
                 _ => leader != current,
             };
-            (!is_wanted, merit == Merit::Unfit, merit != Merit::Unfit && self.is_absent(leader), merit)
+            (
+                !is_wanted,
+                merit == Merit::Unfit,
+                merit != Merit::Unfit && self.is_absent(leader),
+                merit.max(Merit::Fit),
+                host.has_withheld(leader),
+                merit,
+            )
         };
         let views = (0..size).map(|ahead| Round(first.0.saturating_add(ahead)));
         views.min_by_key(|view| rank(self.leader_of(*view))).unwrap_or(first)

@@ -12,7 +12,7 @@ const SIZE: usize = 13;
 const NEAR: usize = 8;
 
 fn seating(proposal: &Proposal) -> Seating {
-    borsh::from_slice(&proposal.memo).unwrap()
+    Seating::read(&proposal.memo).unwrap()
 }
 
 fn members(network: &Network) -> Option<Vec<usize>> {
@@ -63,7 +63,7 @@ fn offer(
         round: Round(0),
         proposer: ValidatorId(0),
         time: Default::default(),
-        memo: encode(&Seating { panel, handover }),
+        memo: Seating { panel, handover }.memo(),
         batches: Vec::new(),
     });
     network.sent.retain(Packet::is_seal);

@@ -41,16 +41,13 @@ impl Replica {
     /// The memo for a child of `tip`, and whether the panel calls for that child even with nothing to order.
     /// None while a handover waits for its quorum.
     pub fn next_memo(&self, tip: Place, host: &dyn Host) -> Option<(Vec<u8>, bool)> {
-        if !self.has_panels {
-            return Some((Vec::new(), false));
-        }
         let panel = self.panel_after(tip, host)?;
         let wanted = Some(self.chair.wanted).filter(|wanted| *wanted != panel);
         let has_depth = tip.sequence.0 < self.anchor.sequence.0 + PIPELINE_DEPTH_MAX;
         let handover = wanted.filter(|_| has_depth && rules::may_hand_over(self.view, self.anchor));
         // An idle epoch has yet to get the certificate that rule 11 asks for.
         let is_called_for = handover.is_some() || (wanted.is_some() && tip.id == self.origin);
-        Some((encode(&Seating { panel, handover }), is_called_for))
+        Some((Seating { panel, handover }.memo(), is_called_for))
     }
 
     /// A handover holds up the next proposal for the old panel's round trip, so a panel stays unless one of its

@@ -33,12 +33,12 @@ impl Narrow {
 impl Replica {
     /// None if the memo cannot be read. Plain PBFT ignores memos.
     fn seating_in(&self, memo: &[u8]) -> Option<Seating> {
-        if self.has_panels { borsh::from_slice(memo).ok() } else { Some(Seating::default()) }
+        if self.has_panels { Seating::read(memo) } else { Some(Seating::default()) }
     }
 
     /// None if the proposal is not held.
     fn seating_of(&self, proposal: Place, host: &dyn Host) -> Option<Seating> {
-        if !self.has_panels || proposal.round < self.view || proposal.id == self.origin {
+        if !self.has_panels || proposal.round < self.view {
             Some(Seating::default())
         } else if proposal.id == self.anchor.id {
             self.seating_in(&self.anchor_memo)

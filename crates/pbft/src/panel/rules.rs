@@ -5,13 +5,24 @@ use switchyard_protocol::*;
 
 use crate::notes::PREPARE;
 
-/// A proposal's memo. Under plain PBFT, and at an epoch's origin, everyone prepares and nothing is handed over.
+/// What a proposal's memo says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seating {
     /// Who prepares this proposal.
     pub panel: Panel,
     /// In a handover, who prepares its child.
     pub handover: Option<Panel>,
+}
+
+impl Seating {
+    /// An empty memo stands for everyone, with no handover.
+    pub fn read(memo: &[u8]) -> Option<Self> {
+        if memo.is_empty() { Some(Self::default()) } else { borsh::from_slice(memo).ok() }
+    }
+
+    pub fn memo(self) -> Vec<u8> {
+        if self == Self::default() { Vec::new() } else { encode(&self) }
+    }
 }
 
 /// Rules 7 and 8: the panel of a child, in `view`, of a `parent` with this `seating`.

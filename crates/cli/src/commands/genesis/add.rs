@@ -34,7 +34,7 @@ pub struct Args {
     /// The network's name, which the first call must give
     #[arg(long, value_name = "NAME")]
     network_name: Option<String>,
-    /// The network's first protocol [default: pbft]
+    /// The network's first protocol [default: panel]
     #[arg(long)]
     protocol: Option<String>,
 }
