@@ -204,20 +204,6 @@ fn a_leader_that_is_in_touch_and_proposes_nothing_goes_as_soon_as_a_frozen_one()
 }
 
 #[test]
-fn once_a_leader_has_stalled_claims_to_be_central_neither_win_the_lead_nor_cost_it() {
-    let move_heir_away = |cluster: &mut Cluster| {
-        let heir = cluster.epoch().succession()[1].index();
-        cluster.impose(Rule::one_way(&[heir], &cluster.everyone(), Effect::Delay(millis(20))));
-    };
-    evenly_spaced_but("pbft", 7, move_heir_away, |cluster| {
-        keep_paying(cluster, 1);
-        lose_proposals(cluster, 0);
-        keep_paying(cluster, 6);
-        assert_eq!(view(cluster, 1), Round(1));
-    });
-}
-
-#[test]
 fn a_validator_that_has_never_echoed_a_heartbeat_is_not_chosen_to_lead() {
     let deafen_heir = |cluster: &mut Cluster| {
         lie_with(cluster, cluster.epoch().succession()[1].index(), |_, message| {

@@ -75,7 +75,7 @@ pub fn show_backed_forks(cluster: &mut Cluster, liar: MachineId, victim: Machine
         let sign = |signer| (id(signer), cluster.pen(signer).sign(epoch, statement).signature);
         let signatures = signers.iter().copied().map(sign).collect();
         let body = match cluster.epoch().config.protocol.as_str() {
-            "pbft" => vec![PRE_PREPARE],
+            "pbft" | "panel" => vec![PRE_PREPARE],
             _ => encode(&(NUDGE, slot.round)),
         };
         let quorums = vec![Quorum { statement, signatures }];
