@@ -1,6 +1,6 @@
 //! Prints what the schedule makes of a map, and how long its steps take.
 //!
-//! `cargo run --release -p switchyard-protocol --example survey -- 49 < wan5.toml`
+//! `cargo run --profile sim -p switchyard-sim --example survey -- 49 < wan5.toml`
 
 use std::time::{Duration, Instant};
 
