@@ -121,7 +121,10 @@ impl Download {
 
     pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Survey(survey) if survey.is_over(now) => self.begin_transfer(now, survey.into_offers())?,
+            Phase::Survey(survey) if self.is_over(now, &survey) => {
+                self.peers = self.peers.iter().filter(|peer| !survey.is_silent(*peer)).collect();
+                self.begin_transfer(now, survey.into_offers())?
+            }
             Phase::Transfer(transfer) if !self.is_ahead(&transfer.proof) => self.abandon()?,
             Phase::Transfer(transfer) if transfer.is_complete() => self.install(*transfer)?,
             Phase::Transfer(transfer) if transfer.has_failed(now) => {
@@ -136,6 +139,11 @@ impl Download {
             transfer.ask(now, &mut self.outbox)?;
         }
         Ok(())
+    }
+
+    fn is_over(&self, now: Time, survey: &Survey) -> bool {
+        let is_promising = |peer, proof: &_| self.is_ahead(proof) && !self.failed.contains(peer);
+        survey.is_over(now, self.genesis.committee().liars_max(), is_promising)
     }
 
     fn patience(&self) -> Duration {

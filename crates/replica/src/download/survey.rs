@@ -47,7 +47,10 @@ impl Survey {
         epochs: &mut EpochChain,
         outbox: &mut Outbox,
     ) {
-        if matches!(reply, Reply::Piece { .. } | Reply::Missing { .. } | Reply::History(_)) {
+        if matches!(
+            reply,
+            Reply::Piece { .. } | Reply::Missing { .. } | Reply::Names { .. } | Reply::History(_)
+        ) {
             return;
         }
         let Some(told) = self.asked.remove(&peer) else { return };
@@ -71,8 +74,19 @@ impl Survey {
         }
     }
 
-    pub fn is_over(&self, now: Time) -> bool {
-        self.asked.is_empty() || now >= self.until
+    /// Offers go stale, so once one `is_promising` it does not wait for as many peers as may be faulty.
+    pub fn is_over(
+        &self,
+        now: Time,
+        faulty: usize,
+        is_promising: impl Fn(ValidatorId, &TipProof) -> bool,
+    ) -> bool {
+        let will_do = self.offers.iter().any(|(peer, proof)| is_promising(*peer, proof));
+        self.asked.len() <= if will_do { faulty } else { 0 } || now >= self.until
+    }
+
+    pub fn is_silent(&self, peer: ValidatorId) -> bool {
+        self.asked.contains_key(&peer)
     }
 
     pub fn into_offers(self) -> Vec<(ValidatorId, TipProof)> {

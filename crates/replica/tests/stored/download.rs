@@ -169,6 +169,13 @@ fn one_honest_source_is_enough_among_any_liars() {
 }
 
 #[test]
+fn a_silent_peer_is_not_waited_for_while_the_others_offers_grow_stale() {
+    let (_machine, mut process) = laggard();
+    Peers::new(&[Manner::Silent, Manner::Honest, Manner::Honest], &[]).serve(&mut process, 1).unwrap();
+    assert!(process.replica.chores.take_progress());
+}
+
+#[test]
 fn lost_replies_and_a_slow_link_cost_only_time() {
     for (manner, seconds) in [(Manner::Lossy, 60), (Manner::Trickling, 400)] {
         assert!(Peers::new(&[manner], &[]).serve(&mut laggard().1, seconds).unwrap(), "{manner:?}");

@@ -105,6 +105,13 @@ fn names_outlast_pruning_and_a_restart_and_only_the_newest_are_in_memory() {
     assert_whole(&machine.run_to(usize::MAX), 1);
 }
 
+/// Later releases must read this file, so a change of its checksum needs a new format version.
+#[test]
+fn names_are_written_as_they_always_were() {
+    let file = Machine::at_tip(&CHAIN, FORGETTING).0.data.open("names").unwrap().unwrap();
+    assert_eq!(crc32fast::hash(&file.read(PAGE_BYTES, 4 * PAGE_BYTES as usize).unwrap()), 3_126_099_383);
+}
+
 #[test]
 fn a_crash_at_any_step_loses_no_name() {
     for seed in 0..6 {
