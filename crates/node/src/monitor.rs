@@ -67,6 +67,8 @@ pub struct Snapshot {
     engine: EngineStatus,
     /// Of the newest certified block.
     tip_time: Timestamp,
+    /// For how long its peers have been ahead while it has gained no block.
+    stuck: Duration,
     totals: Totals,
     links: switchyard_transport::Counters,
     /// Why dialling failed, for each peer.

@@ -103,5 +103,9 @@ fn block_on_threads<T>(
 ) -> Result<T, Failure> {
     let mut builder = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
     let runtime = builder.worker_threads(threads).enable_all().build();
-    runtime.map_err(|error| Failure::not_now("system", error))?.block_on(command)
+    let runtime = runtime.map_err(|error| Failure::not_now("system", error))?;
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for look-ups of names that the command no longer needs.
+    runtime.shutdown_background();
+    result
 }

@@ -54,6 +54,7 @@ fn only_a_first_set_up_claims_never_to_have_voted() {
     let init = |options: &str| folder.run(&format!("init --net draft {options}"));
     init("--dir first --key alder.operator").fails(2, "no member's validator key");
     assert_eq!(init("--dir first --key alder.validator").done()["tls"], true);
+    assert!(folder.read("first/config.toml").contains("peer = \"[::]:7400\""));
     init("--dir first --key alder.validator").fails(2, "set up here already");
     init("--dir second --key alder.validator --replace 0").done();
     assert!(folder.path("first/mark").exists() && !folder.path("second/mark").exists());

@@ -22,3 +22,13 @@ fn a_stall_is_told_from_idleness_and_ends_when_a_validator_returns() {
     assert_eq!(folder.await_status(|status| status["state"] == "idle")["may_fail"], 0);
     folder.run("transfer --from 0 --to 1 --amount 1").done();
 }
+
+#[test]
+fn validators_that_are_all_slow_to_reach_are_waited_for() {
+    let Net { processes, folder } = &mut Net::of(1, 10);
+    processes.pause(ValidatorId(0));
+    let status = folder.spawn("status");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    processes.resume(ValidatorId(0));
+    assert_eq!(Ran::of(status).json["validators"][0]["answered"], true);
+}

@@ -1,5 +1,11 @@
 //! How a validator ends, and whether its systemd unit then starts it again.
 
+use std::borrow::Cow;
+
+use switchyard_client::Network;
+use switchyard_engine::wire::Message;
+use switchyard_types::*;
+
 use super::*;
 
 fn is_restarted(status: Option<i32>) -> bool {
@@ -48,4 +54,54 @@ fn either_record_of_a_fork_keeps_it_down_even_if_empty() {
         assert!(!is_restarted(status) && log.contains("halted on a fork") && log.contains(record), "{log}");
         fs::remove_file(validator.home.join(record)).unwrap();
     }
+}
+
+/// Puts rival certificates in the place of a peer's frames, once the flag is set.
+struct Rivals(Arc<AtomicBool>, std::iter::Cycle<std::vec::IntoIter<Vec<u8>>>);
+
+impl Relay for Rivals {
+    fn receive<'a>(&mut self, _: ValidatorId, frame: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        if self.0.load(Relaxed) { self.1.next().map(Cow::from) } else { Some(frame.into()) }
+    }
+}
+
+fn rival_certificates(genesis: &Genesis) -> Vec<Vec<u8>> {
+    let (epochs, test) = (EpochChain::new(genesis), genesis.test.unwrap());
+    let epoch = epochs.current();
+    let certificate = |mark: u8| {
+        let header = Header {
+            height: Height(1),
+            epoch: epoch.config.number,
+            state_root: Digest([mark; 32]),
+            next_epoch: None,
+            ..genesis.header()
+        };
+        let slot = Slot { kind: SEAL, round: Round(0), sequence: Sequence(1) };
+        let statement = Statement { slot, subject: Digest([mark; 32]), claim: epoch.claim_of(&header) };
+        let seal = |id| (id, epoch.sign(id, &test.key(TestKey::Validator(id)), statement).signature);
+        let quorum = Quorum { statement, signatures: genesis.committee().validators().map(seal).collect() };
+        Message::Proposals { epoch: epoch.config.number, proposals: Vec::new(), certificate: Some(quorum) }
+            .encode()
+            .to_vec()
+    };
+    vec![certificate(1), certificate(2)]
+}
+
+#[test]
+fn a_validator_that_has_seen_a_fork_does_not_start_again_even_without_its_data() {
+    let (validator, forked) = (Validator::among(2), Arc::<AtomicBool>::default());
+    let rivals = rival_certificates(&Network::load(validator.net.path()).unwrap().genesis);
+    let halting = validator.embed(Rivals(forked.clone(), rivals.into_iter().cycle()));
+    let _peer = validator.start("cd ../validator-1;");
+    validator.await_page("/readyz", "200 OK");
+    forked.store(true, Relaxed);
+    eventually(|| halting.is_finished().then_some(()));
+    assert!(matches!(halting.join().unwrap(), Err(NodeError::Halted(switchyard_engine::Halt::Fork { .. }))));
+
+    let evidence: [Certificate; 2] =
+        borsh::from_slice(&fs::read(validator.home.join("data/fork-in-epoch-1")).unwrap()).unwrap();
+    assert_ne!(evidence[0].statement, evidence[1].statement);
+    validator.assert_refuses(2, "halted on a fork");
+    fs::remove_dir_all(validator.home.join("data")).unwrap();
+    validator.assert_refuses(2, "halted on a fork");
 }

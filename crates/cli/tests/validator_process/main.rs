@@ -13,11 +13,14 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use switchyard_harness::testnet::{Spec, validator_folder};
-use switchyard_node::{Config, Listen};
+use switchyard_node::{Config, Listen, LogLevel, NodeError, Relay};
 use switchyard_types::{FaultModel, Genesis, ValidatorId};
 use tempfile::TempDir;
 
@@ -91,6 +94,13 @@ impl Validator {
                 .spawn()
                 .unwrap(),
         )
+    }
+
+    /// Runs it on a thread of this process, with `relay` before its links.
+    fn embed(&self, mut relay: impl Relay + 'static) -> JoinHandle<Result<(), NodeError>> {
+        let config =
+            Config { log_level: LogLevel::Warn, ..Config::load(&self.home.join("config.toml")).unwrap() };
+        std::thread::spawn(move || switchyard_node::run_with(config, false, &mut relay))
     }
 
     #[track_caller]

@@ -1,10 +1,6 @@
 //! Whether the probes, the metrics, the alerts and `status` tell the truth.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use switchyard_harness::ports::Host;
-use switchyard_node::Relay;
 use switchyard_types::Time;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -49,10 +45,7 @@ impl Relay for Trap {
 #[test]
 fn a_hung_consensus_thread_shows_everywhere() {
     let (validator, sprung) = (Validator::among(1), Arc::<AtomicBool>::default());
-    let (mut config, mut trap) =
-        (Config::load(&validator.home.join("config.toml")).unwrap(), Trap(sprung.clone()));
-    config.log_level = switchyard_node::LogLevel::Warn;
-    std::thread::spawn(move || switchyard_node::run_with(config, false, &mut trap));
+    validator.embed(Trap(sprung.clone()));
     validator.await_grpc_health(ServingStatus::Serving);
     sprung.store(true, Relaxed);
     validator.await_page("/livez", "503");

@@ -93,7 +93,7 @@ pub fn fault(snapshot: Option<&Snapshot>) -> Option<String> {
 }
 
 fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
-    let Some(Snapshot { engine, tip_time, .. }) = snapshot else {
+    let Some(Snapshot { engine, tip_time, stuck, .. }) = snapshot else {
         return vec!["starting: reading its disk".into()];
     };
     let mut reasons = Vec::from_iter(fault(snapshot));
@@ -118,7 +118,11 @@ fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
             engine.voters, engine.quorum
         ));
     }
-    if is_behind(engine.network_height.0.saturating_sub(engine.height.0), engine.network_time - *tip_time) {
+    if is_behind(
+        engine.network_height.0.saturating_sub(engine.height.0),
+        engine.network_time - *tip_time,
+        *stuck,
+    ) {
         reasons.push(format!(
             "behind: at height {}, and the network at {}",
             engine.height, engine.network_height
@@ -131,8 +135,10 @@ fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
     reasons
 }
 
-fn is_behind(lag_blocks: u64, tip_age: Duration) -> bool {
-    lag_blocks > LAG_BLOCKS_MAX || (lag_blocks > LAG_BLOCKS_IGNORED && tip_age > LAG_MAX)
+fn is_behind(lag_blocks: u64, tip_age: Duration, stuck: Duration) -> bool {
+    lag_blocks > LAG_BLOCKS_MAX
+        || (lag_blocks > LAG_BLOCKS_IGNORED && tip_age > LAG_MAX)
+        || stuck > WAITING_MAX
 }
 
 #[cfg(test)]
@@ -141,9 +147,11 @@ mod tests {
 
     #[test]
     fn a_lag_counts_in_blocks_or_in_time_but_idleness_does_not() {
-        assert!(is_behind(170, Duration::from_secs(12)));
-        assert!(is_behind(500, Duration::from_secs(1)));
-        assert!(!is_behind(20, Duration::from_millis(200)));
-        assert!(!is_behind(1, Duration::from_secs(3_600)));
+        let seconds = Duration::from_secs;
+        assert!(is_behind(170, seconds(12), seconds(0)));
+        assert!(is_behind(500, seconds(1), seconds(0)));
+        assert!(!is_behind(20, Duration::from_millis(200), seconds(0)));
+        assert!(!is_behind(1, seconds(3_600), seconds(1)));
+        assert!(is_behind(1, seconds(3_600), seconds(6)));
     }
 }

@@ -30,6 +30,8 @@ pub struct Recorder {
     own_batches: HashMap<BatchId, Journey>,
     tip_time: Timestamp,
     motions: u64,
+    /// When it last gained a block, or was level with its peers.
+    kept_up: Instant,
     totals: Totals,
     next_snapshot: Instant,
     /// When the last sample was taken, and the total of transfers then.
@@ -46,6 +48,7 @@ impl Recorder {
             own_batches: HashMap::new(),
             tip_time: tip.time,
             motions: tip.motions,
+            kept_up: now,
             totals: Totals::default(),
             next_snapshot: now,
             sampled: (now, 0),
@@ -88,7 +91,7 @@ impl Recorder {
             {
                 self.next_snapshot = now;
             }
-            self.tip_time = header.time;
+            (self.tip_time, self.kept_up) = (header.time, now);
             self.totals.blocks += 1;
             self.totals.transfers += u64::from(header.transfers);
         }
@@ -114,8 +117,12 @@ impl Recorder {
         self.next_snapshot = now + SNAPSHOT_INTERVAL;
         self.allocations.publish();
         let (peers, connector) = (self.monitor.genesis.committee().validators(), transport.connector());
+        if engine.network_height <= engine.height {
+            self.kept_up = now;
+        }
         let snapshot = Arc::new(Snapshot {
             taken: now,
+            stuck: now - self.kept_up,
             engine,
             tip_time: self.tip_time,
             totals: self.totals,

@@ -2,7 +2,7 @@ mod diagnosis;
 mod text;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use switchyard_client::{Client, Error};
@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     if let Some(validator) = args.net.validator {
         answers.insert(validator, Ok(View::of(&client, validator).await?));
     } else {
-        let all = survey(&client, args.net.timeout.min(SURVEY_PATIENCE_MAX)).await;
+        let all = survey_until_one_answers(&client, args.net.timeout).await;
         answers.extend(client.network().committee().validators().zip(all));
     }
     let views: Vec<_> = answers.values().flatten().collect();
@@ -102,6 +102,21 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         State::Stalled | State::Behind => Exit::NotNow,
     };
     Ok(Report::new(text::render(&status), status).exit(exit))
+}
+
+/// If all are slow, the cause is likely to be here, as with a name server that takes seconds.
+async fn survey_until_one_answers(client: &Client, timeout: Duration) -> Vec<Result<View, Error>> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let began = Instant::now();
+        let all = survey(client, SURVEY_PATIENCE_MAX.min(deadline - began)).await;
+        if all.iter().any(Result::is_ok)
+            || began.elapsed() < SURVEY_PATIENCE_MAX
+            || Instant::now() >= deadline
+        {
+            return all;
+        }
+    }
 }
 
 /// The median by height among the best connected voters, which a few odd claims cannot move far.
