@@ -64,3 +64,18 @@ fn under_raft_a_restart_with_no_margin_waits_until_its_disk_is_vouched_for() {
     processes.start_with(restarted, &["--vouch"]).unwrap();
     folder.run("transfer --from 0 --to 1 --amount 1").done();
 }
+
+#[test]
+fn a_validator_that_moves_votes_again_with_no_change_at_any_other() {
+    let Net { processes, folder } = &mut Net::start(10);
+    let (moved, path) = (ValidatorId(3), "validator-3/config.toml");
+    processes.kill(moved);
+    folder.await_status(|status| status["voters"] == 3);
+    let old = switchyard_node::Config::load(&folder.path(path)).unwrap().listen.peer;
+    let new = switchyard_harness::ports::Host::free_on_loopback(1).unwrap()[0].listen().peer;
+    folder.write(path, &folder.read(path).replace(&old.to_string(), &new.to_string()));
+    processes.start(moved).unwrap();
+    folder.await_status(all_vote);
+    processes.kill(ValidatorId(0));
+    folder.run("transfer --from 1 --to 2 --amount 1").done();
+}
