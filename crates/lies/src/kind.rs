@@ -60,6 +60,10 @@ pub enum Kind {
     FickleRelay,
     /// Alters or replays the parcels and quorums that it passes on
     ForgingRelay,
+    /// Seals promptly, but never prepares as a member of a panel
+    WithholdPrepares,
+    /// Seats panels that hold all the liars, and shows rival chains with false panels
+    Gerrymander,
     /// Behaves in a crash epoch, and then shows a rival end of it to those who missed the switch
     Turncoat,
     /// Combines a few lawful moves, and picks others every few seconds
@@ -84,6 +88,7 @@ impl Kind {
         Self::Late,
         Self::TwoFaced,
         Self::Parrot,
+        Self::WithholdPrepares,
         Self::DeadRelay,
         Self::FickleRelay,
     ];
@@ -117,6 +122,8 @@ impl Kind {
             Self::DeadRelay => Box::new(DeadRelay),
             Self::FickleRelay => Box::new(FickleRelay),
             Self::ForgingRelay => Box::<ForgingRelay>::default(),
+            Self::WithholdPrepares => Box::new(WithholdPrepares),
+            Self::Gerrymander => Box::<Gerrymander>::default(),
             Self::Turncoat => Box::<Turncoat>::default(),
             Self::Scheme => Box::<Scheme>::default(),
             Self::Hoard | Self::Deaf | Self::CheatClients => return None,

@@ -18,7 +18,7 @@ pub struct Cast {
     pub committee: Committee,
     /// Never empty.
     pub honest: ValidatorSet,
-    /// A liar takes from these only its own member's keys.
+    /// A liar takes from these only the liars' keys.
     pub keys: TestNetwork,
     /// A seed that all the liars share, for the choices that they make together.
     pub plot: u64,
@@ -94,6 +94,18 @@ impl Pen {
 
     pub fn accomplices(&self) -> Vec<ValidatorId> {
         self.others().into_iter().filter(|&peer| !self.cast.honest.contains(peer)).collect()
+    }
+
+    pub fn liars(&self) -> Vec<ValidatorId> {
+        self.cast.committee.validators().filter(|&validator| !self.cast.honest.contains(validator)).collect()
+    }
+
+    /// The signature of each liar that may sign `statement`.
+    pub fn sign_by_all(&self, statement: Statement) -> Vec<(ValidatorId, Signature)> {
+        let sign = |liar| {
+            (liar, self.epoch.sign(liar, &self.cast.keys.key(TestKey::Validator(liar)), statement).signature)
+        };
+        self.liars().into_iter().filter(|&liar| statement.may_be_signed_by(liar)).map(sign).collect()
     }
 
     pub fn random_digest(&mut self) -> Digest {

@@ -7,7 +7,7 @@ use switchyard_engine::wire::{Message, WireNote};
 use switchyard_types::*;
 
 use super::Lie;
-use crate::pen::{Ballot, Pen};
+use crate::pen::Pen;
 
 const STATEMENTS_KEPT: usize = 128;
 const NOTES_KEPT: usize = 16;
@@ -76,7 +76,6 @@ impl Parrot {
 }
 
 impl Lie for Parrot {
-    /// It signs each statement that it hears of, for its accomplices alone.
     fn hear(&mut self, pen: &mut Pen, from: ValidatorId, message: Message) -> Option<Message> {
         if self.epoch != pen.epoch.config.number {
             *self = Self { epoch: pen.epoch.config.number, ..Self::default() };
@@ -100,11 +99,10 @@ impl Lie for Parrot {
             }
             _ => Vec::new(),
         };
-        for vote in votes {
-            if self.add(vote) && vote.statement.may_be_signed_by(pen.cast.me) {
-                self.add(pen.sign(vote.statement));
-                if let Some(ballot) = pen.ballot {
-                    pen.send(&pen.accomplices(), &pen.vote(Ballot { statement: vote.statement, ..ballot }));
+        for vote @ Vote { statement, .. } in votes {
+            if self.add(vote) {
+                for (signer, signature) in pen.sign_by_all(statement) {
+                    self.add(Vote { statement, signer, signature });
                 }
             }
         }

@@ -13,6 +13,8 @@ pub struct Chain {
     /// Also what no validator has committed, but a certificate could be formed for.
     final_blocks: BTreeMap<Height, Digest>,
     final_proposals: BTreeMap<(EpochNumber, Sequence), ProposalId>,
+    /// For each round, the chain on which honest validators have sealed, from its highest seal down to its lowest.
+    sealed: BTreeMap<(EpochNumber, Round), BTreeMap<Sequence, ProposalId>>,
     /// Of every proposal that any validator has logged.
     parents: BTreeMap<ProposalId, ProposalId>,
 }
@@ -25,6 +27,7 @@ impl Chain {
             final_blocks: [(header.height, header.hash())].into(),
             headers: vec![header],
             final_proposals: BTreeMap::new(),
+            sealed: BTreeMap::new(),
             parents: BTreeMap::new(),
         }
     }
@@ -63,6 +66,30 @@ impl Chain {
             proposal = parent;
         }
         Ok(())
+    }
+
+    /// Takes in an honest seal of a Byzantine epoch. Two chains in one round show that two quorums of votes share
+    /// no honest validator, long before that could end in two certificates.
+    pub(super) fn seal(&mut self, epoch: EpochNumber, seal: &Statement) -> Result<(), Violation> {
+        let Slot { round, mut sequence, .. } = seal.slot;
+        let (sealed, mut proposal) = (self.sealed.entry((epoch, round)).or_default(), seal.subject);
+        // A seal below all others is met by carrying the chain down to it.
+        while let Some((&lowest, id)) = sealed.first_key_value().filter(|(lowest, _)| **lowest > sequence) {
+            let Some(&parent) = self.parents.get(id) else { break };
+            sealed.insert(Sequence(lowest.0 - 1), parent);
+        }
+        loop {
+            match sealed.insert(sequence, proposal) {
+                Some(first) if first == proposal => return Ok(()),
+                Some(first) => {
+                    return Err(Violation::TwoChainsInRound { epoch, round, first, second: proposal });
+                }
+                None => {}
+            }
+            let has_lower = sealed.range(..sequence).next().is_some();
+            let Some(&parent) = self.parents.get(&proposal).filter(|_| has_lower) else { return Ok(()) };
+            (sequence, proposal) = (Sequence(sequence.0 - 1), parent);
+        }
     }
 
     pub(super) fn finalise_block(&mut self, height: Height, hash: Digest) -> Result<(), Violation> {

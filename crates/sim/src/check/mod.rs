@@ -133,6 +133,9 @@ impl Witness {
         signer: ValidatorId,
         seal: &Statement,
     ) -> Result<(), Violation> {
+        if self.chain.epochs().signers(epoch).is_ok_and(|its| its.model == FaultModel::Byzantine) {
+            self.chain.seal(epoch, seal)?;
+        }
         let needed = self.signers_needed(epoch, seal);
         let sealers = self.sealers.entry((epoch, *seal)).or_default();
         sealers.insert(signer);

@@ -8,6 +8,8 @@ pub enum Violation {
     TwoBlocks { height: Height, first: Digest, second: Digest },
     #[error("two proposals are final at sequence {sequence} of epoch {epoch}: {first} and {second}")]
     TwoProposals { epoch: EpochNumber, sequence: Sequence, first: ProposalId, second: ProposalId },
+    #[error("honest validators sealed {first} and its rival {second} in round {round} of epoch {epoch}")]
+    TwoChainsInRound { epoch: EpochNumber, round: Round, first: ProposalId, second: ProposalId },
     #[error("block {height} does not follow the block before it")]
     BrokenChain { height: Height },
     #[error("a commit in epoch {epoch} has a bad certificate: {error}")]

@@ -108,7 +108,7 @@ impl Plan {
             plan.liars = liars(&mut dice, Committee::new(validators));
         }
         if plan.liars.iter().any(|(_, lie)| *lie == Lie::Conspire) {
-            plan.conspiracy = conspiracy(&mut dice, &plan.setup);
+            plan.conspiracy = conspiracy(&mut dice, &plan);
             plan.siege = millis(&mut dice, &[2_000, 6_000]);
         }
         if validators <= USUAL_SIZE_MAX && seed % HOURS_EVERY == HOURS_EVERY - 1 {
@@ -188,12 +188,16 @@ fn liars(dice: &mut Dice, committee: Committee) -> Vec<(MachineId, Lie)> {
     machines.into_iter().map(|machine| (machine, dice.pick(lies))).collect()
 }
 
-fn conspiracy(dice: &mut Dice, setup: &Setup) -> Vec<Kind> {
+fn conspiracy(dice: &mut Dice, plan: &Plan) -> Vec<Kind> {
+    let setup = &plan.setup;
     let count = 1 + dice.below(5);
     let mut kinds = dice.sample(Kind::LAWFUL.iter().copied(), count);
     kinds.extend(dice.percent(30).then(|| dice.pick(HEAVY)));
     if protocol(setup.protocol).model == FaultModel::Crash && dice.percent(70) {
         kinds.insert(0, Kind::Turncoat);
+    }
+    if plan.protocols().any(|protocol| !protocol.panel_votes.is_empty()) {
+        kinds.splice(..0, dice.pick(&[None, Some(Kind::Gerrymander), Some(Kind::WithholdPrepares)]));
     }
     if setup.map.is_some() {
         kinds.extend(dice.pick(&[

@@ -8,11 +8,17 @@ use switchyard_sim::suite::{self, Plan};
 
 use crate::fixture::*;
 
-fn sample(seeds: Range<u64>, validators: Option<usize>) {
+/// Returns in how many runs relays were used, and in how many a panel was narrow.
+fn sample(seeds: Range<u64>, validators: Option<usize>) -> (u32, u32) {
+    let (mut relayed, mut narrowed) = (0, 0);
     for plan in seeds.map(|seed| Plan::new(seed, validators)) {
-        let passed = std::panic::catch_unwind(|| suite::run(&plan, None)).is_ok();
-        assert!(passed, "replay: {}", plan.replay_command());
+        let Ok(Cluster { overheard, .. }) = std::panic::catch_unwind(|| suite::run(&plan, None)) else {
+            panic!("replay: {}", plan.replay_command())
+        };
+        relayed += u32::from(overheard.quorums_relayed > 0);
+        narrowed += u32::from(overheard.narrow_votes > 0);
     }
+    (relayed, narrowed)
 }
 
 #[test]
@@ -23,6 +29,13 @@ fn the_first_seeds_pass() {
 #[test]
 fn the_next_seeds_pass() {
     sample(120..240, None);
+}
+
+#[test]
+fn every_protocol_and_pair_passes_at_a_size_with_relays_and_panels() {
+    let protocols = switchyard_modules::all().len() as u64;
+    let (relayed, narrowed) = sample(0..protocols * (protocols + 1), Some(13));
+    assert!(relayed >= 10 && narrowed >= 4, "{relayed} runs used relays, and {narrowed} a narrow panel");
 }
 
 #[test]
