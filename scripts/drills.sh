@@ -12,11 +12,11 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-lies=(equivocate silent mute shy censor slow usurp withhold-from-followers withhold-from-leader forge
+lies=(equivocate silent mute shy censor slow tardy usurp withhold-from-followers withhold-from-leader forge
     flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients
     pad+censor-all+junk+late+rejoin slow+junk+rekey two-faced+usurp+withhold-from-leader shy+parrot+rejoin scheme)
 # These need a network that is large enough for relays and panels.
-neighbourly_lies=(dead-relay fickle-relay forging-relay)
+neighbourly_lies=(dead-relay fickle-relay forging-relay withhold-prepares gerrymander)
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute
 full="--validators 49 --accounts 2000000 --rate 20000 --wan wan5.toml --compare-last 200"

@@ -14,8 +14,10 @@ pub enum Kind {
     Shy,
     /// Leaves one honest member's batches out of its proposals
     Censor,
-    /// Sends each proposal just before it would be given up on
+    /// Sends each proposal just before the protocol would time out
     Slow,
+    /// Sends each proposal 110 ms late
+    Tardy,
     /// Asks to replace every honest leader
     Usurp,
     /// Sends its batches to the leader only
@@ -78,6 +80,7 @@ impl Kind {
         Self::Censor,
         Self::CensorAll,
         Self::Slow,
+        Self::Tardy,
         Self::Shy,
         Self::Usurp,
         Self::WithholdFromFollowers,
@@ -101,7 +104,8 @@ impl Kind {
             Self::Mute => Box::new(Mute),
             Self::Shy => Box::new(Shy),
             Self::Censor => Box::new(Censor::FirstMember),
-            Self::Slow => Box::new(Slow),
+            Self::Slow => Box::new(Slow::BeforeTimeout),
+            Self::Tardy => Box::new(Slow::Tardy),
             Self::Usurp => Box::new(Usurp),
             Self::WithholdFromFollowers => Box::new(Withhold::FromFollowers),
             Self::WithholdFromLeader => Box::new(Withhold::FromLeader),

@@ -64,12 +64,15 @@ struct Totals {
     relayed: u64,
     narrowed: u64,
     simulated: Duration,
+    /// The longest wait in a siege, and its seed.
+    worst: (Duration, u64),
 }
 
 impl Totals {
     fn of(cluster: Cluster) -> Self {
         Self {
             runs: 1,
+            worst: (cluster.longest_wait, cluster.setup.seed),
             blocks: cluster.newest().height.0,
             epochs: cluster.epoch().config.number.0,
             downloads: cluster.machines.iter().map(|machine| machine.downloads).sum(),
@@ -86,6 +89,7 @@ impl Totals {
         self.downloads += more.downloads;
         self.relayed += more.relayed;
         self.narrowed += more.narrowed;
+        self.worst = self.worst.max(more.worst);
         self.simulated += more.simulated;
     }
 }
@@ -107,12 +111,18 @@ fn main() -> ExitCode {
         thread::spawn(move || work(&args, &next_run, &progress));
     }
     drop(progress);
-    let (Totals { runs, blocks, epochs, downloads, relayed, narrowed, simulated }, failed) =
+    let (Totals { runs, blocks, epochs, downloads, relayed, narrowed, simulated, worst }, failed) =
         follow(&news, args.failures_max);
     print_line(format!(
         "{runs} passed, {failed} failed in {:.1?}: {blocks} blocks, {epochs} epochs, {downloads} downloads, {relayed} runs with relays, {narrowed} with narrow panels, {simulated:.0?} simulated",
         began.elapsed(),
     ));
+    if !worst.0.is_zero() {
+        print_line(format!(
+            "the longest wait among liars on a healed network was {:?}, in seed {}",
+            worst.0, worst.1
+        ));
+    }
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 

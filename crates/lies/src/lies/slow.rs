@@ -1,4 +1,4 @@
-//! Leads as slowly as it can without a timeout.
+//! Leads slowly.
 
 use std::time::Duration;
 
@@ -8,7 +8,14 @@ use switchyard_types::*;
 use super::Lie;
 use crate::pen::Pen;
 
-pub struct Slow;
+pub enum Slow {
+    /// As late as it can be without a protocol's own timeout.
+    BeforeTimeout,
+    /// So little late that the core's deadline lets it stay.
+    Tardy,
+}
+
+const TARDINESS: Duration = Duration::from_millis(110);
 
 impl Lie for Slow {
     /// Its own votes wait too, or they would send the others looking for the proposal.
@@ -18,12 +25,13 @@ impl Lie for Slow {
             Message::Vote { .. } => pen.leader == Some(pen.cast.me),
             _ => false,
         };
-        pen.send_after(if leads { delay(pen) } else { Duration::ZERO }, to, &message);
+        let delay = if matches!(self, Self::Tardy) { TARDINESS } else { delay(pen) };
+        pen.send_after(if leads { delay } else { Duration::ZERO }, to, &message);
     }
 }
 
-/// A round of HotStuff lasts 200 ms and two round trips, of which proposing and voting take one. A stable
-/// leader has 210 ms and four round trips, of 50 ms at least, before it has neglected a batch.
+/// A round of HotStuff lasts 200 ms and two round trips, of which proposing and voting take one. A view of
+/// PBFT lasts longer than four round trips.
 fn delay(pen: &Pen) -> Duration {
     match pen.epoch.config.protocol.as_str() {
         "hotstuff" => Duration::from_millis(150) + pen.round_trip / 2,

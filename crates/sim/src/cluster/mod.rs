@@ -92,6 +92,8 @@ pub struct Cluster {
     pub dice: Dice,
     /// The liars of [`Self::conspire`] tell the truth while this is set.
     pub liars_rest: bool,
+    /// Of an honest member's payment in the siege of a seeded run.
+    pub longest_wait: Duration,
     network: Network,
     network_id: NetworkId,
     clients: clients::Clients,
@@ -118,6 +120,7 @@ impl Cluster {
             witness: Witness::new(&genesis, &accounts),
             overheard: Overheard::default(),
             liars_rest: false,
+            longest_wait: Duration::ZERO,
             network: Network::new(
                 dice.fork(),
                 setup.validators + committee.liars_max(),

@@ -48,7 +48,7 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     let honest = cluster.honest();
     demand_progress(&mut cluster, &honest);
     if !plan.siege.is_zero() {
-        cluster.serve(&honest, plan.siege, PATIENCE);
+        cluster.longest_wait = cluster.serve(&honest, plan.siege, PATIENCE);
     }
     demand_rest(&mut cluster, &honest);
     if plan.setup.retain.is_none() {
