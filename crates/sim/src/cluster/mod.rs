@@ -90,7 +90,7 @@ pub struct Cluster {
     pub witness: Witness,
     pub overheard: Overheard,
     pub dice: Dice,
-    /// The liars of [`Self::conspire`] tell the truth while this is set.
+    /// The liars tell the truth while this is set.
     pub liars_rest: bool,
     /// Of an honest member's payment in the siege of a seeded run.
     pub longest_wait: Duration,

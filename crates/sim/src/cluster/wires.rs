@@ -15,7 +15,8 @@ impl Cluster {
     pub(super) fn send(&mut self, machine: MachineId, to: Recipient, lane: Lane, frame: Bytes) {
         let message = Message::decode(&frame).expect("the engine's own frames decode");
         let sender = &self.machines[machine];
-        let (validator, lies) = (sender.validator, sender.liar.is_some() && self.may_lie(&message));
+        let (validator, lies) =
+            (sender.validator, sender.liar.is_some() && !self.liars_rest && self.may_lie(&message));
         let verdict = self.witness.saw_sent(validator, &sender.saved, &message);
         if !lies {
             self.log_sent(machine, to, &message);

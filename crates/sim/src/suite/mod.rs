@@ -36,7 +36,15 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
         let sealers = heal_sealers(&mut cluster, sealers);
         demand_switch(&mut cluster, &sealers, &mut operators);
     }
-    let quorum = heal_quorum(&mut cluster, plan);
+    let mut quorum = heal_quorum(&mut cluster, plan);
+    if let Some(sealers) = sealers_awaited(&cluster, &quorum) {
+        let sealers = heal_sealers(&mut cluster, sealers);
+        cluster.liars_rest = true;
+        let sound: Vec<_> = sealers.into_iter().filter(|&machine| cluster.is_honest(machine)).collect();
+        cluster.expect_voting(&sound, PATIENCE);
+        cluster.liars_rest = false;
+        quorum = heal_quorum(&mut cluster, plan);
+    }
     demand_progress(&mut cluster, &quorum);
     if !operators.are_done(&cluster) {
         demand_switch(&mut cluster, &quorum, &mut operators);
@@ -74,6 +82,15 @@ fn stand_still(cluster: &mut Cluster, plan: &Plan) {
     cluster.liars_rest = true;
     cluster.run_for(plan.standstill);
     cluster.liars_rest = false;
+}
+
+/// How many must be up, if a crash epoch has ended and none of the `quorum` holds the certificate. For them the
+/// switch is still to be made, which takes more validators than they are.
+fn sealers_awaited(cluster: &Cluster, quorum: &[MachineId]) -> Option<usize> {
+    let is_in_pilot =
+        |&machine: &MachineId| cluster.status(machine).is_some_and(|its| its.model == FaultModel::Crash);
+    (cluster.tolerates_lies() && quorum.iter().all(is_in_pilot))
+        .then(|| cluster.genesis.committee().handover_quorum())
 }
 
 /// Heals as many as it takes to leave a crash epoch, sound ones first.
