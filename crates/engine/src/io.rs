@@ -86,8 +86,8 @@ pub enum Output {
     },
     /// This validator is catching up, and work that can wait should. Repeated several times a second.
     Behind,
-    /// A peer's `Message::Snapshot`, asked for or not.
-    Snapshot {
+    /// A peer's `Message::Stored`, asked for or not.
+    Stored {
         peer: ValidatorId,
         bytes: Vec<u8>,
     },
@@ -150,6 +150,11 @@ pub enum Halt {
     Diverged { first: Height, height: Height, computed: Digest, certified: Digest },
     #[error("epoch {epoch} has two conflicting certificates: more validators are faulty than it tolerates")]
     Fork { epoch: EpochNumber, certificates: Box<[Certificate; 2]> },
+    #[error(
+        "the network has certified a chain without this validator's block {height}, as after a recovery that it \
+         missed: keep a copy of its data, and see \"A fork\" in docs/runbooks.md"
+    )]
+    Stranded { height: Height },
     #[error("epoch {epoch} runs the protocol {protocol:?}, which this version lacks: upgrade it")]
     UnknownProtocol { epoch: EpochNumber, protocol: String },
 }

@@ -57,8 +57,8 @@ pub enum Message {
         nonce: u128,
         height: Height,
     },
-    /// Answers [`Request::Snapshot`].
-    Snapshot(Vec<u8>),
+    /// Answers a request for a snapshot, history or names. Those are fetched, and read, outside the engine.
+    Stored(Vec<u8>),
     /// Answers [`Request::Batches`]. It differs from `Batch` so that a late answer is not taken for new work.
     Fetched(Batch),
     /// The sender has caught a validator signing twice, which may have fooled too few to replace it.
@@ -84,13 +84,45 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// The certified proposals of `epoch` that follow `after`.
-    Stretch { epoch: EpochNumber, after: Sequence },
+    Stretch {
+        epoch: EpochNumber,
+        after: Sequence,
+    },
     /// Batches of the proposal at `sequence`. Each is answered with its own message.
-    Batches { epoch: EpochNumber, sequence: Sequence, batches: Vec<BatchId> },
-    /// Part of a snapshot download, which runs outside the engine.
-    Snapshot(Vec<u8>),
+    Batches {
+        epoch: EpochNumber,
+        sequence: Sequence,
+        batches: Vec<BatchId>,
+    },
     /// An uncertified proposal and its ancestors beyond `after`.
-    Proposal { proposal: ProposalId, after: Sequence },
+    Proposal {
+        proposal: ProposalId,
+        after: Sequence,
+    },
+    /// The proof of the newest snapshot. The asker knows the epochs up to `epoch`.
+    NewestSnapshot {
+        epoch: EpochNumber,
+    },
+    SnapshotPiece {
+        height: Height,
+        number: u32,
+    },
+    /// The page of executed history that follows `after`, of which the asker has `offset` bytes.
+    History {
+        epoch: EpochNumber,
+        after: Sequence,
+        offset: u32,
+    },
+    /// A closed page of the book of names.
+    Names {
+        number: u64,
+    },
+}
+
+impl Request {
+    pub fn frame(self) -> Bytes {
+        Message::Request(self).encode()
+    }
 }
 
 /// A module's note before its signatures are checked.
@@ -180,7 +212,7 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Batch(_) | Self::Fetched(_) | Self::Proposals { .. } | Self::Pruned | Self::Snapshot(_) => {
+            Self::Batch(_) | Self::Fetched(_) | Self::Proposals { .. } | Self::Pruned | Self::Stored(_) => {
                 Lane::Bulk
             }
             Self::Parcel(parcel) => parcel.label.lane(),

@@ -119,7 +119,7 @@ impl<R: Relay> Consensus<'_, R> {
             Output::ReadSettled { token, height } => self.gateway.read_settled(token, height),
             Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),
             Output::Behind => self.workers.note_behind(),
-            Output::Snapshot { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
+            Output::Stored { peer, bytes } => self.workers.take_snapshot_reply(peer, bytes),
             Output::Halt(halt) => return Err(halt.into()),
         }
         Ok(())

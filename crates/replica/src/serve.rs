@@ -8,7 +8,8 @@ use switchyard_store::{Meter, Point, ReadError};
 use switchyard_types::*;
 
 use crate::Reader;
-use crate::download::answer;
+use crate::download::{Reply, newest_snapshot, snapshot_piece};
+use crate::mend::{Page, PageAsk};
 use crate::snapshot::Catalog;
 
 /// The answer to a request, for `Input::Served`.
@@ -29,6 +30,7 @@ impl Reader {
     }
 
     fn frames(&self, request: &Request, meter: &Meter) -> Vec<Bytes> {
+        let stored = |reply: Reply| Ok(vec![Message::Stored(encode(&reply))]);
         let messages = match *request {
             Request::Stretch { epoch, after } => self.stretch(Point { epoch, sequence: after }),
             Request::Batches { epoch, sequence, ref batches } => {
@@ -36,8 +38,16 @@ impl Reader {
             }
             // An uncertified proposal is answered from memory, or not at all.
             Request::Proposal { .. } => Ok(Vec::new()),
-            Request::Snapshot(ref ask) => {
-                Ok(answer(self, ask, meter).map(Message::Snapshot).into_iter().collect())
+            Request::NewestSnapshot { epoch } => stored(newest_snapshot(&self.catalog, epoch)),
+            Request::SnapshotPiece { height, number } => {
+                stored(snapshot_piece(&self.catalog, height, number))
+            }
+            Request::History { epoch, after, offset } => {
+                let ask = PageAsk { after: Point { epoch, sequence: after }, offset };
+                stored(Reply::History(Page::read(&self.history, ask)))
+            }
+            Request::Names { number } => {
+                stored(Reply::Names { number, bytes: self.archive.serve(number, meter).as_ref().map(encode) })
             }
         };
         let messages = messages.unwrap_or_else(|error| match error {

@@ -50,11 +50,12 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
 
-#[test]
-fn a_decision_is_refused_once_a_validator_with_a_higher_certificate_is_back() {
-    let net = &mut Net::start(10);
+/// Validator 0 is down with the only copy of a block, whose height is returned, when the members approve `stale.json`.
+fn decide_without_the_newest_block(net: &mut Net) -> Value {
     net.processes.kill(ValidatorId(3));
     let paid = net.folder.run("transfer --from 0 --to 1 --amount 3 --validator 0").done();
+    // The second payment's seal takes the first one's certificate to the disk.
+    net.folder.run("transfer --from 2 --to 3 --amount 1 --validator 0").done();
     net.processes.kill(ValidatorId(0));
     wipe(net, &[1, 2]);
     net.processes.start(ValidatorId(3)).unwrap();
@@ -62,13 +63,28 @@ fn a_decision_is_refused_once_a_validator_with_a_higher_certificate_is_back() {
     let proposed = net.folder.run("recover propose stale.json").done();
     assert_eq!((&proposed["may_lose_receipts"], &proposed["no_answer"]), (&json!(true), &json!([0])));
     approve(&net.folder, "recover approve stale.json");
+    paid["height"].clone()
+}
 
+#[test]
+fn a_validator_that_comes_back_with_a_block_that_was_given_up_halts() {
+    let net = &mut Net::start(10);
+    decide_without_the_newest_block(net);
+    net.folder.run("recover submit stale.json").done();
+    let halted = Ran::of(net.folder.spawn("node --config validator-0/config.toml"));
+    halted.fails(2, "without this validator's block");
+    assert_eq!(net.folder.run("balance 1").done()["balance"], 10);
+}
+
+#[test]
+fn a_decision_is_refused_once_a_validator_with_a_higher_certificate_is_back() {
+    let net = &mut Net::start(10);
+    let height = decide_without_the_newest_block(net);
     net.processes.start(ValidatorId(0)).unwrap();
     let folder = &net.folder;
-    // The holder may have been killed before it wrote the certificate, and then has only its seal.
     folder.await_status(|status| status["validators"][0]["answered"] == true);
-    folder.run("recover submit stale.json").fails(1, "propose another decision");
-    assert_eq!(folder.run("recover propose fresh.json").done()["height"], paid["height"]);
+    folder.run("recover submit stale.json").fails(1, "holds a higher certificate");
+    assert!(number(&folder.run("recover propose fresh.json").done()["height"]) > number(&height));
     approve(folder, "recover approve fresh.json");
     folder.run("recover submit fresh.json").done();
     assert_eq!(folder.run("balance 1").done()["balance"], 13);

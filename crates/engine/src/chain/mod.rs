@@ -171,6 +171,9 @@ impl Chain {
         pool: &mut Pool,
         outbox: &mut Outbox,
     ) -> Result<Option<Arc<Commit>>, Halt> {
+        if self.tree.has_final_rival_of_anchor() {
+            return Err(Halt::Stranded { height: self.tip.height });
+        }
         let Some(Statement { subject, claim, .. }) = self.certificates.lowest() else { return Ok(None) };
         let Some(newest) = self.newest_after(subject).cloned() else { return Ok(None) };
         if claim != self.epochs.current().claim_of(&newest) {

@@ -151,6 +151,13 @@ impl Tree {
         self.ancestry(id).any(|node| node.proposal.id() == ancestor)
     }
 
+    /// Whether a certified proposal follows another than the anchor at the anchor's sequence.
+    pub fn has_final_rival_of_anchor(&self) -> bool {
+        let next = self.unready.iter().take_while(|(sequence, _)| *sequence == self.anchor.sequence.next());
+        next.map(|(_, id)| &self.nodes[id])
+            .any(|node| node.is_final() && node.proposal.parent != self.anchor.id)
+    }
+
     pub fn child_of(&self, id: ProposalId) -> Option<&Node> {
         self.unready.iter().map(|(_, id)| &self.nodes[id]).find(|node| node.proposal.parent == id)
     }

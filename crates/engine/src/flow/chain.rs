@@ -41,6 +41,10 @@ impl Core {
         if certificate.statement.slot.kind != SEAL {
             return;
         }
+        let Slot { round, sequence, .. } = certificate.statement.slot;
+        if round.is_decided() && sequence <= self.chain.tree.anchor.sequence {
+            return self.halt(Halt::Stranded { height: self.chain.tip.height });
+        }
         self.look_for_own_seal(&certificate);
         if let Err(rival) = self.chain.take_certificate(self.now, &certificate) {
             self.halt_on_fork([*rival, certificate.into_inner()]);

@@ -75,7 +75,7 @@ impl Core {
             Message::Report(report) => self.on_report(from, *report),
             Message::Probe { nonce } => self.on_probe(from, nonce),
             Message::Sealed { nonce, height } => self.reads.take_claim(from, nonce, height),
-            Message::Snapshot(bytes) => self.outbox.push(Output::Snapshot { peer: from, bytes }),
+            Message::Stored(bytes) => self.outbox.push(Output::Stored { peer: from, bytes }),
         }
     }
 

@@ -18,12 +18,8 @@ const ANSWER_BYTES_MIN: usize = 8 << 10;
 const QUEUE_BYTES_PER_PEER_MAX: usize = 24 << 10;
 
 fn bytes_of(request: &Request) -> usize {
-    size_of::<Request>()
-        + match request {
-            Request::Batches { batches, .. } => size_of_val(&batches[..]),
-            Request::Snapshot(bytes) => bytes.len(),
-            _ => 0,
-        }
+    let listed = if let Request::Batches { batches, .. } = request { size_of_val(&batches[..]) } else { 0 };
+    size_of::<Request>() + listed
 }
 
 /// The answer to a request, or none if it takes the disk.
@@ -42,6 +38,17 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, pool: &Pool) -> Opti
             Some(batches.iter().filter_map(|&id| pool.checked(id)).cloned().map(Message::Fetched).collect())
         }
         Request::Stretch { epoch, after } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
+        // A decision has ended the epoch short of where the asker is, which the certificate shows it.
+        Request::Stretch { epoch, after } => {
+            let Handoff { header, certificate } = chain.epochs.handoffs().after(epoch).first()?;
+            let Slot { round, sequence, .. } = certificate.statement.slot;
+            let proof = || Message::Proposals {
+                epoch,
+                proposals: Vec::new(),
+                certificate: Some(certificate.clone()),
+            };
+            (header.epoch == epoch && round.is_decided() && sequence <= after).then(|| vec![proof()])
+        }
         _ => None,
     }
 }

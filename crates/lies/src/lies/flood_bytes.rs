@@ -18,7 +18,7 @@ impl Lie for FloodBytes {
         self.turn += 1;
         let honest = pen.honest();
         let message = match pen.dice.below(4) {
-            0 => Message::Snapshot(vec![0; BATCH_BYTES_MAX]),
+            0 => Message::Stored(vec![0; BATCH_BYTES_MAX]),
             1 => Message::Fetched(pen.junk(SUBMISSION_TRANSFERS_MAX)),
             _ => Message::Batch(pen.junk(SUBMISSION_TRANSFERS_MAX)),
         };

@@ -25,13 +25,11 @@ impl Lie for Mislead {
                 heartbeat.position.sequence.0 += LEAD;
                 heartbeat.position.height.0 += LEAD;
             }
-            Message::Proposals { .. } | Message::Fetched(_) | Message::Snapshot(_) => {
-                match pen.dice.below(4) {
-                    0 => return pen.send_after(TRICKLE, to, &message),
-                    1 => message = Message::Pruned,
-                    _ => alter(pen, &mut message),
-                }
-            }
+            Message::Proposals { .. } | Message::Fetched(_) | Message::Stored(_) => match pen.dice.below(4) {
+                0 => return pen.send_after(TRICKLE, to, &message),
+                1 => message = Message::Pruned,
+                _ => alter(pen, &mut message),
+            },
             _ => {}
         }
         pen.send(to, &message);
@@ -53,7 +51,7 @@ fn alter(pen: &mut Pen, message: &mut Message) {
             flip(&mut bytes);
             *batch = Batch::new(bytes.into()).expect("its size is unchanged");
         }
-        Message::Snapshot(bytes) => flip(bytes),
+        Message::Stored(bytes) => flip(bytes),
         _ => {}
     }
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use switchyard_engine::wire::Request;
 use switchyard_ledger::{NamePage, Shelf};
 use switchyard_store::StoreError;
 use switchyard_types::*;
 
 use super::Archive;
-use crate::download::{Ask, Outbox};
+use crate::download::Outbox;
 
 /// About 2.5 MiB a second.
 const PAGES_SCRUBBED_PER_STEP: u64 = 2;
@@ -59,7 +60,7 @@ impl Repair {
             && let Some(&peer) = self.peers.first()
         {
             self.asked = Some(now);
-            outbox.push((peer, Ask::Names { number }.frame()));
+            outbox.push((peer, Request::Names { number }.frame()));
         }
     }
 

@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
+use switchyard_engine::wire::Request;
 use switchyard_ledger::{NamePage, PieceChecker, Shelf};
 use switchyard_store::StoreError;
 use switchyard_types::*;
 
-use super::wire::Ask;
 use crate::archive::Archive;
 use crate::snapshot::{Manifest, SnapshotWriter};
 
@@ -43,12 +43,12 @@ impl Landing {
     }
 
     /// None if there is no such piece. `piece` is the next, or a later one.
-    pub fn ask_for(&self, piece: u32) -> Option<Ask> {
+    pub fn ask_for(&self, piece: u32) -> Option<Request> {
         let Some((end, _)) = self.owed else {
-            return Some(Ask::Piece { height: self.height, number: piece });
+            return Some(Request::SnapshotPiece { height: self.height, number: piece });
         };
         let number = end.checked_sub(1 + u64::from(piece - self.next_piece()))?;
-        (number >= self.archive.pages()).then_some(Ask::Names { number })
+        (number >= self.archive.pages()).then_some(Request::Names { number })
     }
 
     /// The piece that this page of names is, or was.

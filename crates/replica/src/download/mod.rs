@@ -18,13 +18,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use landing::Landing;
-pub(crate) use serve::answer;
+pub(crate) use serve::{newest_snapshot, snapshot_piece};
 use survey::Survey;
 use switchyard_ledger::PieceChecker;
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 use transfer::Transfer;
-pub(crate) use wire::{Ask, Reply};
+pub(crate) use wire::Reply;
 
 use crate::archive::Archive;
 use crate::snapshot::{Catalog, Manifest, SnapshotWriter, TipProof};
@@ -42,7 +42,7 @@ pub type Outbox = Vec<(ValidatorId, Bytes)>;
 pub enum DownloadInput {
     /// From `Output::WantSnapshot`.
     Wanted { peers: Vec<ValidatorId> },
-    /// From `Output::Snapshot`.
+    /// From `Output::Stored`.
     Reply { peer: ValidatorId, bytes: Vec<u8> },
     /// From `Output::Behind`.
     Behind,

@@ -1,31 +1,27 @@
-//! The peers' side of a download, and of mending.
+//! The peers' side of a download.
 
-use switchyard_store::{Meter, StoreError};
+use switchyard_store::StoreError;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
-use super::wire::{Ask, Reply};
-use crate::Reader;
-use crate::mend::Page;
+use super::wire::Reply;
 use crate::snapshot::{Catalog, Manifest};
 
-/// The contents of the reply, or none for a malformed request.
-pub(crate) fn answer(
-    Reader { archive, catalog, history, .. }: &Reader,
-    request: &[u8],
-    meter: &Meter,
-) -> Option<Vec<u8>> {
-    let (reply, refusal) = match borsh::from_slice(request).ok()? {
-        Ask::Newest { epoch } => (offer(catalog, epoch), Reply::NoSnapshot),
-        Ask::Piece { height, number } => (piece(catalog, height, number), Reply::Missing { height }),
-        Ask::Names { number } => {
-            let bytes = archive.serve(number, meter).as_ref().map(encode);
-            return Some(encode(&Reply::Names { number, bytes }));
-        }
-        Ask::History(ask) => return Some(encode(&Reply::History(Page::read(history, ask)))),
-    };
-    let reply = reply.inspect_err(|error| tracing::error!(%error, "cannot serve a snapshot to a peer"));
-    Some(encode(&reply.ok().flatten().unwrap_or(refusal)))
+/// A snapshot that cannot be read is as good as missing.
+fn or_else(reply: Result<Option<Reply>, StoreError>, refusal: Reply) -> Reply {
+    reply
+        .inspect_err(|error| tracing::error!(%error, "cannot serve a snapshot to a peer"))
+        .ok()
+        .flatten()
+        .unwrap_or(refusal)
+}
+
+pub(crate) fn newest_snapshot(catalog: &Catalog, known: EpochNumber) -> Reply {
+    or_else(offer(catalog, known), Reply::NoSnapshot)
+}
+
+pub(crate) fn snapshot_piece(catalog: &Catalog, height: Height, number: u32) -> Reply {
+    or_else(piece(catalog, height, number), Reply::Missing { height })
 }
 
 fn offer(catalog: &Catalog, known: EpochNumber) -> Result<Option<Reply>, StoreError> {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use switchyard_engine::wire::Request;
 use switchyard_types::*;
 
 use super::Outbox;
-use super::wire::{Ask, Reply};
+use super::wire::Reply;
 use crate::snapshot::TipProof;
 
 pub(super) struct Survey {
@@ -35,7 +36,7 @@ impl Survey {
     fn ask(&mut self, peer: ValidatorId, epochs: &EpochChain, outbox: &mut Outbox) {
         let epoch = epochs.current().config.number;
         self.asked.insert(peer, epoch);
-        outbox.push((peer, Ask::Newest { epoch }.frame()));
+        outbox.push((peer, Request::NewestSnapshot { epoch }.frame()));
     }
 
     /// A peer is asked again only while it proves epochs that it was not told of, so the work is bounded.

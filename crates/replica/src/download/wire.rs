@@ -1,29 +1,10 @@
-//! The contents of `Request::Snapshot` and `Message::Snapshot`. What cannot be decoded gets no answer.
+//! The contents of `Message::Stored`. What cannot be decoded is dropped.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use switchyard_engine::wire::{Message, Request};
 use switchyard_types::*;
 
-use crate::mend::{Page, PageAsk};
+use crate::mend::Page;
 use crate::snapshot::TipProof;
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Ask {
-    /// The asker knows the epochs up to this one.
-    Newest {
-        epoch: EpochNumber,
-    },
-    Piece {
-        height: Height,
-        number: u32,
-    },
-    History(PageAsk),
-    /// A closed page of the book of names.
-    Names {
-        number: u64,
-    },
-}
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Reply {
@@ -48,10 +29,4 @@ pub(crate) enum Reply {
         number: u64,
         bytes: Option<Vec<u8>>,
     },
-}
-
-impl Ask {
-    pub fn frame(self) -> Bytes {
-        Message::Request(Request::Snapshot(encode(&self))).encode()
-    }
 }

@@ -14,12 +14,13 @@ pub(crate) use page::{Page, PageAsk};
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
 use sources::Sources;
+use switchyard_engine::wire::Request;
 use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError};
 use switchyard_types::*;
 
 use crate::Settings;
 use crate::chores::STEP_INTERVAL;
-use crate::download::{Ask, Outbox};
+use crate::download::Outbox;
 
 /// A validator that has just started, or has just been behind, has catching up to do first.
 const QUIET_START: Duration = Duration::from_secs(3);
@@ -130,7 +131,8 @@ impl Mender {
             if turn.bytes == 0 {
                 turn.began = now;
             }
-            outbox.push((turn.peer, Ask::History(turn.ask()).frame()));
+            let PageAsk { after: Point { epoch, sequence: after }, offset } = turn.ask();
+            outbox.push((turn.peer, Request::History { epoch, after, offset }.frame()));
         }
         Ok(())
     }

@@ -17,7 +17,6 @@ static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_accounts(5, 120, 15
 const SERVER: Settings = Settings { snapshot_period: Duration::from_secs(4), ..SETTINGS };
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The first byte of an ask for a piece.
-const ASK_PIECE: u8 = 1;
 /// The first byte of an offer.
 const REPLY_OFFER: u8 = 1;
 
@@ -63,11 +62,10 @@ impl Peers {
     fn answer(&mut self, now: Time, peer: ValidatorId, frame: &[u8]) {
         let Ok(Message::Request(request)) = Message::decode(frame) else { panic!("not a request") };
         let (manner, reader) = &self.peers[peer.index()];
-        let Ok(Message::Snapshot(mut bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
+        let Ok(Message::Stored(mut bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
             panic!("no reply")
         };
-        let is_piece =
-            matches!(request, switchyard_engine::wire::Request::Snapshot(ask) if ask[0] == ASK_PIECE);
+        let is_piece = matches!(request, switchyard_engine::wire::Request::SnapshotPiece { .. });
         let (mut due, spoilt) = (now + ROUND_TRIP, self.random.random_range(..bytes.len()));
         match (manner, is_piece) {
             (Manner::Silent, _) | (Manner::Withholding, true) => return,

@@ -108,18 +108,17 @@ fn any_file_may_be_cut_short_or_overwritten_with_garbage() {
 fn garbage_from_a_peer_gets_at_most_one_bounded_reply() {
     let (chain, mut random) = (Chain::new(6, 24), ChaCha8Rng::seed_from_u64(0));
     let (machine, process) = Machine::at_tip(&chain, SETTINGS);
-    const ASK_HISTORY: u8 = 2;
     let held: u64 = machine.files(".snapshot")[0].trim_end_matches(".snapshot").parse().unwrap();
     for _ in 0..20_000 {
         let number = [0, 1, held, u64::MAX, random.random()][random.random_range(..5usize)];
         let piece = random.random::<u32>() >> random.random_range(0..32);
-        let mut ask = encode(&(random.random_range(..3u8), number, piece));
-        ask.truncate(random.random_range(0..20));
         let (epoch, sequence) = (EpochNumber(number), Sequence(piece.into()));
         let batches = vec![BatchId { digest: Digest::ZERO, bytes: piece }; 3];
         for request in [
-            Request::Snapshot(ask),
-            Request::Snapshot(encode(&(ASK_HISTORY, epoch, sequence, piece / 2))),
+            Request::NewestSnapshot { epoch },
+            Request::SnapshotPiece { height: Height(number), number: piece },
+            Request::History { epoch, after: sequence, offset: piece / 2 },
+            Request::Names { number },
             Request::Stretch { epoch, after: sequence },
             Request::Batches { epoch, sequence, batches },
         ] {

@@ -34,7 +34,7 @@ const TRUTH: Lie = |_| {};
 
 fn reply((reader, lie): Peer, frame: &[u8]) -> Vec<u8> {
     let Ok(Message::Request(request)) = Message::decode(frame) else { panic!("not a request") };
-    let Ok(Message::Snapshot(bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
+    let Ok(Message::Stored(bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
         panic!("no reply")
     };
     let Ok((REPLY_HISTORY, ask, page, true)) = borsh::from_slice::<(u8, (Point, u32), Vec<u8>, bool)>(&bytes)
@@ -341,7 +341,11 @@ fn a_patch_never_takes_history_past_the_log() {
 
 #[test]
 fn a_request_that_gets_no_history_is_still_charged_for_what_was_read() {
-    let past_the_page = (2_u8, Point { epoch: EpochNumber(1), sequence: Sequence(0) }, u32::MAX);
-    let served = PLAIN.serve(&switchyard_engine::wire::Request::Snapshot(encode(&past_the_page)));
+    let past_the_page = switchyard_engine::wire::Request::History {
+        epoch: EpochNumber(1),
+        after: Sequence(0),
+        offset: u32::MAX,
+    };
+    let served = PLAIN.serve(&past_the_page);
     assert!(served.frames.concat().len() < 100 && served.read_bytes > 100 << 10, "{}", served.read_bytes);
 }

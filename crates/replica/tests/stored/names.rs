@@ -52,7 +52,7 @@ fn talk(process: &mut Process, seconds: u64, mut spoil: impl FnMut(ValidatorId, 
         process.do_chores().unwrap();
         for (peer, frame) in process.replica.chores.take_frames() {
             let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
-            let Ok(Message::Snapshot(mut bytes)) = Message::decode(&PEER.serve(&request).frames[0]) else {
+            let Ok(Message::Stored(mut bytes)) = Message::decode(&PEER.serve(&request).frames[0]) else {
                 continue;
             };
             spoil(peer, &mut bytes);

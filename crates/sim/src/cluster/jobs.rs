@@ -117,7 +117,7 @@ impl Cluster {
                 self.start_job(machine, Job::Download(DownloadInput::Wanted { peers }))
             }
             Output::Behind => self.start_job(machine, Job::Download(DownloadInput::Behind)),
-            Output::Snapshot { peer, bytes } => {
+            Output::Stored { peer, bytes } => {
                 self.start_job(machine, Job::Download(DownloadInput::Reply { peer, bytes }))
             }
             Output::Halt(halt) => {

@@ -44,12 +44,12 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
             *batch = Batch::new(bytes.into()).unwrap_or(batch.clone());
         }
         Message::Heartbeat(heartbeat) => mutate_heartbeat(pen, heartbeat),
-        Message::Snapshot(bytes) | Message::Request(Request::Snapshot(bytes)) => {
-            mutate_bytes(pen.dice, bytes)
-        }
+        Message::Stored(bytes) => mutate_bytes(pen.dice, bytes),
         Message::Report(report) => mutate_position(pen.dice, &mut report.position),
         Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
-        Message::Request(Request::Proposal { after, .. } | Request::Stretch { after, .. }) => {
+        Message::Request(
+            Request::Proposal { after, .. } | Request::Stretch { after, .. } | Request::History { after, .. },
+        ) => {
             nudge(pen.dice, &mut after.0);
         }
         Message::Request(Request::Batches { sequence, .. }) => nudge(pen.dice, &mut sequence.0),

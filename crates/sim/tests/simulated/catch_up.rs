@@ -138,7 +138,7 @@ fn a_wiped_validator_gets_a_true_snapshot_among_liars_that_alter_theirs() {
             cluster.run_for(seconds(4));
             let lies = [0, 1].map(|liar| {
                 lie_with(cluster, liar, |pen, truth| {
-                    matches!(truth, Message::Snapshot(_)).then(|| vec![liars::mutate(pen, truth)])
+                    matches!(truth, Message::Stored(_)).then(|| vec![liars::mutate(pen, truth)])
                 })
             });
             cluster.restart(6);

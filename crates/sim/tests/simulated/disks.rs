@@ -80,7 +80,7 @@ fn a_validator_that_stops_pruning_gets_all_history_back_among_liars_that_alter_i
 
         let lies = [0, 1].map(|liar| {
             lie_with(cluster, liar, |pen, truth| {
-                matches!(truth, Message::Snapshot(_)).then(|| vec![liars::mutate(pen, truth)])
+                matches!(truth, Message::Stored(_)).then(|| vec![liars::mutate(pen, truth)])
             })
         });
         cluster.kill(6);

@@ -214,3 +214,28 @@ fn a_follower_that_restarts_after_dropping_lost_forks_does_not_read_them_back() 
         cluster.expect("it commits", SOON, |cluster| cluster.height(victim) > Some(height));
     });
 }
+
+/// Every validator signs the rival, so this is beyond the fault model. The victim has forgotten its certificates.
+#[test]
+fn a_validator_halts_when_a_certified_chain_passes_its_newest_block_by() {
+    let mut cluster = quiet(Setup::new("pbft", 4));
+    cluster.settle(1, &cluster.everyone(), SOON);
+    cluster.run_for(seconds(1));
+    let (base, epoch) = (last_seal(&cluster), EpochNumber(1));
+    cluster.settle(1, &cluster.everyone(), SOON);
+    cluster.run_for(seconds(1));
+    cluster.kill(0);
+    cluster.restart(0);
+    cluster.run_for(seconds(1));
+    cluster.witness.faulty.insert(id(0));
+    let proposals = fork(base, 1, std::iter::repeat_n(Default::default(), 20));
+    let last = proposals.last().unwrap();
+    let statement =
+        Statement { slot: Slot { sequence: last.sequence, ..base.slot }, subject: last.id(), ..base };
+    let signatures =
+        (1..4).map(|signer| (id(signer), cluster.pen(signer).sign(epoch, statement).signature)).collect();
+    let certificate = Some(Quorum { statement, signatures });
+    cluster.inject(1, id(0), &Message::Proposals { epoch, proposals, certificate });
+    cluster.expect("it halts", SOON, |cluster| !cluster.machines[0].is_running());
+    assert!(cluster.machines[0].failure.as_ref().unwrap().contains("without this validator's block"));
+}

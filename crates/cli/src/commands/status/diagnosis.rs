@@ -66,7 +66,8 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
         _ if short > 0 => {
             let size = committee.size();
             let cause = format!("no quorum: {voters} of {size} validators vote and it takes {quorum}");
-            (State::Stalled, format!("{cause}; it resumes when {short} more can vote"))
+            let remedy = "If too many have lost their disks, see `switchyard recover`";
+            (State::Stalled, format!("{cause}; it resumes when {short} more can vote. {remedy}"))
         }
         _ if network_height.0 >= height.0.saturating_add(LAG_BLOCKS_MIN) => (
             State::Behind,
