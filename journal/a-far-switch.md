@@ -15,3 +15,7 @@ stored blocks must replay: an empty proposal still makes a block while a switch 
 **The forecast** was 2.5 times out because it assumed the 20 ms between empty blocks that the engine allowed, while the engine
 looked only every 50 ms. `show` now measures the pace for a second. With a switch pending 160 blocks ahead on four validators, under
 three protocols, on loopback and on `wan5.toml`, six forecasts were within 7% of the time taken.
+
+Before the switch is pending there is no pace to measure. On `wan5.toml` a forecast of 8 s then met 4.0, 4.4 and 12.2 s, since other
+events woke the leader between ticks. With one empty block in each 50 ms it met 7.9 s under PBFT and Raft. HotStuff needs a round
+for each block and took 14.8 s, which the forecast still misses until the switch is pending.
