@@ -10,6 +10,7 @@ mod relaying;
 mod restart;
 mod serving;
 mod status;
+mod upgrade;
 mod upkeep;
 mod votes;
 mod watch;
@@ -70,6 +71,7 @@ impl EpochState {
 struct Schedule {
     tick: Time,
     heartbeat: Time,
+    upgrade: Time,
     sweep: Time,
     proposal: Time,
     vote_repeat: Time,

@@ -42,6 +42,7 @@ impl Core {
             self.chain.stirred = true;
             self.resend_own_batches();
             self.mempool.sweep(now);
+            self.ask_to_upgrade();
             self.greet();
             self.ask_to_rejoin();
             self.second_last_seals();

@@ -92,9 +92,16 @@ impl Guard {
     }
 
     pub fn sign_rejoin(&self, id: SubmissionId, nonce: u128) -> Verified<Batch> {
-        let action = Action::Rejoin(Rejoin { validator: self.me, nonce });
+        self.sign_action(id, Action::Rejoin(Rejoin { validator: self.me, nonce }))
+    }
+
+    pub fn sign_upgrade(&self, id: SubmissionId) -> Verified<Batch> {
+        self.sign_action(id, Action::Upgrade { validator: self.me, version: FormatVersion::NEWEST })
+    }
+
+    fn sign_action(&self, id: SubmissionId, action: Action) -> Verified<Batch> {
         let submission = Submission::sign(&self.network, &self.key, Content { id, name: None, action });
-        let batch = Batch::of(&[submission]).expect("a rejoin is small");
+        let batch = Batch::of(&[submission]).expect("a validator's action is small");
         batch.check(&self.network).expect("it was signed just now")
     }
 }

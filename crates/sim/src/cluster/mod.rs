@@ -37,6 +37,8 @@ pub struct Setup {
     pub seed: u64,
     pub validators: usize,
     pub protocol: &'static str,
+    /// That of the genesis. The validators upgrade an older one.
+    pub version: FormatVersion,
     /// The longest one-way delay between two machines.
     pub delay_max: Duration,
     /// Adds the distances between sites to that.
@@ -58,6 +60,7 @@ impl Setup {
             seed: 0,
             validators,
             protocol,
+            version: FormatVersion::NEWEST,
             delay_max: Duration::from_millis(20),
             job_max: Duration::from_millis(4),
             segment_bytes: 32 << 10,
@@ -111,6 +114,7 @@ impl Cluster {
         let (committee, model) = (Committee::new(setup.validators), protocol(setup.protocol).model);
         let keys = TestNetwork { seed: 0, accounts: ACCOUNTS, opening_balance: OPENING_BALANCE };
         let genesis = keys.genesis(committee, setup.protocol, model, GENESIS_TIME);
+        let genesis = Genesis { version: setup.version as u32, ..genesis };
         let accounts: Vec<_> =
             (0..ACCOUNTS).filter_map(|account| genesis.account(AccountId(account))).collect();
         let machine = |validator| Machine::new(validator, keys.key(TestKey::Validator(validator)), &accounts);
