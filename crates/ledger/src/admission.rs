@@ -4,27 +4,14 @@ use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
 use crate::memo::{Candidate, NameMemo};
-use crate::names::NameLimits;
 use crate::register::Stamp;
+use crate::shares::Turn;
 use crate::state::State;
-
-/// How much the ledger remembers at most. It decides fates, so all validators must have the same.
-#[derive(Clone, Copy, Debug)]
-pub struct Capacity {
-    pub ids: u64,
-    pub names: NameLimits,
-}
-
-impl Default for Capacity {
-    /// An id lives for 65 seconds, so this carries 369,000 submissions a second.
-    fn default() -> Self {
-        Self { ids: 24_000_000, names: NameLimits::default() }
-    }
-}
 
 /// Leave to include a submission.
 pub struct Admission {
     name: Option<NameMemo>,
+    turn: Option<Turn>,
 }
 
 impl State {
@@ -43,17 +30,14 @@ impl State {
         if now + ID_EARLY_MAX < content.id.time() {
             return Err(Fate::Early);
         }
-        authority?;
+        let member = authority?;
         if let Some(conflict) = clash {
             return Err(conflict);
         }
         if let Some(name) = &name {
             self.admit_name(content, name, now)?;
         }
-        if self.ids.extent().len() >= self.charter.capacity.ids {
-            return Err(Fate::Full);
-        }
-        Ok(Admission { name })
+        Ok(Admission { name, turn: self.admit_id(content, member, now)? })
     }
 
     /// The member that answers for the submission, if its key owns all that it acts on.
@@ -106,6 +90,9 @@ impl State {
         outcomes: &[Outcome],
     ) {
         self.ids.push(candidate.id_memo(), stamp);
+        if let Some(turn) = admission.turn {
+            self.take_turn(turn, stamp);
+        }
         if let Some(name) = admission.name {
             self.use_name(&candidate.submission.content, name, stamp, index, outcomes);
         }

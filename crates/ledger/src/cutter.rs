@@ -7,20 +7,21 @@ use switchyard_types::limits::BLOCK_TRANSFERS_MAX;
 use switchyard_types::*;
 
 use crate::admission::Admission;
+use crate::governance::Governance;
 use crate::memo::Candidate;
 use crate::register::Stamp;
 use crate::state::{State, Version};
 
 /// About how many transfers are decoded, and pulled into the cache, before the first of them is applied.
 const LOOKAHEAD_TRANSFERS: usize = 128;
-/// Checking approvals is slow, so a member's further motions in the block are [`Outcome::TooSoon`].
-const UNAPPROVED_MOTIONS_MAX: usize = 4;
+/// After so many motions without approvals, a member's further ones in the block are [`Outcome::TooSoon`].
+const VERSION_1_UNAPPROVED_MAX: usize = 4;
 
 struct OpenBlock {
     stamp: Stamp,
     leaves: Leaves,
     transfers: usize,
-    /// The sender of each motion that lacked its approvals.
+    /// In version 1, the sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
 }
 
@@ -39,6 +40,8 @@ pub struct Cutter<'a> {
     block: OpenBlock,
     /// An upgrade has been included, so the epoch ends with this proposal.
     upgrading: bool,
+    /// The sender of each motion that lacked its approvals.
+    unapproved: Vec<ValidatorId>,
     execution: Execution,
 }
 
@@ -62,7 +65,7 @@ impl<'a> Cutter<'a> {
     pub fn new(state: &'a mut State, versions: &'a mut VecDeque<Version>, proposal: &'a Proposal) -> Self {
         let block = OpenBlock::after(newest(versions), proposal, state);
         let execution = execution_without_blocks(proposal);
-        Self { state, versions, proposal, block, upgrading: false, execution }
+        Self { state, versions, proposal, block, upgrading: false, unapproved: Vec::new(), execution }
     }
 
     /// Makes at least one block.
@@ -156,50 +159,51 @@ impl<'a> Cutter<'a> {
     }
 
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Outcome {
-        let State { accounts, governance, .. } = self.state;
+        let State { accounts, governance, charter, .. } = self.state;
         let stamp = self.block.stamp;
         match *order {
-            MemberOrder::OpenAccount { key } => accounts.open(member, key),
+            MemberOrder::OpenAccount { key } => self.state.open_account(member, key),
             MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
             MemberOrder::RekeyAccount { account, key } => accounts.rekey(member, account, key),
             MemberOrder::RekeyValidator { key, .. } => {
                 Arc::make_mut(governance).rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {
-                if let Err(refusal) = self.check_approvals(member, approved) {
-                    return refusal;
-                }
-                Arc::make_mut(&mut self.state.governance).carry(
-                    &approved.motion,
-                    stamp.height,
-                    &self.state.charter.protocols,
-                )
+                let weighed = governance.weigh(&approved.motion, stamp.height, &charter.protocols);
+                self.vote_on(member, approved, weighed, Governance::carry)
             }
             MemberOrder::ChangeOperator(ref approved) => {
-                match governance.weigh_operator_change(&approved.motion) {
-                    Outcome::Settled => self.check_approvals(member, approved).err().unwrap_or_else(|| {
-                        Arc::make_mut(&mut self.state.governance).change_operator(&approved.motion);
-                        Outcome::Settled
-                    }),
-                    refusal => refusal,
-                }
+                let weighed = governance.weigh_operator_change(&approved.motion);
+                self.vote_on(member, approved, weighed, Governance::change_operator)
             }
         }
     }
 
-    fn check_approvals(
+    /// `weighed` is the outcome with enough approvals. Checking them is slow, so from version 2 on it is done
+    /// only for a motion that would pass, and a sender that fails it once gets no more checks in the proposal.
+    fn vote_on<M: Approvable>(
         &mut self,
         sender: ValidatorId,
-        approved: &Approved<impl Approvable>,
-    ) -> Result<(), Outcome> {
-        let unapproved = &mut self.block.unapproved;
-        if unapproved.iter().filter(|earlier| **earlier == sender).count() == UNAPPROVED_MOTIONS_MAX {
-            return Err(Outcome::TooSoon);
+        approved: &Approved<M>,
+        weighed: Outcome,
+        carry: fn(&mut Governance, &M),
+    ) -> Outcome {
+        let (unapproved, failures_max) = match self.state.version() {
+            FormatVersion::V1 => (&mut self.block.unapproved, VERSION_1_UNAPPROVED_MAX),
+            _ if weighed != Outcome::Settled => return weighed,
+            _ => (&mut self.unapproved, 1),
+        };
+        if unapproved.iter().filter(|earlier| **earlier == sender).count() == failures_max {
+            return Outcome::TooSoon;
         }
-        approved.check(&self.state.charter.network, self.state.operators()).map_err(|_| {
+        if approved.check(&self.state.charter.network, self.state.operators()).is_err() {
             unapproved.push(sender);
-            Outcome::NotApproved
-        })
+            return Outcome::NotApproved;
+        }
+        if weighed == Outcome::Settled {
+            carry(Arc::make_mut(&mut self.state.governance), &approved.motion);
+        }
+        weighed
     }
 
     fn close_block(&mut self, last_of_proposal: bool) {

@@ -9,7 +9,7 @@ use switchyard_types::limits::PROTOCOL_NAME_BYTES_MAX;
 use switchyard_types::*;
 
 use crate::register::Stamp;
-use crate::seats::Seat;
+use crate::seats::{Debts, REJOINS, REKEYS, Seat};
 
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
@@ -27,6 +27,8 @@ const MODELS: [(&str, FaultModel); 4] = [
 pub struct Additions {
     /// The operator keys that hold from the next epoch on.
     operators_waiting: BTreeMap<ValidatorId, PublicKey>,
+    rejoins: Debts,
+    rekeys: Debts,
 }
 
 #[derive(Clone, Debug)]
@@ -76,6 +78,9 @@ impl Governance {
     }
 
     pub fn rejoin(&mut self, rejoin: &Rejoin, now: Timestamp) -> Outcome {
+        if !self.added.rejoins.allows(REJOINS, rejoin.validator, now) {
+            return Outcome::TooSoon;
+        }
         self.seats[rejoin.validator.index()].rejoin.make(rejoin.nonce, now)
     }
 
@@ -85,26 +90,33 @@ impl Governance {
         if taken || key.is_weak() {
             return Outcome::WeakKey;
         }
+        if !self.added.rekeys.allows(REKEYS, member, now) {
+            return Outcome::TooSoon;
+        }
         self.seats[member.index()].key.make(key, now)
     }
 
-    /// Applies a motion that a quorum has approved, in the block at `height`.
-    pub fn carry(&mut self, motion: &Motion, height: Height, protocols: &[(String, FaultModel)]) -> Outcome {
+    /// The outcome that the motion would have with enough approvals, in the block at `height`.
+    pub fn weigh(&self, motion: &Motion, height: Height, protocols: &[(String, FaultModel)]) -> Outcome {
         let Motion { number, switch, cancel } = motion;
         if *number != self.motions {
             return Outcome::Lapsed;
         }
         let known = self.may_run(switch, protocols);
-        self.pending_switch = match (cancel, &self.pending_switch) {
-            (true, Some(pending)) if pending == switch => None,
-            (true, _) => return Outcome::NoSuchSwitch,
-            (false, Some(_)) => return Outcome::SwitchPending,
-            _ if !known || switch.protocol == self.epoch.protocol => return Outcome::UnsuitableProtocol,
-            _ if switch.height <= height => return Outcome::HeightPassed,
-            _ => Some(switch.clone()),
-        };
+        match (cancel, &self.pending_switch) {
+            (true, Some(pending)) if pending == switch => Outcome::Settled,
+            (true, _) => Outcome::NoSuchSwitch,
+            (false, Some(_)) => Outcome::SwitchPending,
+            _ if !known || switch.protocol == self.epoch.protocol => Outcome::UnsuitableProtocol,
+            _ if switch.height <= height => Outcome::HeightPassed,
+            _ => Outcome::Settled,
+        }
+    }
+
+    /// Applies a motion that a quorum has approved, and that [`Self::weigh`] has passed.
+    pub fn carry(&mut self, motion: &Motion) {
+        self.pending_switch = (!motion.cancel).then(|| motion.switch.clone());
         self.motions += 1;
-        Outcome::Settled
     }
 
     /// From version 2 on the answer does not depend on the `protocols` that this build has, or a validator
@@ -177,15 +189,24 @@ impl Governance {
         self.epoch.first_leader = ValidatorId(proposal.proposer.0 % committee.size() as u16);
         self.epoch.rejoined.clear();
         self.epoch_began = last_block.time;
+        let is_rationed = ended.version >= FormatVersion::V2;
         for (validator, seat) in committee.validators().zip(&mut self.seats) {
             let nonce = seat.rejoin.grant(last_block.time);
             self.epoch.rejoined.extend(nonce.map(|nonce| Rejoin { validator, nonce }));
+            if nonce.is_some() && is_rationed {
+                self.added.rejoins.draw(REJOINS, validator, last_block.time);
+            }
             if let Some(key) = seat.key.grant(last_block.time) {
                 self.epoch.validators[validator.index()] = key;
+                self.added.rejoins.forgive(validator);
+                if is_rationed {
+                    self.added.rekeys.draw(REKEYS, validator, last_block.time);
+                }
             }
         }
         for (member, key) in std::mem::take(&mut self.added.operators_waiting) {
             self.epoch.operators[member.index()] = key;
+            self.added.rekeys.forgive(member);
         }
         if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
             self.epoch.begin_era(parent);

@@ -8,9 +8,9 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use crate::accounts::Accounts;
-use crate::admission::Capacity;
 use crate::cutter::{Cutter, execution_without_blocks};
 use crate::names::{Shelf, Unreadable};
+use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
 
 /// A height stays readable while it is this recent in block time,

@@ -10,6 +10,7 @@ use crate::names::NameRecord;
 use crate::register::{KEY_BYTES, Key, Stamp};
 
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
+const TURN: HashDomain = HashDomain::new("switchyard 1 turn memo");
 const NAME: HashDomain = HashDomain::new("switchyard 1 name memo");
 const CONTENTS: HashDomain = HashDomain::new("switchyard 1 contents memo");
 const LONG_CONTENTS: HashDomain = HashDomain::new("switchyard 1 long contents");
@@ -50,6 +51,11 @@ fn padded_contents(encoding: &[u8]) -> Padded {
 
 pub fn id_key(scope: Scope, id: &SubmissionId) -> Key {
     prefix(ID.hash(&padded_id(scope, id)))
+}
+
+/// A member's orders and its validator's rejoins take turns apart, since different keys sign them.
+pub fn turn_key(scope: Scope, is_order: bool, second: u64) -> Key {
+    prefix(TURN.hash_value(&(scope, is_order, second)))
 }
 
 pub fn name_key(scope: Scope, label: &str, part: u32) -> Key {

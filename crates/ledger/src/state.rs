@@ -10,11 +10,11 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
 use crate::accounts::{Accounts, AccountsUndo};
-use crate::admission::Capacity;
 use crate::governance::Governance;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::{Book, BookEnd, NamePage, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
+use crate::shares::{Capacity, Shares};
 
 const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
 
@@ -43,6 +43,7 @@ impl Charter {
 pub struct Additions {
     pub book: BookEnd,
     pub quota: QuotaOutline,
+    pub shares: Shares,
 }
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.

@@ -10,7 +10,7 @@ pub struct Settings {
     pub segment_bytes: u32,
     /// The block time between two snapshots.
     pub snapshot_period: Duration,
-    /// A snapshot is left out unless so many transfers have followed the last.
+    /// A snapshot is left out unless so many transfers have followed the last, or as many bytes as they take.
     pub snapshot_every_transfers: u64,
     /// How many pages of names are indexed in memory before their index goes to disk.
     pub name_pages_per_run: u64,

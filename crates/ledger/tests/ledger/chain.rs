@@ -148,6 +148,14 @@ impl Chain {
         Box::new(Approved { motion, approvals })
     }
 
+    pub fn upgrade(&mut self, validator: u16) -> Submission {
+        let key = self.genesis.members[usize::from(validator)].validator_key;
+        self.submission(
+            key,
+            Action::Upgrade { validator: ValidatorId(validator), version: FormatVersion::V2 },
+        )
+    }
+
     pub fn motion(&mut self, motion: Motion, approvers: u16) -> Submission {
         self.order(0, MemberOrder::Switch(self.approved(motion, approvers)))
     }

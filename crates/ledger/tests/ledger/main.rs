@@ -8,5 +8,7 @@ mod model;
 mod names;
 mod payments;
 mod random_runs;
+mod receipts;
+mod shares;
 mod snapshots;
 mod workload;

@@ -42,6 +42,9 @@ impl Memory {
     }
 }
 
+/// A use of the reserve of ids: the second, the member, the scope, and whether it was an order.
+type Turn = (u64, ValidatorId, Scope, bool);
+
 #[derive(Clone)]
 pub struct Model {
     pub accounts: Vec<Account>,
@@ -61,6 +64,23 @@ pub struct Model {
     new_keys: HashMap<ValidatorId, PublicKey>,
     rests_until: HashMap<(ValidatorId, &'static str), u64>,
     unapproved: Vec<ValidatorId>,
+    turns: Vec<Turn>,
+    /// What is left of each ration, as the time that it took to earn, and when that was.
+    credit: HashMap<(ValidatorId, &'static str), (u64, u64)>,
+}
+
+/// How many in a row, and the time that earns one more.
+fn ration(of: &str) -> (u64, u64) {
+    if of == "key" { (2, DAY) } else { (24, 600 * SECOND) }
+}
+
+fn credit_at<'a>(
+    credit: &HashMap<(ValidatorId, &'a str), (u64, u64)>,
+    request: (ValidatorId, &'a str),
+    now: u64,
+) -> u64 {
+    let (burst, period) = ration(request.1);
+    credit.get(&request).map_or(u64::MAX, |(left, since)| left + now - since).min(burst * period)
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -102,6 +122,8 @@ impl Model {
             new_keys,
             rests_until,
             unapproved,
+            turns: Vec::new(),
+            credit: HashMap::new(),
         }
     }
 
@@ -116,6 +138,7 @@ impl Model {
         if self.ended || (batches.is_empty() && !waiting) {
             return expected;
         }
+        self.unapproved.clear();
         self.open(proposal, 0);
         for batch in batches {
             let entries = expected.fates.iter().filter(|fate| **fate == Fate::Included).count() as u32;
@@ -124,6 +147,7 @@ impl Model {
             for (submission, _) in batch.submissions() {
                 let verdict = self.judge(&submission);
                 if let Ok(member) = verdict {
+                    let takes_turn = self.is_crowded();
                     if self.header.transfers as usize + submission.content.weight() > 2_000 {
                         expected.headers.push(self.close(proposal, false));
                         if self.ended {
@@ -132,6 +156,12 @@ impl Model {
                         self.open(proposal, self.header.part + 1);
                     }
                     let outcomes = self.include(&submission.content, member);
+                    if takes_turn {
+                        self.turns.push(self.turn(&submission.content, member));
+                        let mut room = Use::clone(self.ids.order.back().unwrap());
+                        room.key.1 = Lookup::Name { label: String::new(), part: self.turns.len() as u32 };
+                        self.ids.add(room);
+                    }
                     if submission.content.name.is_some() && !submission.content.transfers().is_empty() {
                         let idle =
                             outcomes.iter().all(|its| [Outcome::ZeroAmount, Outcome::Frozen].contains(its));
@@ -154,7 +184,6 @@ impl Model {
         (header.entries, header.transfers, header.next_epoch) = (0, 0, None);
         header.protocol = Some(self.epoch.protocol.clone());
         self.ids.forget(header.time.0, 65 * SECOND);
-        self.unapproved.clear();
     }
 
     fn close(&mut self, proposal: &Proposal, last: bool) -> Header {
@@ -169,7 +198,12 @@ impl Model {
         if self.ended {
             let granted =
                 self.rejoins.keys().map(|v| (*v, "rejoin")).chain(self.new_keys.keys().map(|v| (*v, "key")));
-            self.rests_until.extend(granted.map(|request| (request, now + 5 * SECOND)));
+            for request in granted.collect::<Vec<_>>() {
+                self.rests_until.insert(request, now + 5 * SECOND);
+                let left = credit_at(&self.credit, request, now) - ration(request.1).1;
+                self.credit.insert(request, (left, now));
+            }
+            self.credit.retain(|(member, of), _| *of == "key" || !self.new_keys.contains_key(member));
             self.epoch.rejoined =
                 self.rejoins.drain().map(|(validator, nonce)| Rejoin { validator, nonce }).collect();
             self.epoch.rejoined.sort_by_key(|rejoin| rejoin.validator);
@@ -224,7 +258,34 @@ impl Model {
         if content.name.is_some() && !content.transfers().is_empty() && !self.has_names(scope, member) {
             return Err(if (born + 60 * SECOND) / DAY == now / DAY { Fate::OutOfNames } else { Fate::Full });
         }
-        if self.ids.order.len() as u64 >= self.capacity.ids { Err(Fate::Full) } else { Ok(member) }
+        if self.is_crowded() && !self.has_turn(content, member) { Err(Fate::Full) } else { Ok(member) }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.ids.order.len() as u64 >= self.capacity.ids
+    }
+
+    fn turn(&self, content: &Content, member: ValidatorId) -> Turn {
+        (
+            self.header.time.0 / SECOND,
+            member,
+            content.scope(),
+            matches!(content.action, Action::Member { .. }),
+        )
+    }
+
+    fn has_turn(&self, content: &Content, member: ValidatorId) -> bool {
+        let turn = self.turn(content, member);
+        let drawn = self
+            .turns
+            .iter()
+            .filter(|its| matches!(its, (_, _, Scope::Account(_), _)) && (its.0, its.1) == (turn.0, member));
+        let reserve = self.capacity.ids_reserved_per_second as usize / self.operators.len();
+        !self.turns.contains(&turn)
+            && match turn.2 {
+                Scope::Account(payer) => !self.accounts[payer.0 as usize].frozen && drawn.count() < reserve,
+                Scope::Member(_) => true,
+            }
     }
 
     fn has_names(&self, payer: Scope, member: ValidatorId) -> bool {
@@ -267,6 +328,7 @@ impl Model {
 
     fn is_resting(&self, member: ValidatorId, from: &'static str) -> bool {
         self.rests_until.get(&(member, from)).is_some_and(|until| self.header.time.0 < *until)
+            || credit_at(&self.credit, (member, from), self.header.time.0) < ration(from).1
     }
 
     fn pay(&mut self, transfer: &Transfer) -> Outcome {
@@ -324,18 +386,16 @@ impl Model {
         let usable =
             PROTOCOLS.contains(&(&switch.protocol, switch.model)) && switch.protocol != self.epoch.protocol;
         match () {
-            _ if self.unapproved.iter().filter(|sender| **sender == member).count() >= 4 => {
-                Err(Outcome::TooSoon)
-            }
-            _ if approved.approvals.len() < 3 => {
-                self.unapproved.push(member);
-                Err(Outcome::NotApproved)
-            }
             _ if *number != header.motions => Err(Outcome::Lapsed),
             _ if *cancel && header.pending_switch.as_ref() != Some(switch) => Err(Outcome::NoSuchSwitch),
             _ if !cancel && header.pending_switch.is_some() => Err(Outcome::SwitchPending),
             _ if !cancel && !usable => Err(Outcome::UnsuitableProtocol),
             _ if !cancel && switch.height <= header.height => Err(Outcome::HeightPassed),
+            _ if self.unapproved.contains(&member) => Err(Outcome::TooSoon),
+            _ if approved.approvals.len() < 3 => {
+                self.unapproved.push(member);
+                Err(Outcome::NotApproved)
+            }
             _ => {
                 header.pending_switch = (!cancel).then(|| switch.clone());
                 header.motions += 1;

@@ -14,8 +14,12 @@ use crate::workload::Workload;
 
 /// Just short of a new leaf, a new page of holders and a new page of balances.
 const ACCOUNT_COUNTS: [u32; 5] = [0, 14, 1_022, 4_090, 8_190];
-const SMALL: Capacity =
-    Capacity { ids: 300, names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3 } };
+const SMALL: Capacity = Capacity {
+    accounts: ACCOUNTS_MAX,
+    ids: 300,
+    ids_reserved_per_second: 8,
+    names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3 },
+};
 
 struct Run {
     chain: Chain,

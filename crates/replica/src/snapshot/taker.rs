@@ -16,6 +16,8 @@ use crate::Settings;
 use crate::archive::Archive;
 
 const GROUPS: u32 = 4;
+/// More than a transfer takes in the log, with a signature of its own and its part of a busy block.
+const TRANSFER_BYTES: u64 = 512;
 const DRAFT: &str = "snapshot.draft";
 
 /// Passes a snapshot from the executor's thread to that of the chores, one at a time.
@@ -47,7 +49,7 @@ impl Schedule {
     /// Follows every commit, replayed or new. True if a snapshot is due after this one.
     pub fn count(&mut self, commit: &Commit) -> bool {
         self.handoffs.extend(commit.handoff());
-        self.transfers += commit.headers().map(|header| u64::from(header.transfers)).sum::<u64>();
+        self.transfers += weight(commit);
         let Some(newest) = commit.headers().next_back() else { return false };
         let before = std::mem::replace(&mut self.turn, turn_at(&self.settings, newest.time));
         self.turn != before
@@ -76,6 +78,13 @@ impl Schedule {
             job: None,
         }
     }
+}
+
+/// Its transfers, or more if it takes more room on disk than they would. So junk and empty blocks lead to
+/// snapshots too, and with them to pruning.
+fn weight(commit: &Commit) -> u64 {
+    let bytes = borsh::object_length(commit).expect("counting cannot fail") as u64;
+    commit.headers().map(|header| u64::from(header.transfers)).sum::<u64>().max(bytes / TRANSFER_BYTES)
 }
 
 fn turn_at(settings: &Settings, time: Timestamp) -> u64 {
