@@ -9,7 +9,7 @@ use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 use tempfile::TempDir;
 
-const BINARY: &str = env!("CARGO_BIN_EXE_switchyard");
+pub const BINARY: &str = env!("CARGO_BIN_EXE_switchyard");
 /// Only ends a test that would hang.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -9,3 +9,4 @@ mod runbooks;
 mod status;
 mod switches;
 mod testnet;
+mod upgrade;

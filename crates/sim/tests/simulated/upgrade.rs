@@ -12,12 +12,17 @@ fn expect_upgrade(cluster: &mut Cluster) {
 
 #[test]
 fn an_old_epoch_ends_by_itself_on_an_idle_network() {
-    for protocol in switchyard_modules::all().iter().filter(|protocol| FormatVersion::V1.admits(protocol.name)) {
+    for protocol in
+        switchyard_modules::all().iter().filter(|protocol| FormatVersion::V1.admits(protocol.name))
+    {
         let mut cluster = quiet(old(protocol.name, 4));
         expect_upgrade(&mut cluster);
         all_settle(&mut cluster, &[0, 1, 2, 3]);
         cluster.run_for(seconds(10));
-        assert_eq!((cluster.epoch().epoch, &cluster.epoch().config.protocol[..]), (EpochNumber(2), protocol.name));
+        assert_eq!(
+            (cluster.epoch().epoch, &cluster.epoch().config.protocol[..]),
+            (EpochNumber(2), protocol.name)
+        );
         cluster.audit();
     }
 }
