@@ -48,7 +48,7 @@ fn an_invalid_change_of_operator_is_refused_with_its_cause() {
     ];
     use Outcome::*;
     assert_eq!(
-        chain.settle(&batch).outcomes,
+        batch.map(|change| chain.outcome(&change)),
         [NotApproved, NotApproved, WeakKey, WeakKey, WeakKey, Settled, Lapsed, WeakKey]
     );
 }

@@ -5,9 +5,7 @@ use crate::fixture::*;
 /// The Python client's limit on a reply, which is gRPC's default.
 const PYTHON_REPLY_BYTES_MAX: usize = 4 << 20;
 
-/// Every handoff stays in memory for ever, and goes into every receipt.
 #[test]
-#[ignore = "formats"]
 fn one_member_cannot_make_receipts_too_large_within_a_week() {
     let mut cluster = quiet(lean("pbft", 49));
     for _ in 0..31 {
@@ -15,21 +13,15 @@ fn one_member_cannot_make_receipts_too_large_within_a_week() {
         cluster.submit(48, &rejoin);
         cluster.run_for(millis(1001));
     }
-    let handoffs = cluster.witness.chain.epochs().handoffs();
-    let bytes: usize = handoffs.iter().map(|handoff| encode(handoff).len()).sum();
-    let per_second = bytes / 31;
-    println!("in 31 s: {} handoffs of {} bytes each", handoffs.len(), bytes / handoffs.len());
-    let minutes = PYTHON_REPLY_BYTES_MAX / per_second / 60;
-    assert!(
-        minutes > 7 * 24 * 60,
-        "receipts pass 4 MiB in {minutes} minutes, at {} MB a day",
-        per_second * 86_400 / 1_000_000
-    );
+    let epoch = cluster.epoch().config.number;
+    assert!(epoch > EpochNumber(5), "the rejoins ended too few epochs");
+    let in_a_receipt = cluster.witness.chain.epochs().handoffs().between(EpochNumber(1), epoch);
+    let bytes: usize = in_a_receipt.iter().map(|handoff| encode(handoff).len()).sum();
+    assert!(bytes * 7 * 86_400 / 31 < PYTHON_REPLY_BYTES_MAX, "receipts have grown by {bytes} bytes in 31 s");
 }
 
-/// Junk is ordered and stored whole. It counts for no transfer, so no snapshot comes and nothing is pruned.
+/// Junk that is ordered is stored whole, and counts for no transfer.
 #[test]
-#[ignore = "formats and mempool"]
 fn a_key_that_owns_nothing_cannot_fill_a_disk_that_prunes() {
     let setup = Setup { retain: Some(seconds(2)), snapshot_every_transfers: 25, ..lean("pbft", 4) };
     let mut cluster = quiet(setup);
