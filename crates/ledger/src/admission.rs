@@ -98,9 +98,8 @@ impl State {
         }
     }
 
-    /// Forgets what can bear on no submission that is still in its window.
-    pub fn forget(&mut self, now: Timestamp) {
+    /// Forgets the ids that can bear on no submission that is still in its window.
+    pub fn forget_ids(&mut self, now: Timestamp) {
         self.ids.forget(now, ID_EARLY_MAX + ID_LATE_MAX);
-        self.retire_names(now);
     }
 }

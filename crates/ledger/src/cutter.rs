@@ -26,9 +26,12 @@ struct OpenBlock {
 }
 
 impl OpenBlock {
-    fn after(parent: &Header, proposal: &Proposal, state: &mut State) -> Self {
+    fn after(parent: &Header, proposal: &Proposal, state: &mut State, keeps_names: bool) -> Self {
         let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
-        state.forget(stamp.time);
+        state.forget_ids(stamp.time);
+        if !keeps_names {
+            state.retire_names(stamp.time);
+        }
         Self { stamp, leaves: Leaves::default(), transfers: 0, unapproved: Vec::new() }
     }
 }
@@ -38,6 +41,9 @@ pub struct Cutter<'a> {
     versions: &'a mut VecDeque<Version>,
     proposal: &'a Proposal,
     block: OpenBlock,
+    /// No name lapses in the proposal of an upgrade, however long the network was down before it. No older
+    /// release can have executed that proposal.
+    keeps_names: bool,
     /// An upgrade has been included, so the epoch ends with this proposal.
     upgrading: bool,
     /// The sender of each motion that lacked its approvals.
@@ -62,10 +68,28 @@ fn newest(versions: &VecDeque<Version>) -> &Header {
 }
 
 impl<'a> Cutter<'a> {
-    pub fn new(state: &'a mut State, versions: &'a mut VecDeque<Version>, proposal: &'a Proposal) -> Self {
-        let block = OpenBlock::after(newest(versions), proposal, state);
+    pub fn new(
+        state: &'a mut State,
+        versions: &'a mut VecDeque<Version>,
+        proposal: &'a Proposal,
+        batches: &[Batch],
+    ) -> Self {
+        let is_upgrade =
+            |(submission, _): (Submission, _)| matches!(submission.content.action, Action::Upgrade { .. });
+        let keeps_names = state.version() == FormatVersion::V1
+            && batches.iter().flat_map(Batch::submissions).any(is_upgrade);
+        let block = OpenBlock::after(newest(versions), proposal, state, keeps_names);
         let execution = execution_without_blocks(proposal);
-        Self { state, versions, proposal, block, upgrading: false, unapproved: Vec::new(), execution }
+        Self {
+            state,
+            versions,
+            proposal,
+            block,
+            keeps_names,
+            upgrading: false,
+            unapproved: Vec::new(),
+            execution,
+        }
     }
 
     /// Makes at least one block.
@@ -125,7 +149,7 @@ impl<'a> Cutter<'a> {
             if parent.next_epoch.is_some() {
                 return None;
             }
-            self.block = OpenBlock::after(parent, self.proposal, self.state);
+            self.block = OpenBlock::after(parent, self.proposal, self.state, self.keeps_names);
         }
         self.include(candidate, admission);
         Some(Fate::Included)

@@ -107,7 +107,7 @@ impl Ledger {
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             execution_without_blocks(proposal)
         } else {
-            Cutter::new(&mut self.state, &mut self.versions, proposal).run(batches)
+            Cutter::new(&mut self.state, &mut self.versions, proposal, batches).run(batches)
         };
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();

@@ -36,7 +36,7 @@ fn assert_keeps_its_receipts(folder: &Folder) {
         let kept = folder.run(&format!("verify --genesis genesis.json receipts/{name}")).done();
         let found = folder.run(&format!("receipt --from 2 --id {}", kept["id"].as_str().unwrap())).done();
         let named = folder.run(&format!("receipt --from 2 --name {name}")).done();
-        for field in ["id", "height", "block", "index"] {
+        for field in ["id", "height", "block_hash", "index"] {
             assert!(
                 !kept[field].is_null() && kept[field] == found[field] && kept[field] == named[field],
                 "{name}: {field}"
