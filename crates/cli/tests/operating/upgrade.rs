@@ -36,7 +36,7 @@ fn assert_keeps_its_receipts(folder: &Folder) {
         let kept = folder.run(&format!("verify --genesis genesis.json receipts/{name}")).done();
         let found = folder.run(&format!("receipt --from 2 --id {}", kept["id"].as_str().unwrap())).done();
         let named = folder.run(&format!("receipt --from 2 --name {name}")).done();
-        for field in ["id", "height", "block_hash", "index"] {
+        for field in ["id", "height", "time", "index"] {
             assert!(
                 !kept[field].is_null() && kept[field] == found[field] && kept[field] == named[field],
                 "{name}: {field}"
@@ -60,7 +60,8 @@ fn goes_on_in_version_2(protocol: &str) {
     std::fs::remove_dir_all(processes.folder(ValidatorId(1)).join("data")).unwrap();
     std::fs::create_dir(processes.folder(ValidatorId(1)).join("data")).unwrap();
     net.start_all();
-    net.folder.run("switch now --to panel --in-blocks 5").done();
+    let other = if protocol == "pbft" { "raft" } else { "pbft" };
+    net.folder.run(&format!("switch now --to {other} --in-blocks 5")).done();
     net.folder.run("transfer --from 2 --to 3 --amount 1").done();
     assert_eq!(net.folder.run("audit").done()["valid"], true);
 }
