@@ -9,6 +9,17 @@ use crate::ms;
 /// Between two pings of one peer. A distance is the least of four, so it follows a new route within 2 s.
 pub const PING_INTERVAL: Duration = ms(400);
 
+/// The wall clocks are followed as far as this past the time that is trusted. Ids outlive so small an error.
+pub const CLOCK_LEAP_MAX: Duration = ms(10_000);
+/// The trusted time gains on the monotonic clock by at most one part in this many.
+pub const CLOCK_SLEW_DIVISOR: u32 = 100;
+/// How long no payment may have been on time before early ones show that a leap of the wall clocks is real.
+pub const CLOCK_PROBATION: Duration = ms(5000);
+/// A clock that is slower by less holds nothing back: were it the right one, payments would still not expire.
+pub const CLOCK_DISSENT_MIN: Duration = ms(45_000);
+/// How long after a start one slow clock holds the time back. A liar can use it, so it must end.
+pub const CLOCK_DISSENT_SPAN: Duration = ms(15_000);
+
 // Sending
 
 /// The round trip within which a validator is a neighbour. A relay's hop costs half of it, three times a proposal.

@@ -60,7 +60,7 @@ pub struct Node {
 /// A proposal that is known only by its id.
 pub struct Want {
     pub sequence: Sequence,
-    backing: Backing,
+    pub backing: Backing,
     pub backers: ValidatorSet,
     pub since: Time,
 }

@@ -3,13 +3,22 @@
 use std::sync::Arc;
 
 use super::*;
+use crate::chain::tree::Backing;
+use crate::tuning::CLOCK_LEAP_MAX;
 use crate::tuning::{FETCH_POLL, FETCH_POLL_HURRIED};
 
 const HURRIED_PROPOSALS_MAX: u64 = 32;
 
 impl Core {
+    /// Under any protocol, a proposal from the future is taken only once it is certified.
     pub(super) fn accept_proposal(&mut self, proposal: Proposal) {
-        self.chain.accept(self.now, proposal, &mut self.mempool.pool);
+        let lead = self.peers.clock.lead_of(self.now, proposal.time).min(proposal.time - self.chain.tip.time);
+        let is_certified = || {
+            self.chain.tree.wants.get(&proposal.id()).is_some_and(|want| want.backing == Backing::Certificate)
+        };
+        if lead <= CLOCK_LEAP_MAX || is_certified() {
+            self.chain.accept(self.now, proposal, &mut self.mempool.pool);
+        }
     }
 
     /// Takes the certificate, and those of the proposals that it or something earlier has named.
@@ -122,6 +131,7 @@ impl Core {
     /// `before` is the height that the commit follows.
     fn on_commit(&mut self, commit: &Commit, before: Height) {
         commit.steps.iter().for_each(|step| self.commit_batches(step, before));
+        self.peers.clock.note_commit(self.now, commit);
         self.work_stirred = true;
         if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch(commit) }
     }

@@ -95,8 +95,9 @@ impl Host for Core {
     }
 
     fn is_timely(&self, proposal: &Proposal) -> bool {
-        let now = self.peers.network_time(self.now);
-        proposal.time - now <= TIME_AHEAD_MAX && now - proposal.time <= TIME_BEHIND_MAX
+        let clock = &self.peers.clock;
+        clock.lead_of(self.now, proposal.time) <= TIME_AHEAD_MAX
+            && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX
     }
 
     fn standing(&self, validator: ValidatorId) -> Standing {

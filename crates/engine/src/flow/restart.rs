@@ -86,6 +86,7 @@ impl Core {
         }
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
         core.chain.restore_sealed(saved.sealed);
+        core.peers.clock.note_block(now, core.chain.tip.time);
         core
     }
 

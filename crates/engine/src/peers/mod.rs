@@ -1,5 +1,6 @@
 //! What is known of each peer: whether it lives, how far away it is, its clock and its record.
 
+mod clock;
 mod distances;
 
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use switchyard_protocol::Standing;
 use switchyard_types::*;
 
+use self::clock::{Clock, offset_us, time_at};
 use self::distances::Distances;
 use crate::wire::{Heartbeat, Position, SignedMark};
 use crate::{PeerStatus, ms};
@@ -82,8 +84,7 @@ pub struct Peers {
     network_height: Height,
     round_trip: Duration,
     good_reach: Option<Duration>,
-    clock_offset_us: i64,
-    knows_time: bool,
+    pub clock: Clock,
     /// The order in which peers are asked. Neighbours, which tend to fail together, are far apart in it.
     rotation: Vec<ValidatorId>,
     next_to_ask: usize,
@@ -94,10 +95,6 @@ pub struct Peers {
 /// It grows with the network, or heartbeats would be most of a large one's packets.
 pub fn heartbeat_interval(committee: Committee) -> Duration {
     HEARTBEAT_STEP * committee.size().div_ceil(HEARTBEATS_PER_STEP_MAX) as u32
-}
-
-fn offset_us(wall_clock: Timestamp, now: Time) -> i64 {
-    (wall_clock.0.min(1 << 62) as i64).saturating_sub(now.0 as i64)
 }
 
 /// The `rank`th smallest, counted from 1, or the largest if there are fewer.
@@ -130,8 +127,7 @@ impl Peers {
             network_height: Height(0),
             round_trip: ms(100),
             good_reach: None,
-            clock_offset_us,
-            knows_time: false,
+            clock: Clock::new(now, clock_offset_us),
             rotation,
             next_to_ask: me.index(),
             next_near: me.index(),
@@ -197,7 +193,7 @@ impl Peers {
         }
         let jump = peer.clock_offset_us.zip(before).map_or(0, |(after, before)| after.saturating_sub(before));
         // The estimate may rest on a sample that was long on its way.
-        if !self.knows_time || jump > CLOCK_JITTER_US {
+        if !self.knows_time() || jump > CLOCK_JITTER_US {
             self.estimate_time(now);
         }
     }
@@ -239,22 +235,16 @@ impl Peers {
         ranked(fit().filter_map(|v| self[v].reach), liars_left + 1)
     }
 
-    /// Takes the median of the live validators' clocks, or a slower one while they are few: block time never
-    /// goes back, so a slow estimate passes but a fast one is for ever. A silent peer's last sample is left
-    /// out, since it may have been long on its way. Without a majority, the old estimate runs on.
+    /// A silent peer's last sample is left out, since it may have been long on its way.
     fn estimate_time(&mut self, now: Time) {
         let live = self.committee.validators().filter(|&v| self.is_live(now, v));
-        let mut offsets: Vec<_> = live.filter_map(|v| self[v].clock_offset_us).collect();
-        if offsets.len() >= self.committee.quorum(FaultModel::Crash) {
-            offsets.sort_unstable();
-            let rank = offsets.len().div_ceil(2).min(offsets.len() - self.committee.liars_max());
-            (self.clock_offset_us, self.knows_time) = (offsets[rank - 1], true);
-        }
+        let offsets = live.filter_map(|v| self[v].clock_offset_us).collect();
+        self.clock.update(now, self.committee, offsets);
     }
 
     /// Whether enough clocks have been heard to outvote this machine's own.
     pub fn knows_time(&self) -> bool {
-        self.knows_time
+        self.clock.is_known()
     }
 
     /// The median excess of a live peer's round trip over its distance.
@@ -278,11 +268,11 @@ impl Peers {
     }
 
     pub fn own_clock(&self, now: Time) -> Timestamp {
-        Timestamp(now.0.saturating_add_signed(self[self.me].clock_offset_us.unwrap_or_default()))
+        time_at(now, self[self.me].clock_offset_us.unwrap_or_default())
     }
 
     pub fn network_time(&self, now: Time) -> Timestamp {
-        Timestamp(now.0.saturating_add_signed(self.clock_offset_us))
+        self.clock.time(now)
     }
 
     pub fn is_live(&self, now: Time, validator: ValidatorId) -> bool {
@@ -438,7 +428,7 @@ impl Peers {
             round_trip_us: peer.round_trip.map(|time| time.as_micros() as u64),
             clock_skew_us: peer
                 .clock_offset_us
-                .map_or(0, |offset| offset.saturating_sub(self.clock_offset_us)),
+                .map_or(0, |offset| offset.saturating_sub(self.clock.offset_us())),
             version: peer.version.clone(),
             protocols: peer.protocols.clone(),
             offences: peer.offences,

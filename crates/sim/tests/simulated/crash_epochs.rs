@@ -143,7 +143,6 @@ fn a_validator_without_its_disk_seals_the_last_block_of_a_raft_epoch() {
 
 /// Outside the fault model, but it shows what one message in a pilot costs for ever after.
 #[test]
-#[ignore = "recovery, panel and formats"]
 fn one_entry_from_the_future_does_not_end_the_ledger() {
     let mut cluster = quiet(lean("raft", 4));
     cluster.settle(1, &cluster.everyone(), SOON);
