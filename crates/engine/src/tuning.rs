@@ -6,8 +6,8 @@ use crate::ms;
 
 // Peers
 
-/// Between two pings of one peer. A distance is the least of four, so it follows a new route within 2 s.
-pub const PING_INTERVAL: Duration = ms(400);
+/// Between two pings of one peer. A distance is the least of four, so it follows a longer route within 4 s.
+pub const PING_INTERVAL: Duration = ms(1000);
 
 /// The wall clocks are followed as far as this past the time that is trusted. Ids outlive so small an error.
 pub const CLOCK_LEAP_MAX: Duration = ms(10_000);

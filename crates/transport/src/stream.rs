@@ -18,7 +18,7 @@ use crate::{Connection, LinkError};
 /// The most that one turn reads, and about the most that it writes.
 pub(crate) const TURN_BYTES: usize = 64 << 10;
 /// An idle connection carries an empty frame this often.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1000);
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 const BLOCKED_MAX: Duration = Duration::from_secs(10);
 /// A TLS record's plaintext, and its header, type and tag.

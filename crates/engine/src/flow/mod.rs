@@ -2,6 +2,7 @@
 
 mod batches;
 mod chain;
+mod heartbeats;
 mod host;
 mod messages;
 mod own;
@@ -46,8 +47,8 @@ pub struct EpochState {
     attendance: Attendance,
     /// This validator's uncertified votes, to send again.
     own_votes: VecDeque<Vote>,
-    /// By kind: when its newest vote left, and that vote if only relays have been sent it.
-    newest_votes: [Option<(Time, Option<Vote>)>; KINDS_MAX as usize],
+    /// By kind: its newest vote, when that left, and who has yet to be sent it.
+    newest_votes: [Option<(Vote, Time, ValidatorSet)>; KINDS_MAX as usize],
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
     pub events: VecDeque<Event>,
@@ -88,6 +89,7 @@ pub struct Core {
     pub epoch: EpochState,
     pub outbox: Outbox,
     pub peers: Peers,
+    heartbeats: heartbeats::Heartbeats,
     circles: Circles,
     neighbours: Neighbours,
     parcels: Parcels,

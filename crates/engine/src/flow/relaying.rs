@@ -41,6 +41,9 @@ impl Core {
         self.neighbours.review(now, &self.chain.tree.anchor, peers.round_trip() * 2 + RELAY_SLACK);
         let sound =
             peers.others().filter(|&peer| peers.is_voter(now, peer) && !peers.is_convicted(now, peer));
+        // A steady leader is busy enough.
+        let leader = self.leader.filter(|_| self.has_steady_leader());
+        let sound = sound.filter(|&peer| Some(peer) != leader);
         let candidates = sound.filter_map(|peer| Some((peer, peers.distances.to(peer)?)));
         if self.neighbours.choose(now, candidates, peers.round_trip()) {
             self.circles.set(self.me(), self.neighbours.circle());
@@ -116,6 +119,7 @@ impl Core {
             return;
         }
         self.parcels.remember(&label);
+        self.peers.hear(self.now, author);
         let (note, batches) = match parcel.open() {
             Ok(contents) => contents,
             Err(error) => return self.peers.convict(self.now, author, &error),

@@ -53,6 +53,7 @@ impl Core {
             epoch: EpochState { saved_module: saved.module, ..EpochState::new(committee) },
             outbox: Outbox::default(),
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
+            heartbeats: Default::default(),
             circles: Circles::new(me, committee),
             neighbours: Neighbours::new(committee),
             parcels: Parcels::new(committee),

@@ -6,7 +6,6 @@ use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::tuning::TICK;
-use crate::wire::Heartbeat;
 
 const SWEEP: Duration = ms(250);
 
@@ -33,8 +32,7 @@ impl Core {
         }
         if now >= self.schedule.heartbeat {
             self.schedule.heartbeat = self.peers.next_heartbeat(now);
-            self.send_heartbeats();
-            self.send_newest_votes();
+            self.beat();
         }
         if now >= self.schedule.sweep {
             self.schedule.sweep = now + SWEEP;
@@ -68,6 +66,7 @@ impl Core {
         self.serve();
         self.settle_reads();
         self.fetch_missing();
+        self.send_heartbeats(self.outbox.recipients());
     }
 
     pub fn deadline(&self) -> Time {
@@ -82,33 +81,5 @@ impl Core {
             self.fetcher.due,
         ];
         others.into_iter().flatten().fold(tick.min(heartbeat).min(sweep), Time::min)
-    }
-
-    fn send_heartbeats(&mut self) {
-        let now = self.now;
-        let voting = self.may_sign() && !self.outbox.is_disk_hung(now);
-        self.peers.refresh(now, voting);
-        let fan_out = if self.uses_relays() { self.circles.fan_out() } else { self.peers.committee().size() };
-        self.pace = Pace::new(self.peers.committee(), fan_out, self.peers.queueing(now));
-        let heartbeat = Heartbeat {
-            position: self.chain.position(),
-            voting,
-            cramped: self.chain.tree.is_cramped(),
-            mark: self.outbox.mark,
-            wall_clock: self.peers.own_clock(now),
-            sent: now,
-            echo: None,
-            ping: None,
-            circle: self.neighbours.circle(),
-            carries: self.offers_to_carry(),
-            reach_us: self.peers.own_reach_us(),
-            overdue: self.overdue(),
-            withholders: self.mempool.quarantine.named(now),
-        };
-        for peer in self.peers.linked().iter() {
-            let (echo, ping) = (self.peers.echo_for(now, peer), self.peers.distances.ping(now, peer));
-            let heartbeat = Heartbeat { echo, ping, ..heartbeat.clone() };
-            self.outbox.send_to(peer, &Message::Heartbeat(Box::new(heartbeat)));
-        }
     }
 }

@@ -293,26 +293,26 @@ impl Core {
     fn send_fresh_vote(&mut self, vote: Vote) {
         let Slot { kind, sequence, .. } = vote.statement.slot;
         let last = self.epoch.newest_votes[usize::from(kind)];
-        let is_relayed =
-            self.uses_relays() && last.is_some_and(|(sent, _)| self.now - sent < self.pace.quiet);
-        self.epoch.newest_votes[usize::from(kind)] = Some((self.now, is_relayed.then_some(vote)));
-        if is_relayed {
-            let message = self.vote_message(vote);
-            self.outbox.send_frame(
-                self.circles.duty(sequence.0).first_relays(),
-                message.lane(),
-                &message.encode(),
-            );
+        let mut left_out = ValidatorSet::default();
+        if self.uses_relays() && last.is_some_and(|(_, sent, _)| self.now - sent < self.pace.quiet) {
+            let (message, relays) = (self.vote_message(vote), self.circles.duty(sequence.0).first_relays());
+            self.outbox.send_frame(relays, message.lane(), &message.encode());
+            left_out = self.peers.others().filter(|&peer| !relays.contains(peer)).collect();
         } else {
             self.send_vote(Recipient::Others, vote);
         }
+        self.epoch.newest_votes[usize::from(kind)] = Some((vote, self.now, left_out));
     }
 
-    /// They share the heartbeats' packets. They show everybody who votes, and end a run whose last relay failed.
-    pub(super) fn send_newest_votes(&mut self) {
+    /// They go with each heartbeat. They show the peer who votes, and end a run whose last relay has failed.
+    pub(super) fn send_newest_votes(&mut self, peer: ValidatorId) {
         for kind in 0..self.epoch.newest_votes.len() {
-            if let Some(vote) = self.epoch.newest_votes[kind].as_mut().and_then(|(_, vote)| vote.take()) {
-                self.send_vote(Recipient::Others, vote);
+            if let Some((vote, _, left_out)) = &mut self.epoch.newest_votes[kind]
+                && left_out.contains(peer)
+            {
+                let vote = *vote;
+                left_out.remove(peer);
+                self.send_vote(Recipient::One(peer), vote);
             }
         }
     }

@@ -11,6 +11,8 @@ use crate::{Map, Output};
 
 /// Beyond this a larger job saves little, so it need not wait.
 const JOB_BYTES_AMPLE: usize = 64 << 10;
+/// What a proposal waits for is shared between the free verifiers, in jobs of at least this: about 60 signatures.
+const JOB_BYTES_MIN: usize = 8 << 10;
 
 pub struct Unchecked {
     pub id: BatchId,
@@ -71,8 +73,12 @@ impl Checker {
             let rank = |batch: &Unchecked| (!pool.is_pinned(batch.id)).then_some(batch.turn);
             self.waiting.make_contiguous().sort_by_cached_key(rank);
         }
+        let jobs = (self.waiting_bytes / JOB_BYTES_MIN).clamp(1, self.verifiers - self.running.len());
+        let left_for_others = if self.urgent { self.waiting_bytes - self.waiting_bytes / jobs } else { 0 };
         let (mut batches, mut senders, mut room) = (Vec::new(), Vec::new(), BATCH_BYTES_MAX);
-        while let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room) {
+        while self.waiting_bytes > left_for_others
+            && let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room)
+        {
             self.waiting_bytes -= next.id.bytes as usize;
             if let Some(held) = pool.get(next.id).filter(|held| !held.checked) {
                 room -= next.id.bytes as usize;

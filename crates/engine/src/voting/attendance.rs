@@ -29,7 +29,7 @@ impl Attendance {
         Self {
             voters: vec![Voter::default(); committee.size()],
             truants: ValidatorSet::default(),
-            slack: SLACK + heartbeat_interval(committee),
+            slack: SLACK + heartbeat_interval(committee) * 2,
         }
     }
 

@@ -64,6 +64,15 @@ impl Outbox {
         self.outputs.extend(peers.iter().map(send));
     }
 
+    /// Those to whom a frame of their own is about to go on the votes' lane.
+    pub fn recipients(&self) -> ValidatorSet {
+        let recipient = |output: &Output| match output {
+            Output::Send { to: Recipient::One(peer), lane: Lane::Votes, .. } => Some(*peer),
+            _ => None,
+        };
+        self.outputs.iter().filter_map(recipient).collect()
+    }
+
     /// Queues `record` for the next write.
     pub fn log(&mut self, record: Record) {
         if let Record::Proposal { proposal, .. } = &record {
