@@ -44,6 +44,8 @@ pub struct Counters {
     pub quorums_relayed: u64,
     /// Proposals that neither relay brought in time.
     pub parcels_missed: u64,
+    /// Quorums of a panel, rather than of all validators.
+    pub narrow_quorums: u64,
     /// Frames dropped for want of room in their sender's share, or for being too far ahead.
     pub frames_dropped: u64,
 }

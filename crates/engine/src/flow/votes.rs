@@ -125,6 +125,7 @@ impl Core {
     }
 
     fn on_quorum(&mut self, quorum: Verified<Quorum>) {
+        self.counters.narrow_quorums += u64::from(matches!(quorum.statement.claim, Claim::Panel(_)));
         let served = self.circles.duty(quorum.statement.slot.sequence.0).served();
         if self.uses_relays() && !served.is_empty() {
             let message = Message::Quorum { epoch: self.epoch_number(), quorum: (*quorum).clone() };

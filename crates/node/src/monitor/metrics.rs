@@ -101,8 +101,18 @@ impl Page<'_> {
         self.counter("proposals", "Proposals that this validator made", engine.counters.proposals_made);
         self.counter(
             "quorums_relayed",
-            "Quorums that a collector brought first",
+            "Quorums that a relay brought before the votes did",
             engine.counters.quorums_relayed,
+        );
+        self.counter(
+            "narrow_quorums",
+            "Quorums of a panel, rather than of all validators",
+            engine.counters.narrow_quorums,
+        );
+        self.counter(
+            "parcels_missed",
+            "Proposals that neither relay brought in time",
+            engine.counters.parcels_missed,
         );
         self.counter("batches_fetched", "Batches that had to be asked for", engine.counters.batches_fetched);
         self.counter("frames_refused", "Frames past their sender's share", engine.counters.frames_dropped);
