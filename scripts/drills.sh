@@ -20,9 +20,10 @@ neighbourly_lies=(dead-relay fickle-relay forging-relay withhold-prepares gerrym
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute
 full="--validators 49 --accounts 2000000 --rate 20000 --wan wan5.toml --compare-last 200"
+sites="--validators 19 --wan wan5.toml --needs-relays --needs-panel --lead-in-seconds 5"
 
 list() {
-    for protocol in pbft hotstuff raft; do
+    for protocol in panel pbft hotstuff raft; do
         local small="--protocol $protocol --validators 7"
         echo "small/$protocol-crashes $small --faults kill-leader,kill-most,kill-too-many,kill-all"
         echo "small/$protocol-pauses $small --faults pause-leader,pause-most,pause-too-many,pause-all"
@@ -34,8 +35,11 @@ list() {
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
     for lie in "${neighbourly_lies[@]}"; do
-        echo "small/liars-$lie --validators 16 --wan wan5.toml --liars $lie --liar-count 4 --faults kill-leader --seconds 10"
+        echo "small/liars-$lie $sites --liars $lie --liar-count 5 --faults kill-leader"
     done
+    echo "small/sites-crashes $sites --faults kill-leader,pause-leader,pause-most,kill-too-many,wipe"
+    echo "small/sites-switches $sites --faults switches-with-kills"
+    echo "small/sites-mix $sites --faults mix --mix-seconds 40"
     echo "small/turncoats --protocol raft --validators 10 --liars turncoat+scheme --faults leave-pilot --seconds 10"
     echo "small/pruning --rate 20000 --prune-after-seconds 5 --faults mix,wipe --mix-seconds 130 --compare-last 200"
     echo "small/history --rate 20000 --lead-in-seconds 60 --faults flip,flip,wipe,flip,flip"
@@ -43,11 +47,15 @@ list() {
         echo "small/liars-$lie --validators 10 --liars $lie --liar-count 2 --faults wipe,switches,kill-leader"
     done
 
-    for protocol in pbft hotstuff raft; do
+    for protocol in panel pbft hotstuff raft; do
         echo "full/$protocol-leader $full --protocol $protocol --faults kill-leader,pause-leader --gap-max-ms 1000 --wait-max-ms 2000"
     done
-    echo "full/crashes $full --faults kill-most,kill-too-many,kill-all"
-    echo "full/disks $full --faults wipe,restore,flip,full-disk"
+    for protocol in "panel --needs-panel" pbft; do
+        local name=full/${protocol% *} network="$full --needs-relays --protocol $protocol"
+        echo "$name-crashes $network --faults kill-most,kill-too-many,kill-all"
+        echo "$name-disks $network --faults wipe,restore,flip,full-disk"
+        echo "$name-mix $network --faults mix"
+    done
     echo "full/switches $full --faults switches --gap-max-ms 500"
     echo "full/switches-16-down $full --faults switches-with-most-down"
     echo "full/switches-with-kills $full --faults switches-with-kills"
@@ -55,10 +63,11 @@ list() {
     echo "full/hotstuff-silence $full --protocol hotstuff --faults silent-every-third,silent-in-a-row --p99-max-ms 1000"
     echo "full/raft-silence $full --protocol raft --faults silent-in-a-row --p99-max-ms 1000"
     echo "full/overload $full --faults overload --overload-rate 1200000"
-    echo "full/mix $full --faults mix"
-    for protocol in pbft hotstuff; do
+    echo "full/panel-silence $full --needs-panel --faults silent-every-third,silent-in-a-row --p99-max-ms 1000"
+    for protocol in panel pbft hotstuff; do
         local bounds="--protocol $protocol --seconds 20 --p99-max-ms 1000"
         echo "full/$protocol-liars-mixed $full $bounds --liars $mixed"
+        echo "full/$protocol-liars-scheming $full $bounds --liars scheme"
         for lie in "${lies[@]}" "${neighbourly_lies[@]}"; do
             echo "long/$protocol-liars-$lie $full $bounds --liars $lie"
         done

@@ -60,7 +60,7 @@ pub struct Layout {
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(2..))]
     pub accounts: u32,
     /// The protocol of the first epoch
-    #[arg(long, default_value = "pbft")]
+    #[arg(long, default_value = "panel")]
     pub protocol: String,
     /// A wide-area network to emulate
     #[arg(long, value_name = "FILE")]

@@ -32,6 +32,9 @@ pub struct Figures {
     pub view_changes: u64,
     /// Rounds of a rotating protocol that added nothing to the chain.
     pub rounds_lost: u64,
+    /// The most that one validator counted. They show that relays and narrow panels were really used.
+    pub quorums_relayed: u64,
+    pub narrow_quorums: u64,
     pub slowest_return_ms: Option<f64>,
     pub slowest_return_from_harm_ms: Option<f64>,
     /// For the median validator.
@@ -69,6 +72,11 @@ impl Figures {
                 Some(metrics.leader_changes).filter(|_| metrics.protocol != ROTATING_PROTOCOL)
             })
         };
+        let most = |counter: fn(&Metrics) -> u64| {
+            let counted =
+                |validator: &ValidatorId| increase(case, *validator, |metrics| Some(counter(metrics)));
+            case.honest.iter().map(counted).max().unwrap_or(0)
+        };
         Self {
             seconds: case.end.load.length().as_secs_f64(),
             blocks: case.chain.height().0,
@@ -82,6 +90,8 @@ impl Figures {
             longest_gap_ms: milliseconds(gaps.max().unwrap_or_default()),
             view_changes: case.honest.iter().map(view_changes).max().unwrap_or(0),
             rounds_lost: rounds_lost(case),
+            quorums_relayed: most(|metrics| metrics.quorums_relayed),
+            narrow_quorums: most(|metrics| metrics.narrow_quorums),
             slowest_return_ms: slowest_return(case, false),
             slowest_return_from_harm_ms: slowest_return(case, true),
             allocations_per_block: per_block(case, |metrics| metrics.allocations),
@@ -243,6 +253,11 @@ impl fmt::Display for Figures {
             f,
             "leaders      {view_changes} view changes, {rounds_lost} rounds lost; accused: {:?}",
             Vec::from_iter(accused.iter().map(|id| id.0))
+        )?;
+        writeln!(
+            f,
+            "quorums      {} brought by relays, {} of a narrow panel",
+            self.quorums_relayed, self.narrow_quorums
         )?;
         writeln!(
             f,

@@ -82,6 +82,12 @@ pub struct Limits {
     /// An overload is incomplete unless it offers this many times what is committed meanwhile
     #[arg(long, default_value_t = Self::default().overload_ratio_min, value_name = "TIMES")]
     pub overload_ratio_min: u32,
+    /// The drill is incomplete unless relays were used
+    #[arg(long)]
+    pub needs_relays: bool,
+    /// The drill is incomplete unless a narrow panel was used
+    #[arg(long)]
+    pub needs_panel: bool,
 }
 
 impl Default for Limits {
@@ -93,6 +99,8 @@ impl Default for Limits {
             view_changes_max: None,
             resident_max_mb: 450,
             overload_ratio_min: 10,
+            needs_relays: false,
+            needs_panel: false,
         }
     }
 }

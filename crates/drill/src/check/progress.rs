@@ -61,6 +61,12 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
             format!("the flood offered {ratio:.2} times what was committed, and not {least}")
         });
     }
+    if case.limits.needs_relays {
+        findings.require(Promise::Complete, figures.quorums_relayed > 0, || "no relay was used".into());
+    }
+    if case.limits.needs_panel {
+        findings.require(Promise::Complete, figures.narrow_quorums > 0, || "no panel was narrow".into());
+    }
     case.timeline.stalls.iter().for_each(|stall| check_stall(case, *stall, findings));
 }
 

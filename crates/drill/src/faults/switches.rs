@@ -74,7 +74,7 @@ impl Stage {
         let laggards = self.victims(committee.size() - committee.handover_quorum());
         self.pause(&laggards);
         self.wait(STAY)?;
-        let switch = self.order_switch("pbft", 0)?;
+        let switch = self.order_switch("panel", 0)?;
         self.await_height(switch.height)?;
         self.wait(STAY)?;
         self.resume(&laggards);

@@ -71,6 +71,8 @@ impl Page {
             buffered_bytes: count("buffered_bytes")?,
             buffer_cap_bytes: count("buffer_cap_bytes")?,
             leader_changes: count("leader_changes_total")?,
+            quorums_relayed: count("quorums_relayed_total")?,
+            narrow_quorums: count("narrow_quorums_total")?,
             blocks: count("blocks_total")?,
             allocations: allocations().map(|(_, count)| count as u64).sum(),
             consensus_allocations: consensus.map(|(_, count)| count as u64).sum(),

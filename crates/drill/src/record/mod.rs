@@ -166,6 +166,8 @@ pub struct Metrics {
     pub buffered_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub leader_changes: u64,
+    pub quorums_relayed: u64,
+    pub narrow_quorums: u64,
     pub blocks: u64,
     pub allocations: u64,
     pub consensus_allocations: u64,

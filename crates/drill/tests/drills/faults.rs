@@ -4,7 +4,7 @@ use crate::fixture::{drill, report};
 
 #[test]
 fn pbft_survives_its_leader_and_the_death_of_all() {
-    let report = report(&drill("--faults kill-leader,pause-leader,kill-all"));
+    let report = report(&drill("--protocol pbft --faults kill-leader,pause-leader,kill-all"));
     assert!(report.figures.view_changes > 0, "{report}");
 }
 
@@ -55,4 +55,15 @@ fn liars_that_combine_lawful_moves_break_no_promise() {
 fn members_that_turn_liar_after_a_pilot_break_no_promise() {
     let report = report(&drill("--protocol raft --validators 7 --liars turncoat --faults leave-pilot"));
     assert!(report.figures.epochs > 1, "{report}");
+}
+
+#[test]
+fn a_narrow_panel_and_its_relays_survive_liars_among_them_and_the_death_of_the_leader() {
+    let map = tempfile::NamedTempFile::new().unwrap();
+    let regions = "regions = ['a', 'b', 'c']\nround_trip_ms = [[1, 8, 100], [8, 1, 100], [100, 100, 1]]\n";
+    std::fs::write(&map, regions).unwrap();
+    let network = format!("--validators 13 --wan {} --needs-relays --needs-panel", map.path().display());
+    drill(&format!(
+        "{network} --liars dead-relay+withhold-prepares --liar-count 1 --lead-in-seconds 5 --faults kill-leader"
+    ));
 }

@@ -123,3 +123,23 @@ fn a_fresh_heartbeat_corrects_at_once_a_time_that_was_taken_from_late_ones() {
         assert!(lag(cluster) < seconds(1));
     });
 }
+
+/// Each snapshot is pruned soon after the next is taken, so a laggard that waits for every peer's offer is too late.
+#[test]
+fn a_laggard_gets_a_snapshot_under_load_although_a_peer_answers_no_request() {
+    let pruning = Setup {
+        retain: Some(Duration::ZERO),
+        snapshot_period: millis(200),
+        snapshot_every_transfers: 1,
+        ..Setup::new("pbft", 7)
+    };
+    run(Setup { segment_bytes: 4 << 10, ..pruning }, |cluster| {
+        cluster.kill(6);
+        lie_with(cluster, 5, |_, message| matches!(message, Message::Snapshot(_)).then(Vec::new));
+        cluster.set_load(Some(millis(20)));
+        cluster.run_for(seconds(3));
+        cluster.restart(6);
+        cluster.expect_voting(&[6], seconds(10));
+        assert!(cluster.machines[6].downloads > 0);
+    });
+}
