@@ -42,7 +42,8 @@ by_seeds() {
 by_tests() {
   quietly cargo test --profile sim --no-run "$@"
   cargo test --profile sim "$@" >run.log 2>&1 || true
-  sed -n 's/^test \(.*\) \.\.\. FAILED$/\1/p' run.log | paste -sd ' ' | grep . || { echo "$* passes"; return 1; }
+  grep -q '^test result: FAILED' run.log || { echo "$* passes"; return 1; }
+  grep -m 1 -A 1 'panicked at' run.log | paste -sd ' ' | sed "s/^thread '\([^']*\)'.* panicked at [^ ]*/\1:/" | cut -c1-200
 }
 
 bugs=("$@")

@@ -108,7 +108,9 @@ fn a_fresh_heartbeat_corrects_at_once_a_time_that_was_taken_from_late_ones() {
         cluster.kill(0);
         cluster.restart(0);
         let lag = |cluster: &Cluster| cluster.true_wall_clock() - cluster.status(0).unwrap().network_time;
-        cluster.expect("it takes the late time", SOON, |cluster| lag(cluster) > seconds(4));
+        // The odd span ends between two of its own heartbeats, at each of which it estimates the time anyway.
+        cluster.run_for(millis(1013));
+        assert!(cluster.is_voting(0) && lag(cluster) > seconds(4));
         let Some(Message::Heartbeat(mut fresh)) =
             cluster.overheard.about(Topic::Heartbeat).next_back().cloned()
         else {
@@ -135,7 +137,7 @@ fn a_laggard_gets_a_snapshot_under_load_although_a_peer_answers_no_request() {
     };
     run(Setup { segment_bytes: 4 << 10, ..pruning }, |cluster| {
         cluster.kill(6);
-        lie_with(cluster, 5, |_, message| matches!(message, Message::Snapshot(_)).then(Vec::new));
+        lie_with(cluster, 5, |_, message| matches!(message, Message::Stored(_)).then(Vec::new));
         cluster.set_load(Some(millis(20)));
         cluster.run_for(seconds(3));
         cluster.restart(6);
