@@ -61,9 +61,10 @@ pub const LATENESS_MEMORY: Duration = ms(2000);
 pub const START_GRACE: Duration = ms(1000);
 /// A write that takes longer shows that this machine is overloaded, and so may the leader's be.
 pub const BUSY_DISK_WAIT: Duration = ms(20);
-/// With two round trips, how long a commit widens the window. It must outlast the time from a proposal to its
-/// commit, and is about as long as a batch queues in an overloaded network.
-pub const WINDOW_MEMORY: Duration = ms(150);
+/// How long a batch may queue before its window narrows: once to be proposed, and once more to be committed.
+pub const QUEUEING_MAX: Duration = ms(120);
+/// While nothing queues, a window holds what commits in this time: ten times the usual load for a fifth of a second.
+pub const BURST_MEMORY: Duration = ms(2000);
 /// How long after a proposal its batches may come, beside a round trip.
 pub const WITHHELD_SLACK: Duration = ms(50);
 /// A link that is newer than this may have missed a batch through nobody's fault.

@@ -92,7 +92,8 @@ impl Core {
     pub(super) fn commit_batches(&mut self, step: &Step, before: Height) {
         let used = &step.proposal.batches[..step.execution.batches_used as usize];
         used.iter().for_each(|batch| self.own_batches.remove(batch.id));
-        let fetched = self.mempool.commit(&self.outlook(), step, before);
+        let age = self.peers.network_time(self.now) - step.proposal.time;
+        let fetched = self.mempool.commit(&self.outlook(), step, age, before);
         fetched.into_iter().for_each(|batch| self.name_withholder(batch));
     }
 

@@ -25,10 +25,14 @@ use self::pool::{Arrival, Pool, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
-use crate::tuning::{LEADER_SLACK, REPORT_AFTER};
+use crate::budget::PIPELINE_BYTES_MAX;
+use crate::tuning::{LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER};
 use crate::wire::{Heartbeat, Overdue};
 use crate::{Room, Set};
 
+const PIPELINE_BYTES_MIN: usize = 1 << 20;
+/// Small, since every validator takes this much at once when a flood begins.
+const OWN_BYTES_MIN: usize = 64 << 10;
 /// Eight full batches are an origin's whole share, so a leader that serves only those cannot throttle it.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
 /// A proposed batch is reported after this many times as long, since few others may have seen that proposal.
@@ -69,7 +73,10 @@ pub struct Mempool {
     pub deadline: Deadline,
     pub quarantine: Quarantine,
     reports: Reports,
-    window: Window,
+    /// For the batches in uncertified proposals.
+    pipeline: Window,
+    /// For this validator's unproposed batches. Only its own backlog narrows it, so liars cannot.
+    own_window: Window,
     rations: Rations,
 }
 
@@ -83,14 +90,15 @@ impl Mempool {
             deadline: Deadline::new(committee),
             quarantine: Quarantine::new(committee),
             reports: Reports::new(committee),
-            window: Window::default(),
+            pipeline: Window::new(PIPELINE_BYTES_MIN),
+            own_window: Window::new(OWN_BYTES_MIN),
             rations: Rations::new(committee),
         }
     }
 
     /// What more this validator should take from its clients.
     pub fn room(&self) -> Room {
-        let (window, used) = (self.window.own_bytes(), self.pool.own_loose_bytes());
+        let (window, used) = (self.own_window.bytes(), self.pool.own_loose_bytes());
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
         Room { bytes: bytes.min(self.pool.own_room_bytes()), window_bytes: window.saturating_sub(used) }
     }
@@ -101,6 +109,10 @@ impl Mempool {
         oldest.map_or(Duration::ZERO, |oldest| {
             (now - oldest.since).min(LEADER_SLACK * 4) / REPORTS_PER_ORIGIN_MAX as u32
         })
+    }
+
+    fn pipeline_bytes(&self) -> usize {
+        self.pipeline.bytes().min(PIPELINE_BYTES_MAX)
     }
 
     pub fn is_rationed(&self, now: Time, origin: ValidatorId) -> bool {
@@ -149,7 +161,7 @@ impl Mempool {
         pinned_bytes: usize,
         is_carried: impl Fn(BatchId) -> bool,
     ) -> Vec<BatchRef> {
-        let room_bytes = self.window.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
+        let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
         self.pool.select(taken, room_bytes, |origin, queued| {
             !self.quarantine.applies(origin, queued.id, queued.since)
                 || queued.available
@@ -157,13 +169,21 @@ impl Mempool {
         })
     }
 
-    /// Drops the batches that `step` has used, and returns those that had to be fetched.
-    pub fn commit(&mut self, outlook: &Outlook, step: &Step, after: Height) -> Vec<BatchRef> {
+    /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.
+    pub fn commit(&mut self, outlook: &Outlook, step: &Step, age: Duration, after: Height) -> Vec<BatchRef> {
         self.rations.charge(outlook.now, step, |batch| self.pool.is_queued(batch));
         let (used, unused) = step.proposal.batches.split_at(step.execution.batches_used as usize);
         let is_own = |batch: &&BatchRef| self.pool.is_queued(BatchRef { source: self.me, ..**batch });
         let own_bytes = used.iter().filter(is_own).map(|batch| batch.id.bytes as usize).sum();
-        self.window.commit(outlook.now, outlook.round_trip, step.proposal.batch_bytes(), own_bytes);
+        let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
+        let own_wait = unproposed.map_or(Duration::ZERO, |oldest| outlook.now - oldest.since);
+        self.own_window.commit(outlook.now, own_bytes, own_wait, outlook.trip + QUEUEING_MAX);
+        self.pipeline.commit(
+            outlook.now,
+            step.proposal.batch_bytes(),
+            age,
+            2 * outlook.round_trip + QUEUEING_MAX,
+        );
         self.deadline.note_commit();
         unused.iter().for_each(|batch| self.pool.unpin(batch.id));
         self.reports.forget(used);
@@ -246,7 +266,7 @@ impl Mempool {
             }
         }
         // A follower sees a proposal later than its leader does, and the certificate perhaps sooner.
-        let is_full = progress.ready_bytes > self.window.pipeline_bytes() / 3;
+        let is_full = progress.ready_bytes > self.pipeline_bytes() / 3;
         let excuse = match is_full || progress.is_held_up || self.checker.is_busy() {
             true => Excuse::Busy,
             false if progress.owed_body_bytes.is_some_and(|bytes| bytes <= SLOW_BODY_BYTES) => Excuse::None,

@@ -2,7 +2,6 @@
 
 use super::deadline::Missed;
 use super::*;
-use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LEADER_SLACK, TICK};
 use crate::{Output, ms};
 
@@ -240,21 +239,18 @@ fn only_another_leader_starts_the_clock_again_and_a_pause_of_ones_own_does_not_r
 }
 
 #[test]
-fn the_window_follows_what_commits_and_others_commits_add_nothing_to_ones_own_part() {
-    let (mut window, least) = (Window::default(), Window::default());
-    let run = |window: &mut Window, second: u32, all_bytes, own_bytes| {
-        for step in 0..200 {
-            window.commit(Time(0) + ms(1000) * second + ms(10) * step, TRIP, all_bytes, own_bytes);
+fn a_window_holds_a_burst_until_batches_queue_and_an_outage_does_not_close_it() {
+    let (mut window, mut now) = (Window::new(1000), Time(0));
+    let mut commit_at_a_megabyte_a_second = |span_ms: u32, wait| {
+        for _ in 0..span_ms / 10 {
+            now = now + ms(10);
+            window.commit(now, 10_000, wait, ms(300));
         }
+        window.bytes() / 100_000
     };
-    // At 10 MB a second, 350 ms are 3.5 MB.
-    run(&mut window, 0, 100_000, 50_000);
-    assert!((3_400_000..3_700_000).contains(&(window.pipeline_bytes() - least.pipeline_bytes())));
-    let own_bytes = window.own_bytes();
-    assert!((850_000..950_000).contains(&(own_bytes - least.own_bytes())));
-    run(&mut window, 2, 10_000_000, 50_000);
-    assert_eq!(window.pipeline_bytes(), PIPELINE_BYTES_MAX);
-    assert!(window.own_bytes() >= own_bytes);
-    run(&mut window, 4, 100_000, 0);
-    assert!(window.own_bytes() < least.own_bytes() + 5000);
+    assert_eq!(commit_at_a_megabyte_a_second(20_000, ms(200)), 20);
+    assert_eq!(commit_at_a_megabyte_a_second(1500, ms(400)), 3);
+    assert_eq!(commit_at_a_megabyte_a_second(500, ms(200)), 6);
+    window.commit(now + ms(600), 0, ms(100), ms(300));
+    assert_eq!(window.bytes() / 100_000, 5);
 }

@@ -1,43 +1,37 @@
 //! Keeps the uncommitted bytes to about what commits in one or two commit times.
 //!
 //! Whatever is under way beyond that only queues, in front of everybody's next transfer. So it waits at its
-//! origin's door instead, where smaller backlogs can pass it. The window follows what commits, and doubles
-//! with each commit time until the processors or the wires are full. A validator's part follows its own commits,
-//! so liars can take no more from it than their fair turns.
+//! origin's door instead, where smaller backlogs can pass it.
+//!
+//! A window is the bytes that have lately been committed. While nothing queues, "lately" is a few seconds, so a
+//! burst finds room, and a file widens the window with each commit. Once batches queue, it is a commit time or two.
 
 use std::time::Duration;
 
 use switchyard_types::Time;
 
-use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::WINDOW_MEMORY;
+use crate::tuning::BURST_MEMORY;
 
-const PIPELINE_BYTES_MIN: usize = 1 << 20;
-const OWN_BYTES_MIN: usize = 64 << 10;
-
-/// The bytes that have lately been committed. They fade only at a commit, since an outage is no overload.
-#[derive(Default)]
 pub struct Window {
+    bytes_min: usize,
     last_commit: Time,
-    all_bytes: f64,
-    own_bytes: f64,
+    /// They fade only at a commit, since an outage is no overload.
+    committed_bytes: f64,
 }
 
 impl Window {
-    pub fn commit(&mut self, now: Time, round_trip: Duration, all_bytes: usize, own_bytes: usize) {
+    pub fn new(bytes_min: usize) -> Self {
+        Self { bytes_min, last_commit: Time(0), committed_bytes: 0.0 }
+    }
+
+    /// `wait` is how long a batch now stays within this window, which should be no longer than `wait_max`.
+    pub fn commit(&mut self, now: Time, bytes: usize, wait: Duration, wait_max: Duration) {
         let gap = now - std::mem::replace(&mut self.last_commit, now);
-        let kept = (-gap.div_duration_f64(WINDOW_MEMORY + 2 * round_trip)).exp();
-        self.all_bytes = self.all_bytes * kept + all_bytes as f64;
-        self.own_bytes = self.own_bytes * kept + own_bytes as f64;
+        let memory = if wait > wait_max { wait_max } else { BURST_MEMORY.max(wait_max) };
+        self.committed_bytes = self.committed_bytes * (-gap.div_duration_f64(memory)).exp() + bytes as f64;
     }
 
-    /// The most that a leader keeps in uncertified proposals.
-    pub fn pipeline_bytes(&self) -> usize {
-        PIPELINE_BYTES_MAX.min(PIPELINE_BYTES_MIN + self.all_bytes as usize)
-    }
-
-    /// The most that this validator keeps unproposed. A batch is proposed in about half its time to commit.
-    pub fn own_bytes(&self) -> usize {
-        OWN_BYTES_MIN + self.own_bytes as usize / 2
+    pub fn bytes(&self) -> usize {
+        self.bytes_min + self.committed_bytes as usize
     }
 }
