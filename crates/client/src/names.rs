@@ -117,3 +117,24 @@ async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setbac
     let uses = reply.first_uses.iter().map(|first| (!first.is_empty()).then(|| decode(first)).transpose());
     Ok(FirstUses { uses: uses.collect::<Result<_, _>>()?, oldest: Height(reply.oldest_height) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn answer(heights: &[Option<u64>], oldest: u64) -> FirstUses {
+        let first =
+            |height| FirstUse { height: Height(height), time: Timestamp(0), job: [0; 8], result: None };
+        FirstUses { uses: heights.iter().map(|height| height.map(first)).collect(), oldest: Height(oldest) }
+    }
+
+    #[test]
+    fn a_liar_decides_no_part_and_honest_answers_need_not_agree_on_all() {
+        let liar = answer(&[None, Some(9), Some(9)], 99);
+        let (earlier, later) =
+            (answer(&[Some(1), Some(2), None], 5), answer(&[Some(1), Some(2), Some(3)], 6));
+        assert_eq!(agreed(&[liar.clone(), earlier.clone()], 2).uses, []);
+        let agreed = agreed(&[liar, earlier, later], 2);
+        assert_eq!((agreed.uses, agreed.oldest), (answer(&[Some(1), Some(2)], 0).uses, Height(5)));
+    }
+}

@@ -109,7 +109,9 @@ fn main() {
     let mut bench = Bench { replica, key: account.key, parent, time: genesis.time, serial: 0, chores };
     let is_new = |fate: &Fate| *fate == Fate::Included;
     let is_rerun = |fate: &Fate| matches!(fate, Fate::Duplicate { .. });
-    println!("no names: {:?} a payment; resident {}", bench.pay(0..2_000_000, false, is_new), resident());
+    // This fills the table of ids, so that every block that is timed also forgets some.
+    bench.pay(0..3_000_000, false, is_new);
+    println!("no names: {:?} a payment; resident {}", bench.pay(0..200_000, false, is_new), resident());
     for million in 1..=millions {
         let names = million * 1_000_000;
         let named = bench.pay(names - 1_000_000..names, true, is_new);

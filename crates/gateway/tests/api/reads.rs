@@ -118,6 +118,24 @@ async fn a_receipt_is_found_by_id_and_by_name_also_nine_days_later() {
 }
 
 #[tokio::test]
+async fn a_read_of_names_is_bounded_in_its_question_and_in_its_answer() {
+    let mut validator = Validator::new();
+    let alternating = (0..2_000).map(|line| transfer(1, 2, line % 2)).collect();
+    let payment = validator.chain.pay_all(name("rent"), alternating);
+    validator.submit(&payment).await.unwrap();
+    let part = |part| NamePart { scope: Some(name_part::Scope::Account(1)), part };
+    let ask = |parts| NamesRequest { name: "rent".into(), parts };
+
+    let request = ask((0..READ_NAMES_MAX as u32).map(|place| part(place % 2)).collect());
+    let uses = validator.run(validator.api().get_names(request)).await.unwrap().into_inner().first_uses;
+    let first: FirstUse = borsh::from_slice(&uses[0]).unwrap();
+    assert!(first.result.unwrap().outcomes().count() == 2_000 && uses[1].is_empty());
+    assert!((REPLY_NAMES_BYTES..REPLY_NAMES_BYTES + uses[0].len()).contains(&uses.concat().len()));
+    let too_many = ask(vec![part(0); READ_NAMES_MAX + 1]);
+    assert_eq!(cause(validator.api().get_names(too_many).await), Cause::TooLarge);
+}
+
+#[tokio::test]
 async fn a_validator_that_is_behind_does_not_say_that_there_is_no_receipt() {
     let mut validator = Validator::new();
     let (request, mut api) = (by_id(&validator.chain.pay(1, 2, 5)), validator.api());

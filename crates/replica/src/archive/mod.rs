@@ -2,9 +2,10 @@
 //!
 //! The pages are the same on every validator, and each is proved by the digest in the next. The index is this
 //! validator's own, and can be made again from the pages: the newest few are indexed in memory, and the rest
-//! by runs, of which two of one length merge into one. So a look-up reads one slot for each doubling of the
-//! book, and memory stays level.
+//! by runs, of which two of one length merge into one. So a look-up reads at most one slot for each doubling
+//! of the book, and memory stays level.
 
+mod filter;
 mod keeper;
 mod repair;
 mod run;

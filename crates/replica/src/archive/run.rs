@@ -1,7 +1,7 @@
 //! A run: the index of a range of pages, in a file that never changes.
 //!
 //! Its entries ascend by hash, and lie in buckets of one slot each. A hash's share of the whole range says
-//! which bucket is its home, so a look-up is one read and needs nothing in memory. Buckets are three quarters
+//! which bucket is its home, so a look-up is one read. Buckets are three quarters
 //! full on average, and the rare one that overflows goes on in the next.
 
 use std::ops::Range;
@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_store::{Disk, StoreError};
 use switchyard_types::NetworkId;
 
+use super::filter::Filter;
 use super::slots::{SLOT_HEAD_BYTES, Slots};
 
 const SUFFIX: &str = ".names-index";
@@ -40,6 +41,7 @@ pub(super) struct Run {
     pub pages: Range<u64>,
     pub shape: Shape,
     slots: Slots,
+    filter: Option<Filter>,
 }
 
 fn entries_in(bucket: &[u8]) -> impl Iterator<Item = Entry> {
@@ -68,7 +70,12 @@ impl Run {
 
     pub fn open(disk: &Arc<dyn Disk>, network: &NetworkId, pages: Range<u64>) -> Result<Self, StoreError> {
         let slots = Slots::open(disk, &Self::name(&pages), network, SLOT_BYTES)?;
-        Ok(Self { pages, shape: slots.read(0)?, slots })
+        let run = Arc::new(Self { pages, shape: slots.read(0)?, slots, filter: None });
+        let mut filter = Filter::for_run_of(run.shape.entries);
+        if let Some(filter) = &mut filter {
+            run.clone().entries().try_for_each(|entry| entry.map(|(hash, _)| filter.add(hash)))?;
+        }
+        Ok(Self { filter, ..Arc::into_inner(run).expect("its entries have been read") })
     }
 
     fn bucket(&self, number: u64) -> Result<Vec<u8>, StoreError> {
@@ -77,6 +84,9 @@ impl Run {
 
     /// Adds the pages that hold a key with this `hash` to `found`.
     pub fn find(&self, hash: u64, found: &mut Vec<u32>) -> Result<(), StoreError> {
+        if self.filter.as_ref().is_some_and(|filter| filter.rules_out(hash)) {
+            return Ok(());
+        }
         for number in self.shape.home(hash).. {
             let bucket = self.bucket(number)?;
             found.extend(entries_in(&bucket).filter(|entry| entry.0 == hash).map(|entry| entry.1));
@@ -114,18 +124,21 @@ impl RunWriter {
     ) -> Result<Self, StoreError> {
         let slots = Slots::open(disk, &draft_name(&pages), network, SLOT_BYTES)?;
         slots.write(0, &shape)?;
-        Ok(Self { run: Run { pages, shape, slots }, entries: entries.peekable(), next_bucket: 0 })
+        let run = Run { pages, shape, slots, filter: Filter::for_run_of(shape.entries) };
+        Ok(Self { run, entries: entries.peekable(), next_bucket: 0 })
     }
 
     /// Writes up to so many `buckets` durably. True once the run is whole and has its real name.
     pub fn write(&mut self, disk: &dyn Disk, buckets: u64) -> Result<bool, StoreError> {
-        let Run { pages, shape, slots } = &self.run;
+        let Run { pages, shape, slots, filter } = &mut self.run;
         for number in self.next_bucket..self.next_bucket + buckets {
             let is_due =
                 |entry: &Result<Entry, _>| !entry.as_ref().is_ok_and(|its| shape.home(its.0) > number);
             let mut bucket = Vec::with_capacity(SLOT_BYTES);
             for entry in std::iter::from_fn(|| self.entries.next_if(is_due)).take(BUCKET_ENTRIES_MAX) {
-                entry?.serialize(&mut bucket).expect("writing to memory cannot fail");
+                let entry = entry?;
+                filter.iter_mut().for_each(|filter| filter.add(entry.0));
+                entry.serialize(&mut bucket).expect("writing to memory cannot fail");
             }
             slots.write(1 + number, &bucket)?;
             // The last bucket has room, so that every look-up ends.
