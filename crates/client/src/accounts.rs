@@ -12,6 +12,7 @@ use switchyard_types::*;
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
+use crate::witness::Words;
 use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
@@ -103,15 +104,10 @@ impl Client {
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
-        let mut words: Vec<Accounts> = Vec::new();
-        let judge = |answer: Accounts| {
-            let agreeing = 1 + words.iter().filter(|word| **word == answer).count();
-            if answer.proved || proofs == Proofs::Skipped || agreeing == self.witnesses() {
-                return Verdict::Done(answer);
-            }
-            words.push(answer);
-            let most = words.iter().map(|word| words.iter().filter(|other| *other == word).count()).max();
-            Verdict::Needs(self.witnesses() - most.unwrap_or(0))
+        let mut words = Words::new(self.witnesses());
+        let judge = |answer: Accounts| match answer.proved || proofs == Proofs::Skipped {
+            true => Verdict::Done(answer),
+            false => words.hear(answer),
         };
         // A read of the latest state always comes with the proofs that it asks for.
         let needs_witnesses = height.is_some() && proofs != Proofs::Skipped;

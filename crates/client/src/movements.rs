@@ -4,18 +4,27 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use switchyard_api::{Movements, MovementsRequest, Span, movements_request};
+use switchyard_api::question::Call;
+use switchyard_api::{Movements, MovementsDigest, MovementsRequest, Span, movements_request};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
 use crate::link::Link;
+use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
+use crate::witness::Words;
 use crate::{Client, Confirmation, Error};
 
 /// Validators mark their progress every second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
+/// Movements are checked a page at a time. A page ends with this many transfers, or after this long, so that its
+/// witnesses answer in time too.
+const PAGE_TRANSFERS_MAX: usize = 50_000;
+const PAGE_TIME_MAX: Duration = Duration::from_secs(1);
+/// A page has at most twice the blocks of the last, or this many, so a liar cannot make its witnesses read all.
+const PAGE_BLOCKS_MIN: u64 = 2_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holder {
@@ -49,9 +58,8 @@ impl<'a> Movement<'a> {
 }
 
 impl Client {
-    /// Passes on, in order, the transfers of every submission that a validator says concerns `holder`.
-    /// Each is proved and none comes twice, but nothing proves that none is left out: add them up against
-    /// the balances, or use [`Self::follow`], which checks whole blocks.
+    /// Passes on, in order, the transfers of every submission that concerns `holder`. Each is proved, and more
+    /// validators than can lie have signed that none is left out.
     pub async fn movements(
         &self,
         holder: Holder,
@@ -59,43 +67,79 @@ impl Client {
         mut each: impl FnMut(Movement),
     ) -> Result<(), Error> {
         let (mut next, last) = ((*span.start()).max(Height(1)), *span.end());
-        let mut progress_at = Instant::now();
+        let (mut progress_at, mut blocks) = (Instant::now(), PAGE_BLOCKS_MIN);
         while next <= last {
-            let mut source =
-                self.read(Some(self.any_validator()), |link| open(link, holder, next, last)).await?;
-            while next <= last
-                && let Ok(Ok((height, proved))) =
-                    timeout(SILENCE_MAX, receive(&mut source, next..=last)).await
-            {
-                proved.iter().flat_map(|one| Movement::all_in(one.entry(), one.header())).for_each(&mut each);
-                if height >= next {
-                    (next, progress_at) = (height.next(), Instant::now());
-                } else if progress_at.elapsed() > SILENCE_MAX {
-                    break;
+            match self.page_of_movements(holder, next, last.min(Height(next.0 + blocks - 1))).await {
+                Ok((reached, page)) => {
+                    page.iter()
+                        .flat_map(|one| Movement::all_in(one.entry(), one.header()))
+                        .for_each(&mut each);
+                    blocks = PAGE_BLOCKS_MIN.max(2 * (reached.0 + 1 - next.0));
+                    (next, progress_at) = (reached.next(), Instant::now());
                 }
-            }
-            if next <= last {
-                if progress_at.elapsed() > self.timeout {
-                    return Err(Error::Unavailable {
-                        detail: format!("no validator serves the movements of block {next}"),
-                    });
-                }
-                sleep(REOPEN_PAUSE).await;
+                Err(error) if progress_at.elapsed() > self.timeout => return Err(error),
+                Err(_) => sleep(REOPEN_PAUSE).await,
             }
         }
         Ok(())
+    }
+
+    /// The entries from `first` on, from a validator picked at random, and the last block that they cover.
+    async fn page_of_movements(
+        &self,
+        holder: Holder,
+        first: Height,
+        last: Height,
+    ) -> Result<(Height, Vec<Confirmation>), Error> {
+        let mut source =
+            self.read(Some(self.any_validator()), |link| open(link, request(holder, first, last))).await?;
+        let (began, mut next, mut page, mut transfers) = (Instant::now(), first, Vec::new(), 0);
+        while next <= last
+            && transfers < PAGE_TRANSFERS_MAX
+            && began.elapsed() < PAGE_TIME_MAX
+            && let Ok(Ok((height, proved))) = timeout(SILENCE_MAX, receive(&mut source, next..=last)).await
+        {
+            transfers += proved.iter().map(|one| one.outcomes().len()).sum::<usize>();
+            page.extend(proved);
+            next = next.max(height.next());
+        }
+        let (validator, reached) = (source.0.validator, Height(next.0 - 1));
+        drop(source);
+        if reached < first {
+            let detail = format!("validator {validator} does not serve the movements of block {first}");
+            return Err(Error::Unavailable { detail });
+        }
+        let mut digest = MovementsDigest::default();
+        page.iter().for_each(|one| digest.add(one.height().0, one.index()));
+        if digest != self.agreed_digest(request(holder, first, reached)).await? {
+            return Err(Error::Wrong { detail: format!("validator {validator} leaves out movements") });
+        }
+        Ok((reached, page))
+    }
+
+    async fn agreed_digest(&self, request: MovementsRequest) -> Result<MovementsDigest, Error> {
+        let ask = |validator| {
+            let link = self.link(validator).clone();
+            async move { link.witness(Call::GetMovementsDigest(request)).await }
+        };
+        let mut words = Words::new(self.witnesses());
+        let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
+        self.race(plan, ask, |digest| words.hear(digest)).await
     }
 }
 
 type Source = (Arc<Link>, Streaming<Movements>);
 
-async fn open(link: Arc<Link>, holder: Holder, first: Height, last: Height) -> Result<Source, Setback> {
+fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
     let holder = match holder {
         Holder::Member(member) => movements_request::Holder::Member(member.0.into()),
         Holder::Account(account) => movements_request::Holder::Account(account.0),
     };
     let span = Span { from_height: first.0, until_height: Some(last.0) };
-    let request = MovementsRequest { span: Some(span), holder: Some(holder), with_proofs: true };
+    MovementsRequest { span: Some(span), holder: Some(holder), with_proofs: true }
+}
+
+async fn open(link: Arc<Link>, request: MovementsRequest) -> Result<Source, Setback> {
     let stream = link.api.clone().follow_movements(request).await?.into_inner();
     Ok((link, stream))
 }

@@ -8,6 +8,7 @@ use switchyard_api::{Question, Refusal, WitnessRequest};
 use switchyard_types::EpochNumber;
 
 use crate::link::Link;
+use crate::race::Verdict;
 use crate::setback::Setback;
 
 impl Link {
@@ -36,5 +37,30 @@ impl Link {
         let mistaken =
             || Setback::unreachable(format!("its address in network.toml is that of validator {claimed}"));
         (claimed == u32::from(self.validator.0)).then_some(()).ok_or_else(mistaken)
+    }
+}
+
+/// The signed answers to one question so far, each from another validator.
+pub(crate) struct Words<T> {
+    witnesses: usize,
+    heard: Vec<T>,
+}
+
+impl<T: PartialEq> Words<T> {
+    pub fn new(witnesses: usize) -> Self {
+        Self { witnesses, heard: Vec::new() }
+    }
+
+    /// An answer stands once all the witnesses needed have given it.
+    pub fn hear(&mut self, answer: T) -> Verdict<T> {
+        if self.giving(&answer) + 1 >= self.witnesses {
+            return Verdict::Done(answer);
+        }
+        self.heard.push(answer);
+        Verdict::Needs(self.witnesses - self.heard.iter().map(|word| self.giving(word)).max().unwrap_or(0))
+    }
+
+    fn giving(&self, answer: &T) -> usize {
+        self.heard.iter().filter(|word| *word == answer).count()
     }
 }

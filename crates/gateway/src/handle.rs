@@ -102,6 +102,7 @@ impl Gateway {
             .build()?;
         runtime.spawn(serve);
         runtime.spawn(answer_junk);
+        runtime.spawn(read::keep_index(context.clone()));
         let server = thread::Builder::new().name("gateway".into()).spawn(move || {
             runtime.block_on(handler.run(received, asked));
             runtime.shutdown_background();

@@ -82,6 +82,11 @@ pub const FOLLOWERS_MAX: usize = 64;
 /// A follower of movements is told of progress at least this often while blocks pass.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The index of accounts takes in so many transfers and then rests, so that a flood does not make it take a core.
+pub const INDEX_STEP_TRANSFERS: usize = 40_000;
+pub const INDEX_INTERVAL: Duration = Duration::from_millis(200);
+pub const INDEX_FAILURE_PAUSE: Duration = Duration::from_secs(10);
+
 /// The least time between two blocks that are asked for only to close a period.
 pub const CLOSING_INTERVAL: Duration = Duration::from_millis(500);
 /// The least time between two questions to the engine on how fresh the state is.

@@ -82,6 +82,10 @@ impl Validator for Service {
         reply(read::follow::commits(&self.0, caller(&request), request.into_inner()))
     }
 
+    async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
+        reply(read::movements_digest(&self.0, request.into_inner()).await)
+    }
+
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
         reply(read::movements(&self.0, caller(&request), request.into_inner()))
     }

@@ -3,6 +3,7 @@
 //! [`open`] gives the parts. Each blocks, starts no thread and reads no clock, so the driver decides where and
 //! when it runs. An error from any of them must stop the validator.
 
+mod activity;
 mod archive;
 mod chores;
 mod download;
@@ -17,6 +18,7 @@ mod settings;
 mod snapshot;
 mod writer;
 
+pub use activity::Activity;
 pub use chores::Chores;
 pub use download::DownloadInput;
 pub use executor::Executor;

@@ -12,7 +12,7 @@ use crate::download::Download;
 use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, Schedule, SnapshotFile, take_expired};
-use crate::{Chores, Executor, Reader, Settings, Writer};
+use crate::{Activity, Chores, Executor, Reader, Settings, Writer};
 
 pub struct Replica {
     pub recovered: Recovered,
@@ -96,6 +96,8 @@ fn start<Accounts: Iterator<Item = Account>>(
         genesis: Arc::new(genesis.clone()),
         ledger: ledger.clone(),
         archive: archive.clone(),
+        activity: Activity::open(disks.data.clone(), history.clone(), settings.activity_marks_per_run)?
+            .into(),
         history: history.clone(),
         catalog: catalog.clone(),
     };

@@ -22,8 +22,16 @@ impl Reader {
     ) -> Result<Vec<Option<Account>>, ReadError> {
         let mut accounts: Accounts = ids.iter().map(|id| (*id, None)).collect();
         let mut reached = self.starting_point(&mut accounts, height)?;
-        let (start, mut commits) = (reached, self.history.commits_from(reached.next()));
+        let mut commits = self.history.commits_from(reached.next());
         while reached < height {
+            let start = reached;
+            if let [id] = ids {
+                reached = Height(self.activity.quiet_until(*id, start.next()).0 - 1);
+            }
+            if reached > start {
+                commits = self.history.commits_from(reached.next());
+                continue;
+            }
             let commit =
                 commits.next().ok_or(ReadError::Behind { newest: reached })?.map_err(
                     |error| match error {

@@ -7,6 +7,7 @@ use switchyard_ledger::{Ledger, ReadError as LedgerError, Unreadable};
 use switchyard_store::{History, ReadError};
 use switchyard_types::*;
 
+use crate::Activity;
 use crate::archive::Archive;
 use crate::snapshot::Catalog;
 
@@ -19,6 +20,7 @@ pub struct Reader {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) history: History,
     pub(crate) archive: Arc<Archive>,
+    pub(crate) activity: Arc<Activity>,
     pub(crate) catalog: Arc<Catalog>,
 }
 
@@ -27,12 +29,17 @@ impl Reader {
         &self.history
     }
 
+    pub fn activity(&self) -> &Activity {
+        &self.activity
+    }
+
     /// Execution waits for as long as a read lock is held.
     pub fn ledger(&self) -> &Arc<RwLock<Ledger>> {
         &self.ledger
     }
 
-    /// The accounts at any retained height. An old one costs a pass over the blocks since a snapshot.
+    /// The accounts at any retained height. An old one costs a pass over the blocks since a snapshot, or for
+    /// a single account over those that touch it.
     pub fn accounts_at(&self, ids: &[AccountId], height: Height) -> Result<Vec<Option<Account>>, ReadError> {
         let recent = ids.chunks(ACCOUNTS_PER_LOCK).flat_map(|ids| {
             let ledger = self.ledger.read();

@@ -14,6 +14,8 @@ pub struct Settings {
     pub snapshot_every_transfers: u64,
     /// How many pages of names are indexed in memory before their index goes to disk.
     pub name_pages_per_run: u64,
+    /// How many pairs of an account and a block are indexed in memory before they go to disk.
+    pub activity_marks_per_run: usize,
     /// How much history to keep, in block time. None keeps all.
     pub retain: Option<Duration>,
 }
@@ -26,6 +28,7 @@ impl Default for Settings {
             snapshot_period: Duration::from_secs(40),
             snapshot_every_transfers: 250_000,
             name_pages_per_run: 64,
+            activity_marks_per_run: 1_000_000,
             retain: None,
         }
     }

@@ -1,7 +1,7 @@
 //! A file that a command writes: it appears whole or not at all, and never in place of one that is precious.
 
 use std::fs::{File, Permissions};
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -21,7 +21,7 @@ const SETTINGS: [&str; 3] = [
 /// Reserving it before anything is sent finds a bad path while that is still harmless.
 pub struct Destination {
     path: PathBuf,
-    draft: BufWriter<NamedTempFile>,
+    draft: NamedTempFile,
 }
 
 impl Destination {
@@ -35,19 +35,25 @@ impl Destination {
             .permissions(Permissions::from_mode(0o666))
             .tempfile_in(folder_of(path))
             .map_err(|error| Failure::file(path, format!("it cannot be written: {}", error.kind())))?;
-        Ok(Self { path: path.into(), draft: BufWriter::new(draft) })
+        Ok(Self { path: path.into(), draft })
     }
 
-    pub fn write(self, text: &str) -> Result<(), Failure> {
-        self.write_with(|file| file.write_all(text.as_bytes()))
+    pub fn write(mut self, text: &str) -> Result<(), Failure> {
+        self.push(text)?;
+        self.finish()
     }
 
-    pub fn write_with(mut self, write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<(), Failure> {
+    pub fn push(&mut self, text: &str) -> Result<(), Failure> {
+        self.draft
+            .write_all(text.as_bytes())
+            .map_err(|error| Failure::output_lost(self.path.display(), error))
+    }
+
+    /// Puts all that was pushed in place.
+    pub fn finish(self) -> Result<(), Failure> {
         let place = || {
-            write(&mut self.draft)?;
-            let draft = self.draft.into_inner()?;
-            draft.as_file().sync_all()?;
-            draft.persist(&self.path)?;
+            self.draft.as_file().sync_all()?;
+            self.draft.persist(&self.path)?;
             File::open(folder_of(&self.path))?.sync_all()
         };
         place().map_err(|error| Failure::output_lost(self.path.display(), error))

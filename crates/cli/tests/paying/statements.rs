@@ -69,3 +69,21 @@ fn a_period_closes_once_it_has_ended_although_the_chain_is_idle_and_never_before
     folder.run("transfer --from 1 --to 2 --amount 30").done();
     assert_eq!(statement(&end).done()["csv"], csv);
 }
+
+#[test]
+fn a_long_statement_is_the_same_in_a_file_on_standard_output_and_in_json() {
+    const LINES: usize = 120_000;
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write(
+        "pay.csv",
+        &format!("from,to,amount,reference\n{}", "1,2,1,\"a \"\"b\"\", c\"\n".repeat(LINES)),
+    );
+    folder.run("submit pay.csv --results results.csv").done();
+    let until = folder.run("transfer --from 3 --to 4 --amount 1").done()["time"].as_str().unwrap().to_owned();
+    let statement = format!("statement --member 2 --since 2020-01-01 --until {until}");
+    assert_eq!(folder.run(&format!("{statement} --out out.csv")).done()["credits"], LINES);
+    let csv = folder.read("out.csv");
+    assert_eq!(columns(&csv, &[0]).len(), LINES + 2);
+    assert!(folder.run(&statement).done()["csv"] == csv);
+    assert!(folder.command(&statement).output().unwrap().stdout == csv.as_bytes());
+}

@@ -31,6 +31,8 @@ pub enum Conduct {
     Replays,
     /// Invents a block, under the signatures of all who can lie.
     Invents,
+    /// Leaves block 2 out of the movements.
+    Omits,
     /// Sits at this validator's address, and says `expired` in its name under the key of validator 0.
     Impostor,
     /// Sits before the validator, and changes its signed answers to `expired`.
@@ -108,7 +110,9 @@ impl Fake {
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays => Ok(chain.receipt(Height(1))),
             Conduct::Invents => Ok(chain.invent(submission)),
-            Conduct::Honest | Conduct::Alters => chain.order(submission).map(|height| chain.receipt(height)),
+            Conduct::Honest | Conduct::Alters | Conduct::Omits => {
+                chain.order(submission).map(|height| chain.receipt(height))
+            }
         };
         let (finalities, result) = match proof {
             Ok((finality, mut inclusion)) => {
@@ -130,6 +134,12 @@ impl Fake {
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
             _ => Ok(conduct),
         }
+    }
+
+    /// Every block concerns every holder.
+    fn movement_heights(&self, request: MovementsRequest, conduct: Conduct) -> impl Iterator<Item = u64> {
+        let Span { from_height, until_height } = request.span.unwrap();
+        (from_height..=until_height.unwrap()).filter(move |height| conduct != Conduct::Omits || *height != 2)
     }
 
     fn block(&self, height: u64, conduct: Conduct) -> Option<BlockReply> {
@@ -273,7 +283,25 @@ impl Validator for Service {
         not_served()
     }
 
-    async fn follow_movements(&self, _: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
-        not_served()
+    async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
+        let mut digest = MovementsDigest::default();
+        let heights = self.0.movement_heights(request.into_inner(), self.0.admit_read().await?);
+        heights.for_each(|height| digest.add(height, 0));
+        Ok(Response::new(digest))
+    }
+
+    async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
+        let (request, conduct) = (request.into_inner(), self.0.admit_read().await?);
+        let reply = |height| {
+            let (finality, inclusion) = self.0.chain.lock().receipt(Height(height));
+            Movements {
+                height,
+                inclusions: vec![bytes(&inclusion)],
+                finality: bytes(&finality),
+                ..Movements::default()
+            }
+        };
+        let replies: Vec<_> = self.0.movement_heights(request, conduct).map(reply).map(Ok).collect();
+        Ok(Response::new(stream::iter(replies).boxed()))
     }
 }

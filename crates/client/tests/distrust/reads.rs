@@ -1,4 +1,4 @@
-use switchyard_client::{Cause, Client, Error, Options, Proofs};
+use switchyard_client::{Cause, Client, Error, Holder, Movement, Options, Proofs};
 use switchyard_types::*;
 
 use crate::fake::Conduct::{self, *};
@@ -76,4 +76,16 @@ async fn a_validator_that_the_network_lacks_is_an_error() {
     let network = Fakes::start(&[]).client.network().clone();
     let options = Options { only: Some(ValidatorId(7)), ..Options::default() };
     assert!(matches!(Client::new(network, options), Err(Error::NoSuchValidator { .. })));
+}
+
+#[tokio::test]
+async fn liars_cannot_leave_a_movement_out() {
+    let client = three_blocks(&[Omits; LIARS_MAX]).client;
+    // Each read starts at a validator picked at random.
+    for _ in 0..30 {
+        let mut heights = Vec::new();
+        let enter = |movement: Movement| heights.push(movement.header.height.0);
+        client.movements(Holder::Account(PAYER), Height(1)..=Height(3), enter).await.unwrap();
+        assert_eq!(heights, [1, 2, 3]);
+    }
 }

@@ -26,7 +26,9 @@ pub fn blocks(
     caller: Arc<Caller>,
     span: Span,
 ) -> Result<Replies<BlockReply>, Refusal> {
-    each_block(context, caller, span, |_, stored, _| Ok(Some(block_reply(stored))))
+    follow(context, caller, span, |context, heights| {
+        each_block(context, heights, |stored| Ok(Some(block_reply(stored))))
+    })
 }
 
 pub fn commits(
@@ -72,30 +74,27 @@ fn end_of(commit: &Commit) -> Point {
     }
 }
 
-/// Sends what `reply` makes of each block. It is told whether the block ends the span.
-pub fn each_block<T: Message + 'static>(
-    context: &Arc<Context>,
-    caller: Arc<Caller>,
-    span: Span,
-    reply: impl Fn(&Context, &StoredBlock, bool) -> Result<Option<T>, Refusal> + Send + Sync + 'static,
-) -> Result<Replies<T>, Refusal> {
-    follow(context, caller, span, move |context, heights| {
-        let blocks = StoredBlock::read_commit(context, *heights.start())?;
-        let (mut replies, mut bytes) = (Vec::new(), 0);
-        for stored in blocks.iter().filter(|stored| heights.contains(&stored.height())) {
-            let Some(reply) = reply(context, stored, stored.height() == *heights.end())? else { continue };
-            bytes += reply.encoded_len();
-            replies.push(reply);
-            if bytes >= REPLIES_BYTES_AMPLE {
-                return Ok((replies, stored.height()));
-            }
+/// What `reply` makes of the first few blocks of `heights`, and the last block that it has seen.
+pub fn each_block<T: Message>(
+    context: &Context,
+    heights: RangeInclusive<Height>,
+    reply: impl Fn(&StoredBlock) -> Result<Option<T>, Refusal>,
+) -> Result<(Vec<T>, Height), Refusal> {
+    let blocks = StoredBlock::read_commit(context, *heights.start())?;
+    let (mut replies, mut bytes) = (Vec::new(), 0);
+    for stored in blocks.iter().filter(|stored| heights.contains(&stored.height())) {
+        let Some(reply) = reply(stored)? else { continue };
+        bytes += reply.encoded_len();
+        replies.push(reply);
+        if bytes >= REPLIES_BYTES_AMPLE {
+            return Ok((replies, stored.height()));
         }
-        Ok((replies, blocks[0].finality.last))
-    })
+    }
+    Ok((replies, blocks[0].finality.last.min(*heights.end())))
 }
 
 /// `read` is given the heights that remain. It returns replies for the first few, and the last that it covered.
-fn follow<T: Message + 'static>(
+pub fn follow<T: Message + 'static>(
     context: &Arc<Context>,
     caller: Arc<Caller>,
     span: Span,

@@ -2,6 +2,7 @@
 //! could wait for a disk or a lock.
 
 mod accounts;
+mod activity;
 mod chain;
 mod closing;
 pub mod follow;
@@ -14,9 +15,10 @@ mod turns;
 mod witness;
 
 pub use accounts::accounts;
+pub use activity::keep_index;
 pub use chain::{block, handoffs, height_at};
 pub use freshness::{Freshness, Questions, channel as freshness_channel};
-pub use movements::movements;
+pub use movements::{movements, movements_digest};
 pub use names::names;
 pub use receipt::receipt;
 pub use status::status;

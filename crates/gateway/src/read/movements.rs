@@ -1,5 +1,6 @@
 //! The debits and credits of a member or an account.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -7,15 +8,16 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use switchyard_api::movements_request::Holder;
-use switchyard_api::{Cause, Movement, Movements, MovementsRequest, Refusal};
+use switchyard_api::{Cause, Movement, Movements, MovementsDigest, MovementsRequest, Refusal};
 use switchyard_types::*;
 
-use super::follow::each_block;
+use super::follow::{each_block, follow};
+use super::turns::Source;
 use crate::context::Context;
 use crate::limits::PROGRESS_INTERVAL;
 use crate::outlet::Replies;
 use crate::room::Caller;
-use crate::stored::{StoredBlock, behind};
+use crate::stored::{self, StoredBlock, behind};
 
 /// Accounts whose member is looked up under one hold of the ledger's lock.
 const LOOKUPS_PER_LOCK_MAX: usize = 512;
@@ -25,23 +27,75 @@ pub fn movements(
     caller: Arc<Caller>,
     request: MovementsRequest,
 ) -> Result<Replies<Movements>, Refusal> {
-    let holder =
-        request.holder.ok_or_else(|| context.refusal(Cause::Malformed, "give a member or an account"))?;
-    if let Holder::Member(member) = holder
-        && member as usize >= context.sources.genesis.members.len()
-    {
-        return Err(context.refusal(Cause::NotFound, format!("there is no member {member}")));
-    }
-    let last_sent = Mutex::new(Instant::now());
-    each_block(context, caller, request.span.unwrap_or_default(), move |context, stored, is_last| {
-        let movements = of_block(stored, &held(context, &stored.block, holder)?, request.with_proofs);
+    let (holder, last_sent) = (holder_of(context, &request)?, Mutex::new(Instant::now()));
+    follow(context, caller, request.span.unwrap_or_default(), move |context, heights| {
+        let until = *heights.end();
+        let (mut replies, last) = read_on(context, holder, heights, |stored, held| {
+            Some(of_block(stored, held, request.with_proofs)).filter(|reply| !reply.movements.is_empty())
+        })?;
         let mut last_sent = last_sent.lock();
-        let is_due = is_last || !movements.movements.is_empty() || last_sent.elapsed() >= PROGRESS_INTERVAL;
-        if is_due {
+        let is_due = last == until || (replies.is_empty() && last_sent.elapsed() >= PROGRESS_INTERVAL);
+        if is_due && replies.last().is_none_or(|reply| reply.height < last.0) {
+            let time = context.sources.reader.history().header(last).map_err(stored::refusal)?.time;
+            replies.push(Movements { height: last.0, time_us: time.0, ..Movements::default() });
+        }
+        if !replies.is_empty() {
             *last_sent = Instant::now();
         }
-        Ok(is_due.then_some(movements))
+        Ok((replies, last))
     })
+}
+
+/// It takes a follower's place, and like a follower reads one commit at a time.
+pub async fn movements_digest(
+    context: &Arc<Context>,
+    request: MovementsRequest,
+) -> Result<MovementsDigest, Refusal> {
+    let (holder, span) = (holder_of(context, &request)?, request.span.unwrap_or_default());
+    let (mut next, until) = (Height(span.from_height.max(1)), Height(span.until_height.unwrap_or(u64::MAX)));
+    context.require(until)?;
+    let (_place, mut digest) = (context.follower()?, MovementsDigest::default());
+    // Of each submission that concerns the holder, only the place of its first transfer is filled in.
+    let places = |stored: &StoredBlock, held: &HashSet<AccountId>| {
+        let entries = stored.block.entries.iter().filter(|entry| of_entry(entry, held).next().is_some());
+        let movements = entries.map(|entry| Movement { index: entry.index, ..Movement::default() }).collect();
+        Some(Movements { height: stored.height().0, movements, ..Movements::default() })
+    };
+    while next <= until {
+        let read = move |context: &Context| read_on(context, holder, next..=until, places);
+        let (blocks, last) = context.read(Source::Disk, read).await?;
+        for block in blocks {
+            block.movements.iter().for_each(|movement| digest.add(block.height, movement.index));
+        }
+        next = last.next();
+    }
+    Ok(digest)
+}
+
+fn holder_of(context: &Context, request: &MovementsRequest) -> Result<Holder, Refusal> {
+    match request.holder {
+        None => Err(context.refusal(Cause::Malformed, "give a member or an account")),
+        Some(Holder::Member(member)) if member as usize >= context.sources.genesis.members.len() => {
+            Err(context.refusal(Cause::NotFound, format!("there is no member {member}")))
+        }
+        Some(holder) => Ok(holder),
+    }
+}
+
+/// As [`each_block`], with the holder's accounts. It passes over the blocks that leave a single account alone.
+fn read_on(
+    context: &Context,
+    holder: Holder,
+    heights: RangeInclusive<Height>,
+    reply: impl Fn(&StoredBlock, &HashSet<AccountId>) -> Option<Movements>,
+) -> Result<(Vec<Movements>, Height), Refusal> {
+    if let Holder::Account(account) = holder {
+        let quiet_until = context.sources.reader.activity().quiet_until(AccountId(account), *heights.start());
+        if quiet_until > *heights.start() {
+            return Ok((Vec::new(), Height(quiet_until.0 - 1).min(*heights.end())));
+        }
+    }
+    each_block(context, heights, |stored| Ok(reply(stored, &held(context, &stored.block, holder)?)))
 }
 
 /// The holder's accounts, of those that the block names. An account never changes its member.

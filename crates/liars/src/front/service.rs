@@ -106,6 +106,10 @@ impl Validator for Front {
         self.validator.clone().follow_commits(request.into_inner()).await
     }
 
+    async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
+        self.validator.clone().get_movements_digest(request.into_inner()).await
+    }
+
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Streaming<Movements>> {
         self.validator.clone().follow_movements(request.into_inner()).await
     }

@@ -15,6 +15,7 @@ pub const SETTINGS: Settings = Settings {
     snapshot_period: Duration::from_secs(8),
     snapshot_every_transfers: 5,
     name_pages_per_run: 2,
+    activity_marks_per_run: 40,
     retain: None,
 };
 pub const NO_SNAPSHOTS: Settings = Settings { snapshot_every_transfers: u64::MAX, ..SETTINGS };

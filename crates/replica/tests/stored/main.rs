@@ -1,5 +1,6 @@
 //! The replica and the store together, fed by a seeded chain with real blocks and certificates.
 
+mod activity;
 mod chain;
 mod download;
 mod faults;

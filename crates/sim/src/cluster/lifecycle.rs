@@ -131,6 +131,7 @@ impl Cluster {
             switchyard_modules::all().iter().map(|module| (module.name, module.model)).collect();
         let settings = Settings {
             name_pages_per_run: 1,
+            activity_marks_per_run: Settings::default().activity_marks_per_run,
             me: self.machines[machine].validator,
             segment_bytes: self.setup.segment_bytes,
             snapshot_every_transfers: self.setup.snapshot_every_transfers,

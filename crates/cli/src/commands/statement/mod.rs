@@ -1,0 +1,102 @@
+mod books;
+mod sink;
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use switchyard_client::{Client, Error, Holder, Movement, Proofs, now};
+use switchyard_types::*;
+use tokio::sync::mpsc;
+
+use self::books::{Books, Position};
+use self::sink::Sink;
+use crate::failure::Failure;
+use crate::options::NetOptions;
+use crate::report::Report;
+use crate::user::holder::{HolderOptions, account_count, accounts_of};
+use crate::user::values;
+
+/// List debits, credits and refusals as CSV, between opening and closing balances
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    holder: HolderOptions,
+    /// The first moment covered: 2027-01-31 (UTC), 2027-01-31T17:00:00+01:00, or now
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    since: Timestamp,
+    /// The first moment not covered, which must have passed
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    until: Timestamp,
+    /// Write the CSV here instead of printing it
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    net: NetOptions,
+}
+
+pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
+    if args.until <= args.since {
+        return Err(Failure::input(
+            "usage",
+            "--until is the first moment not covered, so it must be after --since",
+        ));
+    }
+    let client = args.net.connect()?;
+    let holder = args.holder.holder(&client.network().genesis)?;
+    let mut sink = Sink::new(args.out.as_deref(), json)?;
+    let newest = client.close_period(args.until).await.map_err(|error| match error {
+        Error::Behind { .. } if args.until > now() => {
+            Failure::not_now("behind", "--until is still to come: for a statement so far, give --until now")
+        }
+        error => error.into(),
+    })?;
+    let (first, last) =
+        (client.height_before(args.since, &newest).await?, client.height_before(args.until, &newest).await?);
+    let accounts = accounts_of(&client, holder, last).await?;
+    let closing = position(&client, &accounts, args.until, last, u32::MAX).await?;
+    let opening =
+        position(&client, &accounts, args.since, first, account_count(&client, first).await?).await?;
+    let mut books = Books::open(&accounts, &opening);
+    enter_movements(&client, holder, first.next()..=last, &mut books, &mut sink).await?;
+    let (rows, totals) = books.close(&opening, &closing)?;
+    sink.push(&rows)?;
+    sink.finish(totals)
+}
+
+/// Accounts from number `existing` on had not been opened, and count as empty.
+async fn position(
+    client: &Client,
+    accounts: &[AccountId],
+    time: Timestamp,
+    height: Height,
+    existing: u32,
+) -> Result<Position, Failure> {
+    let open = &accounts[..accounts.partition_point(|account| account.0 < existing)];
+    let proofs = if open.len() == 1 { Proofs::Checked } else { Proofs::Witnessed };
+    let states = client.accounts(open, Some(height), proofs).await?.accounts;
+    let mut balances: Vec<_> = states.iter().map(|state| state.balance).collect();
+    balances.resize(accounts.len(), 0);
+    Ok(Position { time, height, balances })
+}
+
+/// Enters every movement, and writes the rows as they come. It stops at the first write that fails.
+async fn enter_movements(
+    client: &Client,
+    holder: Holder,
+    heights: RangeInclusive<Height>,
+    books: &mut Books<'_>,
+    sink: &mut Sink,
+) -> Result<(), Failure> {
+    let (failed, mut failures) = mpsc::channel(1);
+    let enter = |movement: Movement| {
+        books.enter(movement);
+        if let Some(Err(failure)) = books.take_piece().map(|rows| sink.push(&rows)) {
+            failed.try_send(failure).ok();
+        }
+    };
+    tokio::select! {
+        Some(failure) = failures.recv() => return Err(failure),
+        result = client.movements(holder, heights, enter) => result?,
+    }
+    failures.try_recv().map_or(Ok(()), Err)
+}
