@@ -22,11 +22,18 @@ fn visited(process: &Process, account: AccountId) -> Vec<Height> {
     visited
 }
 
-/// Whether a read visits just the blocks with the account's transfers. It may never miss one.
+/// Whether a read visits just the blocks that concern the account. It may never miss one.
 fn is_exact(process: &Process, account: AccountId) -> bool {
     let concerns = |block: &Block| {
-        let mut transfers = block.entries.iter().flat_map(|entry| entry.submission.content.transfers());
-        transfers.any(|transfer| transfer.from == account || transfer.to == account)
+        block.entries.iter().any(|entry| match &entry.submission.content.action {
+            Action::Transfers(transfers) => {
+                transfers.iter().any(|one| one.from == account || one.to == account)
+            }
+            Action::Member { order: MemberOrder::FreezeAccount { account: frozen, .. }, .. } => {
+                *frozen == account
+            }
+            _ => entry.outcomes == [Outcome::Opened(account)],
+        })
     };
     let heights = process.chain.blocks().into_iter().filter(concerns).map(|block| block.header.height);
     let wanted: Vec<_> = heights.filter(|height| *height >= process.history().oldest()).collect();
