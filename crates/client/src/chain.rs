@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use switchyard_api::HandoffsRequest;
 use switchyard_types::*;
 
+use crate::Network;
 use crate::channel::Api;
 use crate::setback::{Setback, decode};
 
@@ -48,9 +49,11 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(network: &Network) -> Self {
         Self {
-            epochs: RwLock::new(EpochChain::new(genesis)),
+            epochs: RwLock::new(
+                network.checkpoint.clone().unwrap_or_else(|| EpochChain::new(&network.genesis)),
+            ),
             recent: RwLock::default(),
             checking: Default::default(),
             highest: AtomicU64::new(0),

@@ -73,7 +73,7 @@ impl Client {
     /// Connects to each validator when it is first needed. Must be called within a Tokio runtime.
     pub fn new(network: Network, options: Options) -> Result<Self, Error> {
         let committee = network.committee();
-        let chain = Arc::new(Chain::new(&network.genesis));
+        let chain = Arc::new(Chain::new(&network));
         let link = |(validator, api)| Arc::new(Link::new(validator, api, chain.clone()));
         let apis: Vec<_> = committee.validators().zip(channel::open_all(&network)?).collect();
         let shared = Shared {

@@ -5,6 +5,7 @@ mod accounts;
 mod backlog;
 mod chain;
 mod channel;
+mod checkpoint;
 mod client;
 mod confirmation;
 mod error;
@@ -26,6 +27,7 @@ mod switch;
 mod witness;
 
 pub use accounts::{Accounts, Proofs};
+pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use confirmation::Confirmation;
 pub use error::Error;

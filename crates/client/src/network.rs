@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::*;
 
+use crate::checkpoint::read_checkpoint;
 use crate::file::{FileError, Placement, read_text, write_file};
 
 /// Where one validator listens, each as `host:port`.
@@ -58,15 +59,18 @@ pub struct Network {
     pub validators: Vec<Addresses>,
     /// Present if the folder holds `api-ca.pem`. Without it, only loopback addresses are used.
     pub tls: Option<Credentials>,
+    /// Present if the folder holds `checkpoint.json`. Proofs then start from it.
+    pub checkpoint: Option<EpochChain>,
 }
 
 impl Network {
     pub const GENESIS_FILE: &str = "genesis.json";
     pub const ADDRESS_FILE: &str = "network.toml";
+    pub const CHECKPOINT_FILE: &str = "checkpoint.json";
 
     pub fn new(genesis: Genesis, validators: Vec<Addresses>) -> Self {
         assert_eq!(genesis.members.len(), validators.len(), "each member has one validator");
-        Self { genesis, validators, tls: None }
+        Self { genesis, validators, tls: None, checkpoint: None }
     }
 
     pub fn load(folder: &Path) -> Result<Self, FileError> {
@@ -80,7 +84,9 @@ impl Network {
             return Err(FileError::new(&path, reason));
         }
         let tls = Some(Credentials::in_folder(folder)).filter(|tls| tls.ca.exists());
-        Ok(Self { genesis, validators, tls })
+        let checkpoint = Some(folder.join(Self::CHECKPOINT_FILE)).filter(|path| path.exists());
+        let checkpoint = checkpoint.map(|path| read_checkpoint(&path, &genesis)).transpose()?;
+        Ok(Self { genesis, validators, tls, checkpoint })
     }
 
     /// Writes the genesis and the addresses into an existing folder.

@@ -83,7 +83,11 @@ impl From<Refusal> for Setback {
 
 impl From<ProofError> for Setback {
     fn from(error: ProofError) -> Self {
-        Self::lie(error)
+        match error {
+            // The answer may well be true. This client has chosen not to believe such old keys.
+            ProofError::BeforeCheckpoint { .. } => Self::refused(Cause::Pruned, error),
+            _ => Self::lie(error),
+        }
     }
 }
 

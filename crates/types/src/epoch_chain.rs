@@ -78,7 +78,7 @@ pub struct EpochChain {
     /// The handoff at index `i` begins the epoch at index `i + 1`.
     epochs: Vec<Epoch>,
     handoffs: Handoffs,
-    /// No header of an earlier epoch is accepted.
+    /// No header of an earlier epoch is accepted, but for those of the handoffs.
     trusted_from: EpochNumber,
 }
 
@@ -150,7 +150,8 @@ impl EpochChain {
     pub fn check_header(&self, header: &Header, certificate: &Certificate) -> Result<(), ProofError> {
         let Header { epoch, height, time, .. } = *header;
         let (signers, index) = (self.signers(epoch)?, self.index_of(epoch)?);
-        if epoch < self.trusted_from {
+        let is_pinned = self.handoffs.get(index).is_some_and(|last| last.header == *header);
+        if epoch < self.trusted_from && !is_pinned {
             return Err(ProofError::BeforeCheckpoint { epoch });
         }
         let is_up_to = |Handoff { header: last, .. }: &Handoff| {

@@ -25,7 +25,11 @@ class Client:
 
     def __init__(self, network: Network, validator: int = 0, timeout_seconds: float = 30.0) -> None:
         self._genesis = network.genesis
-        self._epochs = Epochs(network.genesis)
+        self._epochs = (
+            Epochs.from_checkpoint(self._genesis, network.checkpoint)
+            if network.checkpoint
+            else Epochs(self._genesis)
+        )
         self._validators = Validators(network, self._epochs, validator, timeout_seconds)
         self._height_seen = 0
 

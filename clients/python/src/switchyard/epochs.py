@@ -27,9 +27,11 @@ class Epochs:
     @classmethod
     def from_checkpoint(cls, genesis: Genesis, path: Path) -> Self:
         """Reads a file of `switchyard checkpoint`. Keys older than the checkpoint's then prove nothing."""
-        fields = json.loads(path.read_text(encoding="utf-8"))
+        fields = json.loads(path.read_text(encoding="utf-8-sig"))
         if (fields.get("format"), fields.get("version")) != ("switchyard checkpoint", 1):
             raise ValueError(f"{path} is not a switchyard checkpoint of version 1")
+        if fields["network"] != genesis.network_id.hex():
+            raise ValueError(f"{path} belongs to network {fields['network']}")
         epochs = cls(genesis)
         for handoff in fields["handoffs"]:
             epochs.extend(decode(bytes.fromhex(handoff), Handoff.read))
@@ -116,7 +118,8 @@ class Epochs:
     def _check(self, header: Header, certificate: Certificate) -> None:
         scope, epoch = self.get(header.epoch)
         require(
-            header.epoch >= self._trusted_from, f"epoch {header.epoch} had older keys than the checkpoint"
+            header.epoch >= self._trusted_from or self._opening(self._index_of(header.epoch + 1)) == header,
+            f"epoch {header.epoch} had older keys than the checkpoint",
         )
         require(self._lies_within_its_epoch(header), f"block {header.height} lies outside its epoch")
         needs = max(epoch.model, (header.next_epoch or epoch).model)

@@ -24,6 +24,8 @@ class Network:
     """Each validator's client API, as `host:port`."""
     tls_folder: Path | None = None
     """Holds `api-ca.pem`, `client.pem` and `client.key`. Without it, all addresses must be loopback."""
+    checkpoint: Path | None = None
+    """A file of `switchyard checkpoint`, from which proofs start."""
 
     def __post_init__(self) -> None:
         listed, members = len(self.addresses), len(self.genesis.validator_keys)
@@ -39,7 +41,9 @@ class Network:
         validators = tomllib.loads((folder / "network.toml").read_text(encoding="utf-8-sig"))["validators"]
         addresses = tuple(validator["api"] for validator in validators)
         tls_folder = folder.absolute() if (folder / "api-ca.pem").exists() else None
-        return cls(Genesis.load(folder / "genesis.json"), addresses, tls_folder)
+        checkpoint = folder.absolute() / "checkpoint.json"
+        genesis = Genesis.load(folder / "genesis.json")
+        return cls(genesis, addresses, tls_folder, checkpoint if checkpoint.exists() else None)
 
     def channel(self, validator: int) -> grpc.Channel:
         """Reads the certificates anew, since a validator's may have been replaced."""

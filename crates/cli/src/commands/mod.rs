@@ -5,6 +5,7 @@ mod audit;
 mod balance;
 mod bench;
 mod block;
+mod checkpoint;
 mod credits;
 mod demo;
 mod evidence;
@@ -43,6 +44,7 @@ pub enum Command {
     Transfer(transfer::Args),
     Receipt(receipt::Args),
     Verify(verify::Args),
+    Checkpoint(checkpoint::Args),
     Balance(balance::Args),
     Block(block::Args),
     Account(account::Args),
@@ -74,6 +76,7 @@ impl Command {
             Self::Transfer(args) => block_on(transfer::run(args)),
             Self::Receipt(args) => block_on(receipt::run(args)),
             Self::Verify(args) => block_on(verify::run(args)),
+            Self::Checkpoint(args) => block_on(checkpoint::run(args)),
             Self::Balance(args) => block_on(balance::run(args)),
             Self::Block(args) => block_on(block::run(args)),
             Self::Account(args) => block_on(account::run(args)),

@@ -2,7 +2,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use serde_json::json;
-use switchyard_client::read_genesis;
+use switchyard_client::{read_checkpoint, read_genesis};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -16,21 +16,27 @@ pub struct Args {
     /// The network's genesis.json, from a source that you trust
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
+    /// A file saved by `checkpoint`. Keys from before it then prove nothing
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
     /// A file saved by --receipt
     receipt: PathBuf,
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let genesis = read_genesis(&args.genesis)?;
+    let checkpoint = args.checkpoint.as_ref().map(|path| read_checkpoint(path, &genesis)).transpose()?;
+    let known = checkpoint.unwrap_or_else(|| EpochChain::new(&genesis));
     let file = ReceiptFile::read(&args.receipt)?;
-    let (receipt, provenance) = check(&file, &genesis).map_err(|reason| {
+    let (receipt, provenance) = check(&file, known).map_err(|reason| {
         let message = format!("the receipt proves nothing on this network: {reason}");
         Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
     })?;
     let Receipt { handoffs, finality, inclusion } = &receipt;
     let header = finality.header(inclusion.height).expect("the inclusion has been checked");
     let mut summary = Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
-    let crash_epochs = crash_epochs(&genesis, handoffs, header.epoch);
+    let crash_epochs =
+        if args.checkpoint.is_some() { 0 } else { crash_epochs(&genesis, handoffs, header.epoch) };
     summary.text = format!("valid\n{}{}", summary.text, backing(&genesis, &provenance, crash_epochs));
     let json = &mut summary.json;
     json["valid"] = json!(true);
@@ -41,9 +47,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     Ok(summary.report())
 }
 
-fn check(file: &ReceiptFile, genesis: &Genesis) -> Result<(Receipt, Provenance), Box<dyn std::error::Error>> {
+fn check(file: &ReceiptFile, known: EpochChain) -> Result<(Receipt, Provenance), Box<dyn std::error::Error>> {
     let receipt: Receipt = borsh::from_slice(&hex::decode(&file.receipt)?)?;
-    let provenance = receipt.check(genesis)?;
+    let provenance = receipt.check_from(known)?;
     Ok((receipt, provenance))
 }
 

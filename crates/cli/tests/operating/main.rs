@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod checkpoints;
 mod fixture;
 mod founding;
 mod recovery;

@@ -2,6 +2,7 @@
 
 mod chain;
 mod crowds;
+mod epochs;
 mod guards;
 mod pruning;
 mod reads;

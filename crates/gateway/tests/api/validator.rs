@@ -25,7 +25,7 @@ pub struct Validator {
 }
 
 pub const CONNECTIONS_BYTES: usize = 12 << 20;
-const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20 };
+pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20 };
 
 impl Validator {
     pub fn new() -> Self {

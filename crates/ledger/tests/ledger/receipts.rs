@@ -153,8 +153,7 @@ fn seal(epoch: &Signers, header: &Header, subject: &Anchor, signers: usize) -> C
 }
 
 /// A Raft pilot ended at height 1. Its 25 keys may be 16 of today's liars' and 9 that were replaced long ago.
-#[test]
-fn an_epoch_that_has_ended_certifies_no_later_height() {
+fn forged_after_a_pilot() -> (Certified, Receipt) {
     let mut chain = Certified::new(among_49("raft", FaultModel::Crash));
     let motion = Motion { number: 0, switch: switch("pbft", 2), cancel: false };
     let approve =
@@ -178,6 +177,12 @@ fn an_epoch_that_has_ended_certifies_no_later_height() {
         (EpochNumber(1), receipt.inclusion.height, receipt.inclusion.entry.hash());
     receipt.finality.certificate =
         seal(&chain.epochs.signers(EpochNumber(1)).unwrap(), header, &chain.anchor, 25);
+    (chain, receipt)
+}
+
+#[test]
+fn an_epoch_that_has_ended_certifies_no_later_height() {
+    let (chain, receipt) = forged_after_a_pilot();
     // Both checkers hold the handoff that proves that epoch 1 ended at height 1.
     let (live, offline) =
         (receipt.finality.clone().check(&chain.epochs).is_ok(), receipt.check(&chain.genesis).is_ok());
@@ -185,8 +190,7 @@ fn an_epoch_that_has_ended_certifies_no_later_height() {
 }
 
 /// A true receipt after one member has rejoined every 5 s for 96 minutes.
-#[test]
-fn a_receipt_stays_small_however_often_a_member_rejoins() {
+fn after_96_minutes_of_rejoins() -> (Certified, Receipt) {
     let mut chain = Certified::new(among_49("pbft", FaultModel::Byzantine));
     let validator = ValidatorId(48);
     for nonce in 0..96 * 12 {
@@ -195,6 +199,12 @@ fn a_receipt_stays_small_however_often_a_member_rejoins() {
     }
     let receipt =
         chain.receipt(chain.sign(TestKey::Account(AccountId(0)), Action::Transfers(vec![transfer(0, 1, 1)])));
+    (chain, receipt)
+}
+
+#[test]
+fn a_receipt_stays_small_however_often_a_member_rejoins() {
+    let (chain, receipt) = after_96_minutes_of_rejoins();
     let began = Instant::now();
     receipt.check(&chain.genesis).unwrap();
     let bytes = encode(&receipt).len();
@@ -272,4 +282,39 @@ fn a_pilots_keys_cannot_vouch_for_a_later_submission_in_a_block_of_their_own_tim
         });
         assert_eq!(forged.check(&chain.genesis), Err(error));
     }
+}
+
+#[test]
+#[ignore = "it overwrites a published vector"]
+fn write_the_vectors_among_49() {
+    let mut pilot = Certified::new(among_49("raft", FaultModel::Crash));
+    let early = pilot.pay();
+    pilot.switch_to("pbft");
+    let (later, handoff) = (pilot.pay(), pilot.epochs.handoffs()[0].clone());
+    let mut short = later.clone();
+    short.handoffs[0].certificate.signatures.truncate(40);
+    let mut rekeyed = Certified::new(among_49("pbft", FaultModel::Byzantine));
+    rekeyed.order(48, rekey_validator(key(0)));
+    let unexplained = Receipt { handoffs: Vec::new(), ..rekeyed.pay() };
+    let hex = |receipt: &Receipt| hex::encode(encode(receipt));
+    let vectors = serde_json::json!({
+        "raft": {
+            "genesis": pilot.genesis,
+            "handoff": hex::encode(encode(&handoff)),
+            "in the pilot": hex(&early),
+            "after the pilot": hex(&later),
+            "forged after the pilot": hex(&forged_after_a_pilot().1),
+            "with 40 seals on the handoff": hex(&short),
+        },
+        "pbft": {
+            "genesis": rekeyed.genesis,
+            "after 96 minutes of rejoins": hex(&after_96_minutes_of_rejoins().1),
+            "without the handoff of a new key": hex(&unexplained),
+        },
+    });
+    std::fs::write(
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/epochs.json"),
+        format!("{vectors:#}\n"),
+    )
+    .unwrap();
 }

@@ -1,0 +1,49 @@
+//! A file that pins the true handoffs so far, so that keys from before them prove nothing.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use switchyard_types::*;
+
+use crate::file::{FileError, read_text};
+
+const FORMAT: &str = "switchyard checkpoint";
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct CheckpointFile {
+    format: String,
+    version: u32,
+    network: NetworkId,
+    /// Each an encoded [`Handoff`], in hexadecimal.
+    handoffs: Vec<String>,
+}
+
+/// The file's contents for the current era of `epochs`. Only the seals in them differ between copies.
+pub fn checkpoint_text(epochs: &EpochChain) -> String {
+    let handoffs = epochs.handoffs().between(EpochNumber(1), epochs.current().epoch);
+    let handoffs = handoffs.iter().map(|handoff| hex::encode(encode(handoff))).collect();
+    let file =
+        CheckpointFile { format: FORMAT.into(), version: VERSION, network: *epochs.network(), handoffs };
+    serde_json::to_string_pretty(&file).expect("a checkpoint is plain data") + "\n"
+}
+
+pub fn read_checkpoint(path: &Path, genesis: &Genesis) -> Result<EpochChain, FileError> {
+    parse(&read_text(path)?, genesis)
+        .map_err(|error| FileError::new(path, format!("not a checkpoint of this network: {error}")))
+}
+
+fn parse(text: &str, genesis: &Genesis) -> Result<EpochChain, Box<dyn std::error::Error>> {
+    let CheckpointFile { format, version, network, handoffs } = serde_json::from_str(text)?;
+    if (&format[..], version) != (FORMAT, VERSION) {
+        return Err(format!("it is a {format:?} file of version {version}").into());
+    }
+    if network != genesis.id() {
+        return Err(format!("it belongs to network {network}").into());
+    }
+    let mut decoded = Vec::new();
+    for handoff in handoffs {
+        decoded.push(borsh::from_slice(&hex::decode(handoff)?)?);
+    }
+    Ok(EpochChain::from_checkpoint(genesis, &decoded)?)
+}
