@@ -20,6 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const REST: Duration = Duration::from_secs(3);
 /// Outlasts the longest time for which a source of history is shunned.
 const MENDING: Duration = Duration::from_secs(90);
+const FRAYED: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Panics if a promise is broken. Returns the network as the run leaves it.
@@ -55,6 +56,7 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     cluster.everyone().into_iter().for_each(|machine| cluster.revive(machine));
     let honest = cluster.honest();
     demand_progress(&mut cluster, &honest);
+    demand_service_over_frayed_links(&mut cluster, &honest);
     if !plan.siege.is_zero() {
         cluster.longest_wait = cluster.serve(&honest, plan.siege, PATIENCE);
     }
@@ -126,6 +128,30 @@ fn heal_quorum(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
         cluster.revive(machine);
     }
     quorum
+}
+
+/// One validator loses its links to the leader and perhaps others, each one way or both, but still reaches a quorum.
+/// Its clients must be served like everybody's.
+fn demand_service_over_frayed_links(cluster: &mut Cluster, honest: &[MachineId]) {
+    let (spare, leader) = (honest.len() - cluster.epoch().quorum(), cluster.leader());
+    if spare == 0 || cluster.dice.percent(50) {
+        return;
+    }
+    let mut rest = cluster.dice.sample(honest.iter().copied(), usize::MAX);
+    rest.sort_by_key(|&machine| Some(machine) != leader);
+    let (victim, count) = ([rest.pop().expect("some are honest")], 1 + cluster.dice.below(spare));
+    let effect = cluster.dice.pick(&[Effect::Lose, Effect::Disconnect]);
+    for peer in rest.chunks(1).take(count) {
+        let rules = [
+            Rule::between(&victim, peer, effect),
+            Rule::one_way(&victim, peer, effect),
+            Rule::one_way(peer, &victim, effect),
+        ];
+        let rule = cluster.dice.pick(&rules);
+        cluster.impose(rule);
+    }
+    cluster.serve(honest, FRAYED, PATIENCE);
+    cluster.heal_network();
 }
 
 /// The machines all hold every acknowledged block, commit a new payment of each, and answer a latest read.
