@@ -165,9 +165,8 @@ impl Folder {
     fn sync_names(&mut self) {
         self.durable_names = self.names.clone();
         self.unsynced.clear();
-        self.files.retain(|inode, contents| {
-            Arc::strong_count(&contents.handle) > 1 || self.names.values().any(|named| named == inode)
-        });
+        let named: std::collections::BTreeSet<_> = self.names.values().collect();
+        self.files.retain(|inode, contents| Arc::strong_count(&contents.handle) > 1 || named.contains(inode));
     }
 
     /// As a disk is found by a new process, for which no file is open.
