@@ -29,6 +29,8 @@ pub struct Door {
 struct Queues {
     backlogs: HashMap<StreamId, Backlog>,
     bytes: usize,
+    /// A batch is due, and the intake waits for its first submission.
+    is_idle: bool,
     closed: bool,
 }
 
@@ -82,12 +84,12 @@ impl Door {
         if tickets.is_empty() || backlog_bytes + bytes > BACKLOG_BYTES_MAX {
             return tickets;
         }
-        let (was_empty, now) = (queues.backlogs.is_empty(), Instant::now());
+        let now = Instant::now();
         let backlog = queues.backlogs.entry(stream).or_default();
         backlog.waiting.extend(tickets.into_iter().map(|ticket| (now, ticket)));
         backlog.bytes += bytes;
         queues.bytes += bytes;
-        let wake = was_empty || queues.bytes >= BATCH_BYTES_MAX;
+        let wake = std::mem::take(&mut queues.is_idle) || queues.bytes >= BATCH_BYTES_MAX;
         drop(queues);
         if wake {
             self.changed.notify_one();
@@ -95,14 +97,16 @@ impl Door {
         Vec::new()
     }
 
-    /// Waits for a submission, and then until `due` or a full batch. None once the door is closed.
+    /// Waits until `due` or a full batch, and then for a submission. In that order, a busy door wakes the intake
+    /// once for each batch. None once the door is closed.
     pub fn cut(&self, due: Instant) -> Option<Cut> {
         let mut queues = self.queues.lock();
-        self.changed.wait_while(&mut queues, |queues| !queues.closed && queues.backlogs.is_empty());
         if Instant::now() < due {
             let has_space = |queues: &mut Queues| !queues.closed && queues.bytes < BATCH_BYTES_MAX;
             self.changed.wait_while_until(&mut queues, has_space, due);
         }
+        queues.is_idle = queues.backlogs.is_empty();
+        self.changed.wait_while(&mut queues, |queues| !queues.closed && queues.backlogs.is_empty());
         (!queues.closed).then(|| queues.cut(self.room().unwrap_or_default(), Instant::now()))
     }
 }
