@@ -35,18 +35,19 @@ impl Core {
         let is_ending = chain.iter().any(ends_epoch);
         let depth_max = if self.has_steady_leader() { PIPELINE_DEPTH_MAX as usize * 3 / 4 } else { 1 };
         let proposals = newest.map_or(tree.anchor.sequence, |newest| newest.sequence);
-        // A new leader has a backlog to send, so only one that has a certificate is held to this.
-        let unready = tree
-            .gathering()
-            .map(|node| &node.proposal)
-            .filter(|proposal| proposal.round == tree.anchor.round);
-        let is_leaders = |batch: &&BatchRef| Some(batch.source) == self.leader || self.is_carried(batch.id);
-        let bodies = unready.flat_map(|proposal| &proposal.batches).filter(is_leaders).map(|batch| batch.id);
+        let awaited = tree.gathering().map(|node| &node.proposal).flat_map(|proposal| {
+            // A new leader has a backlog to send, so only one that has a certificate is held to that.
+            let is_settled = proposal.round == tree.anchor.round;
+            let is_leaders =
+                |batch: &BatchRef| batch.source == proposal.proposer || self.is_carried(batch.id);
+            let unchecked =
+                proposal.batches.iter().filter(|batch| self.mempool.pool.checked(batch.id).is_none());
+            unchecked
+                .filter(move |batch| is_settled || !is_leaders(batch))
+                .map(move |batch| (batch.id, is_leaders(batch)))
+        });
         Progress {
-            owed_body_bytes: bodies
-                .filter(|&id| self.mempool.pool.get(id).is_none())
-                .map(|id| id.bytes)
-                .min(),
+            awaited: awaited.collect(),
             proposed: chain.iter().flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect(),
             ready_bytes: tree.ready().map(|node| node.proposal.batch_bytes()).sum(),
             is_held_up: is_ending

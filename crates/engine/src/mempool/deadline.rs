@@ -13,7 +13,7 @@ use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{LATENESS_MEMORY, LEADER_SLACK, SUCCESSOR_SLACK, TICK};
+use crate::tuning::{LATENESS_MEMORY, LEADER_SLACK, SUCCESSOR_SLACK, TICK, WITHHELD_SLACK};
 use crate::{Map, ms};
 
 const BUSY_SLOWDOWN: u32 = 8;
@@ -45,15 +45,17 @@ pub struct Pending {
     pub is_proposed: bool,
 }
 
-/// What could make an honest leader late just now.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What could make an honest leader late just now, from the weakest excuse to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Excuse {
-    /// The pipeline is full, or this machine has a backlog, and so may the leader's.
-    Busy,
-    /// It may have paused.
-    Pause,
     /// It has sent a proposal, and kept back a small batch that should have come with it.
     None,
+    /// It may have paused.
+    Pause,
+    /// Its proposal waits for a batch that the origin may have given to it alone.
+    Fetch,
+    /// The pipeline is full, or this machine has a backlog, and so may the leader's.
+    Busy,
 }
 
 struct Wait {
@@ -170,11 +172,13 @@ impl Deadline {
             0 => LEADER_SLACK,
             failed => SUCCESSOR_SLACK + round_trip * failed,
         };
+        let fetch =
+            if excuse == Excuse::Fetch { WITHHELD_SLACK + round_trip * 5 / 4 } else { Duration::ZERO };
         // Liars can make any leader late with what it must fetch, so only own batches count as a habit.
         let weight = elapsed.div_duration_f64(LATENESS_MEMORY).min(1.0);
         self.mean_lateness = self.mean_lateness.mul_f64(1.0 - weight) + own.mul_f64(weight);
-        let own_left = slack.saturating_sub(own + self.mean_lateness / 2);
+        let own_left = (slack + fetch).saturating_sub(own + self.mean_lateness / 2);
         self.due = (!own.is_zero() && !own_left.is_zero()).then(|| now + own_left.max(ms(1)));
-        Missed { own: !own.is_zero() && own_left.is_zero(), shown: shown > slack.max(LEADER_SLACK) }
+        Missed { own: !own.is_zero() && own_left.is_zero(), shown: shown > slack.max(LEADER_SLACK) + fetch }
     }
 }

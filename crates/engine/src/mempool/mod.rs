@@ -59,8 +59,8 @@ pub struct Progress {
     pub ready_bytes: usize,
     /// The leader must wait for a certificate before it proposes again, or this machine's disk is slow.
     pub is_held_up: bool,
-    /// The size of a batch that the leader has proposed and should have sent itself, but that has not come.
-    pub owed_body_bytes: Option<u32>,
+    /// The batches that proposals are waiting for, each with whether the leader itself should have sent it.
+    pub awaited: Vec<(BatchId, bool)>,
     /// The proposals so far, if another must follow although no batch calls for it.
     pub block_due_after: Option<u64>,
 }
@@ -267,10 +267,17 @@ impl Mempool {
         }
         // A follower sees a proposal later than its leader does, and the certificate perhaps sooner.
         let is_full = progress.ready_bytes > self.pipeline_bytes() / 3;
-        let excuse = match is_full || progress.is_held_up || self.checker.is_busy() {
-            true => Excuse::Busy,
-            false if progress.owed_body_bytes.is_some_and(|bytes| bytes <= SLOW_BODY_BYTES) => Excuse::None,
-            false => Excuse::Pause,
+        let is_kept_back = |&(id, is_leaders): &(BatchId, bool)| {
+            is_leaders && id.bytes <= SLOW_BODY_BYTES && self.pool.get(id).is_none()
+        };
+        let excuse = if is_full || progress.is_held_up || self.checker.is_busy() {
+            Excuse::Busy
+        } else if progress.awaited.iter().any(is_kept_back) {
+            Excuse::None
+        } else if progress.awaited.iter().any(|(_, is_leaders)| !is_leaders) {
+            Excuse::Fetch
+        } else {
+            Excuse::Pause
         };
         let missed = self.deadline.check(now, round_trip, excuse, pending);
         missed.shown || (missed.own && self.are_many_waiting())

@@ -29,7 +29,7 @@ fn idle() -> Progress {
         proposed: Set::default(),
         ready_bytes: 0,
         is_held_up: false,
-        owed_body_bytes: None,
+        awaited: Vec::new(),
         block_due_after: None,
     }
 }

@@ -70,3 +70,25 @@ fn a_leader_that_leaves_out_one_member_is_replaced_within_a_second_and_a_half() 
     cluster.expect("it settles", millis(1500), |cluster| cluster.is_final(&payment));
     assert_ne!(cluster.leader(), Some(leader));
 }
+
+#[test]
+fn batches_that_only_the_leader_gets_do_not_make_it_look_late() {
+    for transfers in [1, 200, 2000] {
+        let mut cluster = Cluster::start(lean("pbft", 7), None);
+        let everyone = cluster.everyone();
+        cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(millis(90))));
+        cluster.expect_voting(&everyone, SOON);
+        cluster.run_for(seconds(3));
+        let leader = cluster.leader().unwrap();
+        let liars = cluster.others(&[leader])[..2].to_vec();
+        for turn in 0..300 {
+            everyone.iter().for_each(|&machine| drop(cluster.pay(machine)));
+            if turn % 20 == 10 {
+                let private = Message::Batch(batch_of(&cluster.payment(transfers)));
+                cluster.inject(liars[turn / 100 % 2], id(leader), &private);
+            }
+            cluster.run_for(millis(20));
+            assert_eq!(cluster.leader(), Some(leader), "with {transfers} transfers");
+        }
+    }
+}
