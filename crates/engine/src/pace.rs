@@ -41,10 +41,11 @@ impl Pace {
             + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         let proposal = (unhindered + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
             .min(direct * SLOWDOWN_MAX);
+        let proposal = crate::knob!("PACE").map_or(proposal, Duration::from_micros);
         Self {
             direct,
             proposal,
-            leader_check: proposal / 8,
+            leader_check: crate::knob!("LCHECK").map_or(proposal / 8, Duration::from_micros),
             follower_check: proposal,
             probe: direct * 4,
             quiet: (direct + proposal) * 4,
@@ -55,7 +56,7 @@ impl Pace {
     /// other a packet for each peer. Slow rounds gain nothing from many small batches.
     pub fn batch(&self, is_carried: bool, cadence: &Cadence) -> Duration {
         match is_carried {
-            true => self.proposal,
+            true => crate::knob!("BATCH").map_or(self.proposal, Duration::from_micros),
             false => (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4),
         }
     }
