@@ -105,14 +105,6 @@ impl Engine {
         pace.max(self.core.mempool.batch_interval_min(self.core.now))
     }
 
-    pub fn phase(&self) -> Option<Time> {
-        let c = &self.core;
-        let l = c.carrier()?;
-        let p = c.pace.proposal.as_micros() as i64;
-        let off =
-            if l == c.config.me { 0 } else { c.peers[l].mono? + c.peers.distance(l).as_micros() as i64 };
-        Some(Time((-off - crate::knob!("MARGIN")? as i64).rem_euclid(p) as u64))
-    }
     fn timer(&self) -> Option<Time> {
         self.module.as_ref()?.status().timer
     }

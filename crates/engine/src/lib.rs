@@ -31,12 +31,3 @@ type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 const fn ms(milliseconds: u64) -> std::time::Duration {
     std::time::Duration::from_millis(milliseconds)
 }
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal) => {{
-        static V: std::sync::LazyLock<Option<u64>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().map(|v| v.parse().unwrap()));
-        *V
-    }};
-}

@@ -41,11 +41,10 @@ impl Pace {
             + PROPOSAL_PER_RELAY * relays * relays.max(RELAYS_LINEAR_MAX) / RELAYS_LINEAR_MAX;
         let proposal = (unhindered + QUEUEING_WEIGHT * queueing.saturating_sub(QUEUEING_IGNORED))
             .min(direct * SLOWDOWN_MAX);
-        let proposal = crate::knob!("PACE").map_or(proposal, Duration::from_micros);
         Self {
             direct,
             proposal,
-            leader_check: crate::knob!("LCHECK").map_or(proposal / 8, Duration::from_micros),
+            leader_check: proposal / 8,
             follower_check: proposal,
             probe: direct * 4,
             quiet: (direct + proposal) * 4,
@@ -56,7 +55,7 @@ impl Pace {
     /// other a packet for each peer. Slow rounds gain nothing from many small batches.
     pub fn batch(&self, is_carried: bool, cadence: &Cadence) -> Duration {
         match is_carried {
-            true => crate::knob!("BATCH").map_or(self.proposal, Duration::from_micros),
+            true => self.proposal,
             false => (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4),
         }
     }

@@ -28,4 +28,3 @@ mod view;
 
 pub use handle::{Config, Gateway, Health, NodeStatus, Sources, Stage, StartError};
 pub use tls::Tls;
-pub static PHASE: parking_lot::Mutex<Option<std::time::Instant>> = parking_lot::Mutex::new(None);

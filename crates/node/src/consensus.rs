@@ -68,7 +68,6 @@ impl<R: Relay> Consensus<'_, R> {
             self.transport.flush();
             self.gateway.set_intake(self.engine.intake());
             self.gateway.set_batch_interval(self.engine.batch_interval());
-            *switchyard_gateway::PHASE.lock() = self.engine.phase().map(|t| self.clock.instant(t));
             self.record();
         }
         Ok(Ending::Signalled)

@@ -36,10 +36,7 @@ impl Core {
         };
         let has_news =
             news(&last) != news(&self.heartbeats.newest) || !self.heartbeats.newest.overdue.is_empty();
-        let may_wait = self.uses_relays()
-            && now - self.chain.last_commit < self.pace.quiet
-            && !has_news
-            && crate::knob!("NORIDE").is_none();
+        let may_wait = self.uses_relays() && now - self.chain.last_commit < self.pace.quiet && !has_news;
         let waited = std::mem::replace(&mut self.heartbeats.owed, self.peers.linked());
         self.send_heartbeats(if may_wait { waited } else { self.peers.linked() });
     }

@@ -70,10 +70,6 @@ impl Host for Core {
         });
         // The second term keeps a long round trip from filling the pipeline's depth.
         self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 24);
-        if crate::knob!("MARGIN").is_some() {
-            let p = self.pace.proposal.as_micros() as u64;
-            self.schedule.proposal = Time(((self.now.0 + p / 3) / p + 1) * p);
-        }
         self.counters.proposals_made += 1;
         self.work_stirred = true;
         self.accept_proposal(proposal.clone());

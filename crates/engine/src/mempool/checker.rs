@@ -73,8 +73,7 @@ impl Checker {
             let rank = |batch: &Unchecked| (!pool.is_pinned(batch.id)).then_some(batch.turn);
             self.waiting.make_contiguous().sort_by_cached_key(rank);
         }
-        let jobs = (self.waiting_bytes / crate::knob!("JOB").map_or(JOB_BYTES_MIN, |v| v as usize))
-            .clamp(1, self.verifiers - self.running.len());
+        let jobs = (self.waiting_bytes / JOB_BYTES_MIN).clamp(1, self.verifiers - self.running.len());
         let left_for_others = if self.urgent { self.waiting_bytes - self.waiting_bytes / jobs } else { 0 };
         let (mut batches, mut senders, mut room) = (Vec::new(), Vec::new(), BATCH_BYTES_MAX);
         while self.waiting_bytes > left_for_others

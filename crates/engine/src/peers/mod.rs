@@ -40,7 +40,6 @@ pub struct Peer {
     pub voting: bool,
     pub cramped: bool,
     pub carries: bool,
-    pub mono: Option<i64>,
     pub position: Position,
     /// Since when this validator has not once reached the position in its previous heartbeat.
     pub ahead_since: Option<Time>,
@@ -177,8 +176,6 @@ impl Peers {
             (heartbeat.voting, heartbeat.cramped, heartbeat.position);
         peer.withholders = heartbeat.withholders;
         peer.carries = heartbeat.carries;
-        let s = heartbeat.sent.0 as i64 - now.0 as i64 + 0;
-        peer.mono = Some(peer.mono.map_or(s, |old| (old - 20).max(s)));
         peer.echo = Some((heartbeat.sent, now));
         peer.reach =
             (heartbeat.reach_us < u32::MAX).then(|| Duration::from_micros(heartbeat.reach_us.into()));

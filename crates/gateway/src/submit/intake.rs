@@ -37,11 +37,6 @@ impl Intake {
                 continue;
             };
             due = Instant::now() + Duration::from_micros(context.batch_interval_us.load(Relaxed));
-            if let Some(ph) = *crate::PHASE.lock() {
-                let p = context.batch_interval_us.load(Relaxed);
-                let t = ph.elapsed().as_micros() as u64;
-                due = ph + Duration::from_micros(((t + p / 8) / p + 1) * p);
-            }
             let (sound, suspects): (Vec<_>, Vec<_>) = runs.into_iter().map(|run| self.sort(run)).unzip();
             self.take(sound, |batch, tickets| self.submit(batch, tickets));
             (context.sources.observe)(Stage::Intake, first_arrival.elapsed());
