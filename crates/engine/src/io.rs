@@ -15,6 +15,8 @@ pub struct Config {
     pub key: SecretKey,
     pub protocols: Vec<Protocol>,
     pub budget: Budget,
+    /// The least time between two proposals, for operators who prefer full blocks to quick ones.
+    pub proposal_interval_min: std::time::Duration,
     /// How many [`Output::Check`] jobs may run at once.
     pub verifiers: usize,
     /// Unpredictable, and new at each start.

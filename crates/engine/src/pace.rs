@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
-/// These two keep a proposal's fixed cost near a tenth of a core.
-const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(100);
-const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(180);
+/// Together these keep a proposal's fixed cost under a third of a core. On busy machines a quicker pace costs more
+/// in queueing than it saves in waiting (journal/relays.md).
+const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(190);
+const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(90);
 /// Beyond so many relays their part grows with the square, since each peer's packets cost more among many.
 const RELAYS_LINEAR_MAX: u32 = 72;
 /// Queueing up to this much is noise.
@@ -51,14 +52,24 @@ impl Pace {
         }
     }
 
-    /// Between one validator's batches, unless they are full. One that a leader carries costs a packet, and any
-    /// other a packet for each peer. Slow rounds gain nothing from many small batches.
-    pub fn batch(&self, is_carried: bool, cadence: &Cadence) -> Duration {
-        match is_carried {
-            true => self.proposal,
-            false => (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4),
+    /// Between one validator's batches, unless they are full. One that a leader carries costs only a packet, and
+    /// those far from the leader get the most, as their transfers are the slowest. Any other batch costs a packet
+    /// for each peer. Slow rounds gain nothing from many small batches.
+    pub fn batch(&self, route: Route, cadence: &Cadence) -> Duration {
+        match route {
+            Route::NearLeader => self.proposal,
+            Route::FarLeader => self.proposal * 2 / 5,
+            Route::Everybody => (self.proposal.max(self.direct) / 2).max(cadence.mean_gap / 4),
         }
     }
+}
+
+/// Where a validator's small batches go.
+#[derive(Clone, Copy)]
+pub enum Route {
+    NearLeader,
+    FarLeader,
+    Everybody,
 }
 
 /// How often proposals come.

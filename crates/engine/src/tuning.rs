@@ -26,6 +26,10 @@ pub const CLOCK_DISSENT_SPAN: Duration = ms(15_000);
 pub const NEIGHBOUR_DISTANCE_MAX: Duration = ms(5);
 /// How long a neighbour stays one. Busy machines look far apart, just when they most need to save packets.
 pub const NEIGHBOUR_MEMORY: Duration = ms(60_000);
+/// A neighbour is slow if its round trip is longer than the usual one by this much, and is twice as long.
+pub const SLOW_RELAY_SLACK: Duration = ms(3);
+/// How long a slow neighbour is left out, so that circles do not change with every sample.
+pub const SLOW_RELAY_MEMORY: Duration = ms(3000);
 /// How long a relay has to bring a quorum, beside two round trips.
 pub const RELAY_SLACK: Duration = ms(50);
 /// How long a relay that has missed its turns is dropped. It doubles with each relapse, so liars cost ever less.

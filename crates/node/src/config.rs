@@ -34,6 +34,11 @@ pub struct Config {
     /// Threads that check clients' signatures in peers' batches.
     #[serde(default = "verifiers_default")]
     pub verifiers: NonZeroUsize,
+    /// The least time between two proposals. At 100, 20,000 transfers a second travel in full blocks, for less
+    /// processor time and disk. It is off because every receipt then waits longer; turn it on, on every validator,
+    /// where machines cost more than time does. See journal/relays.md.
+    #[serde(default)]
+    pub proposal_interval_ms: u8,
     /// Without it, history is kept whole.
     pub prune_after_seconds: Option<NonZeroU64>,
     #[serde(default)]
@@ -103,6 +108,7 @@ impl Config {
             peers,
             buffer_cap_mib: buffer_cap_mib_default(),
             verifiers: verifiers_default(),
+            proposal_interval_ms: 0,
             prune_after_seconds: None,
             log_level: LogLevel::default(),
             listen,

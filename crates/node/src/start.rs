@@ -208,6 +208,7 @@ impl Validator {
             key: SecretKey::from_seed(&self.key_seed),
             protocols: switchyard_modules::all(),
             budget: self.budget,
+            proposal_interval_min: Duration::from_millis(self.config.proposal_interval_ms.into()),
             verifiers: self.config.verifiers.get(),
             nonce: rand::random(),
             secret: rand::random(),

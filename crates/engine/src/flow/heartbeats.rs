@@ -19,6 +19,7 @@ impl Core {
         self.peers.refresh(now, voting);
         let fan_out = if self.uses_relays() { self.circles.fan_out() } else { self.peers.committee().size() };
         self.pace = Pace::new(self.peers.committee(), fan_out, self.peers.queueing(now));
+        self.pace.proposal = self.pace.proposal.max(self.config.proposal_interval_min);
         let heartbeat = Heartbeat {
             position: self.chain.position(),
             voting,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::pace::Route;
 use crate::tuning::ENTRUSTED_SLACK;
 use crate::wire::CARRIED_BYTES_MAX;
 
@@ -83,11 +84,19 @@ impl Core {
         self.leader.filter(|_| self.has_steady_leader()).filter(carries)
     }
 
+    pub fn batch_route(&self) -> Route {
+        match self.carrier() {
+            Some(leader) if self.peers.distance(leader) < self.peers.round_trip() / 3 => Route::NearLeader,
+            Some(_) => Route::FarLeader,
+            None => Route::Everybody,
+        }
+    }
+
     /// Sends each unproposed batch where it has yet to go. The leader gets them all directly, and so in order.
     /// The others get those that are large or overdue.
     pub fn route_own_batches(&mut self) {
         let (now, me, carrier) = (self.now, self.me(), self.carrier());
-        let patience = self.peers.distance(carrier.unwrap_or(me)) + ENTRUSTED_SLACK;
+        let patience = self.peers.distance(carrier.unwrap_or(me)) + self.pace.proposal + ENTRUSTED_SLACK;
         let mut spread = VecDeque::new();
         for own in self.own_batches.by_age.values_mut().filter(|own| own.reach != Reach::Everybody) {
             if own.reach != Reach::Nobody && self.mempool.pool.is_pinned(own.batch.id()) {

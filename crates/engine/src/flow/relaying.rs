@@ -4,6 +4,7 @@ use bytes::Bytes;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::relay::neighbours::Candidate;
 use crate::tuning::{CARRYING_NOTICE, RELAY_SLACK};
 use crate::wire::{CARRIED_BYTES_MAX, Label, Lane, Parcel};
 
@@ -44,7 +45,9 @@ impl Core {
         // A steady leader is busy enough.
         let leader = self.leader.filter(|_| self.has_steady_leader());
         let sound = sound.filter(|&peer| Some(peer) != leader);
-        let candidates = sound.filter_map(|peer| Some((peer, peers.distances.to(peer)?)));
+        let candidates = sound.filter_map(|peer| {
+            Some(Candidate { peer, distance: peers.distances.to(peer)?, round_trip: peers[peer].round_trip? })
+        });
         if self.neighbours.choose(now, candidates, peers.round_trip()) {
             self.circles.set(self.me(), self.neighbours.circle());
             self.schedule.heartbeat = now;

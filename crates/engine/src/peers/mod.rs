@@ -49,7 +49,7 @@ pub struct Peer {
     pub protocols: Vec<String>,
     /// Its last heartbeat's `sent`, and when that arrived.
     echo: Option<(Time, Time)>,
-    round_trip: Option<Duration>,
+    pub round_trip: Option<Duration>,
     reach: Option<Duration>,
     /// Its wall clock less this process's monotonic one.
     clock_offset_us: Option<i64>,

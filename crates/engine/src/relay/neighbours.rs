@@ -1,4 +1,4 @@
-//! Chooses this validator's circle: those that are near, and have not lately failed it as relays.
+//! Chooses this validator's circle: those that are near, are not slow, and have not lately failed it as relays.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,9 +19,17 @@ const AWAITED_MAX: usize = 256;
 #[derive(Clone, Default)]
 struct Record {
     near_until: Time,
+    slow_until: Time,
     strikes: u32,
     dropped_until: Time,
     dropped_for: Duration,
+}
+
+pub struct Candidate {
+    pub peer: ValidatorId,
+    pub distance: Duration,
+    /// With queueing, which shows a machine that is short of processor time.
+    pub round_trip: Duration,
 }
 
 /// A relay's turn to bring the quorum of a proposal.
@@ -51,20 +59,30 @@ impl Neighbours {
         self.circle
     }
 
-    /// Chooses among the peers that are in good standing, given with their distances. True if the circle changed.
+    /// Chooses among the peers that are in good standing. True if the circle changed.
     pub fn choose(
         &mut self,
         now: Time,
-        candidates: impl Iterator<Item = (ValidatorId, Duration)>,
+        candidates: impl Iterator<Item = Candidate>,
         round_trip: Duration,
     ) -> bool {
-        let mut circle = ValidatorSet::default();
-        for (peer, distance) in candidates {
-            let record = &mut self.records[peer.index()];
-            if distance <= NEIGHBOUR_DISTANCE_MAX {
+        let is_near = |candidate: &Candidate| {
+            let record = &mut self.records[candidate.peer.index()];
+            if candidate.distance <= NEIGHBOUR_DISTANCE_MAX {
                 record.near_until = now + NEIGHBOUR_MEMORY;
             }
-            if now < record.near_until && now >= record.dropped_until {
+            now < record.near_until
+        };
+        let mut near: Vec<_> = candidates.filter(is_near).collect();
+        near.sort_unstable_by_key(|candidate| candidate.round_trip);
+        let usual = near.get(near.len() / 2).map_or(Duration::ZERO, |median| median.round_trip);
+        let mut circle = ValidatorSet::default();
+        for Candidate { peer, round_trip, .. } in near {
+            let record = &mut self.records[peer.index()];
+            if round_trip > usual + usual.max(SLOW_RELAY_SLACK) {
+                record.slow_until = now + SLOW_RELAY_MEMORY;
+            }
+            if now >= record.dropped_until.max(record.slow_until) {
                 circle.insert(peer);
             }
         }
@@ -132,9 +150,13 @@ mod tests {
     fn a_relay_that_keeps_missing_is_dropped_for_ever_longer() {
         let (mut neighbours, relay) = (Neighbours::new(Committee::new(49)), ValidatorId(1));
         let serves = |neighbours: &mut Neighbours, now| {
-            let candidates = (1..49).map(|peer| (ValidatorId(peer), ms(if peer < 10 { 2 } else { 20 })));
+            let candidates = (1..49).map(|peer| {
+                let (distance, queueing) =
+                    (ms(if peer < 10 { 2 } else { 20 }), ms(if peer == 9 { 8 } else { 1 }));
+                Candidate { peer: ValidatorId(peer), distance, round_trip: distance + queueing }
+            });
             neighbours.choose(now, candidates, Duration::ZERO);
-            assert!(neighbours.circle().iter().all(|peer| peer.0 < 10));
+            assert!(neighbours.circle().iter().all(|peer| peer.0 < 9), "the far and the slow are left out");
             neighbours.circle().contains(relay)
         };
         let mut now = Time(0) + RELAY_DROP_MAX;

@@ -12,10 +12,8 @@ use crate::mempool::pool::Pool;
 use crate::peers::Peers;
 use crate::tuning::{FETCH_POLL, LARGE_BATCH_GRACE, REORDER_GRACE};
 use crate::voting::outbox::Outbox;
-use crate::wire::{FETCH_BYTES_MAX, Message, Position, Request};
+use crate::wire::{CARRIED_BYTES_MAX, FETCH_BYTES_MAX, Message, Position, Request};
 
-/// A larger batch travels apart from its proposal, and a second copy is worth avoiding.
-const SMALL_BATCH_BYTES_MAX: u32 = 16 << 10;
 const PROPOSALS_ASKED_MAX: usize = 8;
 
 #[derive(Default)]
@@ -147,7 +145,7 @@ impl Fetcher {
     fn fetch_batches(&mut self, context: &mut Fetching, node: &Node) -> bool {
         let Fetching { now, chain, pool, .. } = *context;
         let is_due = |&id: &BatchId| {
-            let grace = if id.bytes <= SMALL_BATCH_BYTES_MAX { REORDER_GRACE } else { context.grace() };
+            let grace = if id.bytes <= CARRIED_BYTES_MAX { REORDER_GRACE } else { context.grace() };
             (node.is_final() || now - node.since >= grace)
                 && pool.get(id).is_none()
                 && self.requester.is_due(now, Item::Batch(id))

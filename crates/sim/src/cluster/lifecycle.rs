@@ -149,6 +149,7 @@ impl Cluster {
             key: self.machines[machine].key.clone(),
             protocols: switchyard_modules::all(),
             budget: self.setup.budget(),
+            proposal_interval_min: Duration::ZERO,
             verifiers: 1 + self.dice.below(3),
             nonce: u128::from_le_bytes(self.dice.bytes()),
             secret: machine as u128,
