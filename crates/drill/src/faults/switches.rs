@@ -50,8 +50,11 @@ impl Stage {
         self.kill(&victims);
         let committee = self.scene.committee();
         let needed = &victims[(committee.size() - committee.handover_quorum()).min(victims.len())..];
+        // Samples show a new protocol only a moment after the switch.
+        let mut running = self.model();
         for protocol in self.itinerary() {
-            let needed = if self.model() == FaultModel::Crash { needed } else { &[] };
+            let needed = if running == FaultModel::Crash { needed } else { &[] };
+            running = crate::run::model_of(protocol)?;
             if !needed.is_empty() {
                 self.start(needed)?;
                 self.await_votes(needed)?;
