@@ -104,6 +104,11 @@ impl Display for Brief<'_, Message> {
                 proposals.iter().try_for_each(|proposal| write!(f, " [{}]", Brief(proposal)))?;
                 certificate.iter().try_for_each(|quorum| write!(f, " [quorum {}]", Brief(&quorum.statement)))
             }
+            Message::Quorum { epoch, quorum } => write!(f, "e{epoch} quorum {}", Brief(&quorum.statement)),
+            Message::Parcel(parcel) => {
+                write!(f, "parcel {} of {}", parcel.label.serial, parcel.label.author)?;
+                parcel.messages().try_for_each(|inner| write!(f, " ({})", Brief(&inner)))
+            }
             other => write!(f, "{:.160}", format!("{other:?}")),
         }
     }

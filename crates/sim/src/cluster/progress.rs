@@ -6,6 +6,7 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use super::{Cluster, MachineId};
+use crate::Detail;
 
 const POLL: Duration = Duration::from_millis(10);
 /// Between the payments of one member.
@@ -38,7 +39,15 @@ impl Cluster {
                     is_taken: false,
                 });
             }
-            open.retain(|bill| !payers.iter().all(|&machine| self.has_committed(machine, &bill.payment)));
+            let is_paid =
+                |bill: &mut Bill| payers.iter().all(|&machine| self.has_committed(machine, &bill.payment));
+            for Bill { payer, since, .. } in open.extract_if(.., is_paid).collect::<Vec<_>>() {
+                let wait = self.now() - since;
+                self.log(
+                    Detail::Events,
+                    format_args!("{payer}'s payment has settled everywhere after {wait:?}"),
+                );
+            }
             for Bill { payer, payment, since, is_taken } in &mut open {
                 longest = longest.max(self.now() - *since);
                 assert!(

@@ -173,8 +173,11 @@ impl Cluster {
     }
 
     fn log_sent(&mut self, machine: MachineId, to: Recipient, message: &Message) {
-        let detail =
-            if Topic::of(message) == Topic::Heartbeat { Detail::Everything } else { Detail::Messages };
+        let detail = if matches!(message, Message::Heartbeat(_) | Message::Pong { .. }) {
+            Detail::Everything
+        } else {
+            Detail::Messages
+        };
         match to {
             Recipient::One(to) => self.log(detail, format_args!("{machine} > {to}: {}", Brief(message))),
             Recipient::Others => self.log(detail, format_args!("{machine} > all: {}", Brief(message))),
