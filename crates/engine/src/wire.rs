@@ -166,8 +166,6 @@ pub struct Heartbeat {
     pub circle: ValidatorSet,
     /// Whether the sender, if it leads, sends small batches on with its proposals.
     pub carries: bool,
-    /// The round trip within which the sender reaches nearly all its peers, in microseconds.
-    pub reach_us: u32,
     /// All that the sender now reports.
     pub overdue: Vec<Overdue>,
     /// Validators whose batches the sender lately had to fetch.

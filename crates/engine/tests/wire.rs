@@ -72,7 +72,6 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         circle: [ValidatorId(24)].into_iter().collect(),
         carries: true,
         ping: Some(Ping { nonce: 22, distances: vec![Some(23), None] }),
-        reach_us: 20,
         overdue: vec![Overdue { batch: BatchRef { id: overdue, source: ValidatorId(24) }, available: true }],
         withholders: [ValidatorId(21)].into_iter().collect(),
     }))

@@ -50,12 +50,3 @@ impl Timeout {
 pub fn naming(unfit: ValidatorSet) -> Digest {
     Digest(encode(&unfit).try_into().expect("a set of validators is as long as a digest"))
 }
-
-/// The note's quorum of votes, if it carries a quorum.
-pub fn lock_in(note: &Note) -> Result<Option<&Verified<Quorum>>, Misbehaviour> {
-    match &note.quorums[..] {
-        [] => Ok(None),
-        [lock] if lock.statement.slot.kind == VOTE => Ok(Some(lock)),
-        _ => Err(Misbehaviour::Malformed),
-    }
-}

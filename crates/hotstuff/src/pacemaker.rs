@@ -109,8 +109,7 @@ impl Replica {
             return None;
         }
         let (rota, unfit) = (self.rota_after(parent.id, host)?, self.unfit(host));
-        // Each can have one turn of its own and one as a substitute.
-        let rounds = (self.round.0..).map(Round).take(2 * unfit.len());
+        let rounds = (self.round.0..).map(Round).take(unfit.len());
         rounds.take_while(|round| unfit.contains(rota.leader(*round))).last()
     }
 

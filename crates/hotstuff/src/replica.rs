@@ -3,7 +3,7 @@
 use switchyard_protocol::*;
 
 use crate::doubts::{Doubts, Promptness};
-use crate::notes::{self, Body, Saved, Timeout};
+use crate::notes::{Body, Saved, Timeout, VOTE};
 use crate::pacemaker::{Pace, Wait};
 use crate::rota::Rota;
 use crate::timeouts::Timeouts;
@@ -12,8 +12,7 @@ use crate::voting::Offer;
 pub struct Replica {
     pub me: ValidatorId,
     pub committee: Committee,
-    succession: Vec<ValidatorId>,
-    reputation: Reputation,
+    pub schedule: Schedule,
     origin: ProposalId,
     pub anchor: Anchor,
 
@@ -49,18 +48,19 @@ pub struct CurrentRound {
 
 impl Replica {
     pub fn new(start: Start) -> Self {
+        let schedule = Schedule::new(&start, &crate::PROTOCOL);
         let mut note = start.saved.unwrap_or_else(|| Note::of(&Saved::default()));
         let Saved { voted } = note.read().expect("the checkpoint is this module's own");
+        let lock = note.quorum_of(VOTE).map(Option::<&_>::cloned);
         let mut replica = Self {
             me: start.me,
             committee: start.committee,
-            succession: start.succession,
-            reputation: start.reputation,
+            schedule,
             origin: start.origin,
             anchor: start.anchor,
             voted,
             timeout: note.votes.pop(),
-            lock: note.quorums.pop(),
+            lock: lock.clone().unwrap_or_default(),
             round: Round(0),
             current: CurrentRound::default(),
             offers: vec![None; start.committee.size()],
@@ -72,6 +72,10 @@ impl Replica {
             resumed: false,
         };
         replica.round = replica.highest().round.next().max(voted).max(replica.timed_out());
+        // A saved timeout claims the lock that was refused, so it will never count. One for the next round will.
+        if lock.is_err() {
+            replica.round = replica.round.next();
+        }
         replica
     }
 
@@ -89,7 +93,7 @@ impl Replica {
     }
 
     pub fn rota_after(&self, parent: ProposalId, host: &dyn Host) -> Option<Rota<'_>> {
-        let rota = |parent: &Anchor| Rota::after(self.committee, &self.succession, parent);
+        let rota = |parent: &Anchor| Rota::after(self.committee, self.schedule.succession(), parent);
         if parent == self.anchor.id {
             Some(rota(&self.anchor))
         } else {
@@ -119,7 +123,7 @@ impl Replica {
         note: &Note,
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
-        let lock = notes::lock_in(note)?;
+        let lock = note.quorum_of(VOTE)?;
         let wanted = match note.read()? {
             Body::Propose => {
                 self.on_proposal(sender, note, host)?;
@@ -158,7 +162,7 @@ impl Module for Replica {
     fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
-            Event::Quorum(quorum) => self.on_quorum(now, quorum, host),
+            Event::Quorum(quorum) if quorum.statement.slot.kind == VOTE => self.on_quorum(now, quorum, host),
             Event::Certified(anchor) => {
                 self.enter(anchor.round.next());
                 self.anchor = anchor;
@@ -171,11 +175,12 @@ impl Module for Replica {
             }
             Event::Suspect(leader) if Some(leader) == self.current.leader => self.on_suspicion(host),
             Event::Split(round) if round == self.round => self.give_up(host),
-            Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
+            Event::Quorum(_) | Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
+        self.schedule.survey(now, host);
         self.follow_timeouts(host);
         self.current.leader = self.rota_after(self.highest().id, host).map(|rota| rota.leader(self.round));
-        self.propose(host);
+        self.propose(now, host);
         self.vote(host);
         self.time_leader(now, host);
         self.watch(now, host);
@@ -200,6 +205,6 @@ impl Module for Replica {
     }
 
     fn reputation(&self) -> Reputation {
-        self.reputation.clone()
+        self.schedule.reputation.clone()
     }
 }

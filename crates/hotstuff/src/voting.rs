@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Body, VOTE};
+use crate::notes::{Body, VOTE};
 use crate::replica::Replica;
 use crate::rules;
 use crate::timeouts::found_unfit;
@@ -19,7 +19,7 @@ pub struct Offer {
 }
 
 impl Replica {
-    pub fn propose(&mut self, host: &mut dyn Host) {
+    pub fn propose(&mut self, now: Time, host: &mut dyn Host) {
         if self.current.leader != Some(self.me) || self.current.proposed.is_some() || self.voted >= self.round
         {
             return;
@@ -27,7 +27,7 @@ impl Replica {
         let parent = self.highest();
         let Some(timeouts) = self.reason_to_extend(parent, host) else { return };
         let Some(rota) = self.rota_after(parent.id, host) else { return };
-        let remote = (host.standing(self.me) != Standing::Central).then(|| host.round_trip());
+        let remote = self.schedule.remoteness(now, self.me, host);
         let memo = rota.memo(self.round, found_unfit(self.committee, &timeouts), remote);
         let Some(proposal) = host.propose(parent.id, self.round, memo) else { return };
         let note = Note {
@@ -60,7 +60,7 @@ impl Replica {
         require(proposal.proposer == sender, "a leader offers only its own proposals")?;
         let floor = rules::parent_floor(self.committee, proposal.round, &note.votes)
             .ok_or(Misbehaviour::BrokenRule { rule: "a quorum of timeouts ends the round before" })?;
-        let backed = notes::lock_in(note)?.map(|lock| Place::of_quorum(lock));
+        let backed = note.quorum_of(VOTE)?.map(|lock| Place::of_quorum(lock));
         let is_sound = backed.is_none_or(|parent| rules::extends(proposal, parent, floor));
         require(is_sound, "a proposal extends a high enough quorum")?;
         if !note.votes.is_empty() {
@@ -94,8 +94,7 @@ impl Replica {
                 host.accept(proposal.clone());
             }
             if rules::may_vote_in(proposal.round, self.voted, self.timed_out())
-                && host.is_ready(proposal.id())
-                && host.is_timely(&proposal)
+                && host.is_ready_and_timely(proposal.id())
             {
                 self.voted = proposal.round;
                 host.vote(Place::of(&proposal).vote(VOTE));

@@ -35,7 +35,7 @@ impl Liar {
 
     /// What the engine gets of a peer's frame.
     pub fn receive(&mut self, from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
-        let mut message = Message::decode(frame).ok()?;
+        let message = Message::decode(frame).ok()?;
         let (author, contents) = match &message {
             Message::Parcel(parcel) => (parcel.label.author, parcel.messages().collect()),
             _ => (from, Vec::new()),
@@ -44,9 +44,6 @@ impl Liar {
         contents.iter().for_each(|inner| self.lie.watch(&self.pen, author, inner));
         if !self.is_lying {
             return Some(Bytes::copy_from_slice(frame));
-        }
-        if let Message::Heartbeat(heartbeat) = &mut message {
-            heartbeat.reach_us = u32::MAX;
         }
         // Another's parcel cannot be changed, so it is taken or left as its last message would be.
         if let Some(last) = contents.last() {
@@ -60,7 +57,9 @@ impl Liar {
         let pen = &mut self.pen;
         let mut message = Message::decode(frame).expect("the engine encoded it");
         match &mut message {
-            Message::Heartbeat(heartbeat) => heartbeat.reach_us = 0,
+            Message::Heartbeat(heartbeat) => {
+                heartbeat.ping.iter_mut().for_each(|ping| ping.distances.fill(Some(0)))
+            }
             Message::Vote { statement, mark, .. } => {
                 pen.ballot = Some(Ballot { statement: *statement, mark: *mark })
             }

@@ -44,15 +44,6 @@ pub fn view_change(view: Round, lock: Place) -> Statement {
     }
 }
 
-/// The note's prepare quorum, if it carries a quorum.
-pub fn lock_in(note: &Note) -> Result<Option<&Verified<Quorum>>, Misbehaviour> {
-    match &note.quorums[..] {
-        [] => Ok(None),
-        [lock] if lock.statement.slot.kind == PREPARE => Ok(Some(lock)),
-        _ => Err(Misbehaviour::Malformed),
-    }
-}
-
 /// The note's only vote, which is its sender's.
 pub fn vote_in(note: &Note, sender: ValidatorId) -> Result<&Verified<Vote>, Misbehaviour> {
     match &note.votes[..] {

@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, Body};
+use crate::notes::{Body, PREPARE};
 use crate::replica::Replica;
 use crate::rules;
 
@@ -53,7 +53,7 @@ impl Replica {
         let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
         let is_own = sender == self.leader_of(proposal.round) && sender == proposal.proposer;
         require(is_own, "only a view's leader proposes in it")?;
-        if let Some(lock) = notes::lock_in(note)? {
+        if let Some(lock) = note.quorum_of(PREPARE)? {
             self.on_prepared(now, lock.clone(), host);
         }
         let reached = self.tip.unwrap_or(self.anchor).sequence;
@@ -99,9 +99,8 @@ impl Replica {
             return None;
         }
         let child = self.offers.get(&tip.sequence.next())?;
-        let is_fit = rules::may_prepare(self.view, self.leader(), tip, child)
-            && host.is_ready(child.id())
-            && host.is_timely(child);
+        let is_fit =
+            rules::may_prepare(self.view, self.leader(), tip, child) && host.is_ready_and_timely(child.id());
         is_fit.then(|| Some((Place::of(child), self.panel_for(tip, child, host)?)))?
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_protocol::*;
 
 use crate::complaints::Complaints;
-use crate::notes::{Body, Saved};
+use crate::notes::{Body, PREPARE, Saved};
 use crate::panel::{Chair, Narrow};
 use crate::view_change::{Grievance, ViewChange};
 
@@ -47,8 +47,6 @@ pub struct Replica {
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
-    /// When to see whether the new view's leader has taken part in the change.
-    pub roll_call_at: Option<Time>,
     /// Present while something waits for a certificate.
     pub wait: Option<Wait>,
     resumed: bool,
@@ -64,7 +62,7 @@ impl Replica {
     pub fn new(start: Start, protocol: &Protocol) -> Self {
         let schedule = Schedule::new(&start, protocol);
         let fresh = Saved { view: Round(0), tip: Some(Place::of_lock(None, start.origin)), wished: Round(0) };
-        let mut note = start.saved.unwrap_or_else(|| Note::of(&fresh));
+        let note = start.saved.unwrap_or_else(|| Note::of(&fresh));
         let saved: Saved = note.read().expect("the checkpoint is this module's own");
         let mut replica = Self {
             me: start.me,
@@ -76,7 +74,7 @@ impl Replica {
             anchor_memo: start.anchor.memo,
             view: saved.view,
             tip: saved.tip,
-            lock: note.quorums.pop(),
+            lock: note.quorum_of(PREPARE).unwrap_or_default().cloned(),
             wished: saved.wished,
             summons: note.votes,
             offers: BTreeMap::new(),
@@ -88,7 +86,6 @@ impl Replica {
             blamed_at: None,
             failures: 0,
             quiet_until: start.now,
-            roll_call_at: None,
             wait: None,
             resumed: false,
         };
@@ -138,7 +135,6 @@ impl Replica {
         if !std::mem::replace(&mut self.resumed, true) {
             self.resume(now, host);
         }
-        self.call_roll(now, host);
         let Some(wait) = &mut self.wait else { return };
         if now < wait.resend_at {
             return;
@@ -188,7 +184,7 @@ impl Module for Replica {
     fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, note, host)?,
-            Event::Quorum(quorum) => {
+            Event::Quorum(quorum) if quorum.statement.slot.kind == PREPARE => {
                 if self.leader() == self.me {
                     self.take_attendance(now, &quorum, host);
                 }
@@ -200,7 +196,7 @@ impl Module for Replica {
                 self.complain(now, Grievance::LeaderFailed, host)
             }
             Event::Split(view) if view == self.view => self.complain(now, Grievance::LeaderFailed, host),
-            Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
+            Event::Quorum(_) | Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
         self.commit_checked(host);
         self.prepare(host);
@@ -209,7 +205,7 @@ impl Module for Replica {
             self.propose(host);
         }
         self.watch_panel(now, host);
-        if self.schedule.survey(now, Some(self.leader()), self.narrow.panel, host) {
+        if self.schedule.wants_better_than(now, Some(self.leader()), self.narrow.panel, host) {
             self.complain(now, Grievance::Misplaced, host);
         }
         self.watch(now, host);
@@ -217,13 +213,7 @@ impl Module for Replica {
     }
 
     fn status(&self) -> Status {
-        let timer = self
-            .wait
-            .map(|wait| wait.resend_at)
-            .into_iter()
-            .chain(self.roll_call_at)
-            .chain(self.narrow.timer())
-            .min();
+        let timer = self.wait.map(|wait| wait.resend_at).into_iter().chain(self.narrow.timer()).min();
         Status { leader: Some(self.leader()), round: self.view, timer }
     }
 

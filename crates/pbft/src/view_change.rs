@@ -1,17 +1,12 @@
 //! Leaving a view, and starting the next.
 
-use std::time::Duration;
-
 use switchyard_protocol::*;
 
 use crate::complaints::LIFETIME;
-use crate::notes::{self, Body};
+use crate::notes::{self, Body, PREPARE};
 use crate::panel::{Chair, Narrow};
 use crate::replica::Replica;
 use crate::rules;
-
-/// How long a new leader's own complaint may take to come, beside a round trip.
-const ROLL_CALL_SLACK: Duration = Duration::from_millis(20);
 
 /// Why a validator wants a new view.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,6 +34,9 @@ impl Replica {
     pub fn complain(&mut self, now: Time, grievance: Grievance, host: &mut dyn Host) {
         if grievance == Grievance::LeaderFailed {
             self.blamed_at = Some(now);
+        }
+        if grievance == Grievance::Misplaced && now < self.quiet_until {
+            return;
         }
         let wished = self.preferred_view(now, grievance, host);
         if wished == self.wished && now < self.quiet_until {
@@ -70,14 +68,7 @@ impl Replica {
                 Grievance::PanelStalled if !self.is_blamed(now) => leader == current && merit != Merit::Unfit,
                 _ => leader != current,
             };
-            (
-                !is_wanted,
-                merit == Merit::Unfit,
-                merit != Merit::Unfit && self.is_absent(leader),
-                merit.max(Merit::Fit),
-                host.has_withheld(leader),
-                merit,
-            )
+            (!is_wanted, merit == Merit::Unfit, merit != Merit::Unfit && self.is_absent(leader), merit)
         };
         let views = (0..size).map(|ahead| Round(first.0.saturating_add(ahead)));
         views.min_by_key(|view| rank(self.leader_of(*view))).unwrap_or(first)
@@ -90,13 +81,6 @@ impl Replica {
     /// Whether it has taken no part in the change to this view, which has certified nothing so far.
     fn is_absent(&self, validator: ValidatorId) -> bool {
         self.anchor.round < self.view && !self.complaints.has_asked(validator, self.view)
-    }
-
-    /// An honest validator joins the complaints that make it leader, so one that has not is not waited for.
-    pub fn call_roll(&mut self, now: Time, host: &mut dyn Host) {
-        if self.roll_call_at.take_if(|due| *due <= now).is_some() && self.is_absent(self.leader()) {
-            self.complain(now, Grievance::LeaderFailed, host);
-        }
     }
 
     pub fn on_complaint(
@@ -138,8 +122,6 @@ impl Replica {
     fn leave_for(&mut self, now: Time, view: Round, summons: Vec<Verified<Vote>>, host: &mut dyn Host) {
         self.enter(now, view);
         self.summons = summons;
-        // Only once, or liars could keep one honest validator a view ahead of the rest for ever.
-        self.roll_call_at = (self.failures == 1).then(|| now + ROLL_CALL_SLACK + host.round_trip());
         // This shows the others who is taking part, in case the view fails too.
         if self.wished < view {
             self.wish_for(now, view, host);
@@ -176,7 +158,6 @@ impl Replica {
             self.enter(now, view);
         }
         self.tip = Some(tip);
-        self.roll_call_at = None;
         self.summons.clear();
     }
 
@@ -203,7 +184,7 @@ impl Replica {
         note: &Note,
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
-        let (claim, lock) = (notes::vote_in(note, sender)?, notes::lock_in(note)?);
+        let (claim, lock) = (notes::vote_in(note, sender)?, note.quorum_of(PREPARE)?);
         let is_proved = rules::is_proved_claim(&claim.statement, Place::of_lock(lock, self.origin));
         require(is_proved, "a claim comes with its quorum")?;
         require(self.leader_of(claim.statement.slot.round) == self.me, "a claim goes to the view's leader")?;
@@ -241,7 +222,7 @@ impl Replica {
         note: &Note,
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
-        let base = Place::of_lock(notes::lock_in(note)?, self.origin);
+        let base = Place::of_lock(note.quorum_of(PREPARE)?, self.origin);
         require(sender == self.leader_of(view), "only a view's leader starts it")?;
         let is_safe = rules::may_start_view(self.committee, view, &note.votes, base);
         require(is_safe, "a view starts from the highest lock that a quorum claims")?;

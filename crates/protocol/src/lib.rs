@@ -68,8 +68,8 @@ pub trait Module: Send {
 
     fn status(&self) -> Status;
 
-    /// All that must survive a crash. After a step that calls [`Host::sign`], [`Host::vote`], [`Host::seal`]
-    /// or [`Host::persist`], the core saves it, and holds back what depends on it until it is durable.
+    /// All that must survive a crash. After a step that calls [`Host::sign`], [`Host::vote`] or [`Host::seal`],
+    /// or sends with [`Release::WhenDurable`], the core saves it, and holds back what depends on it until it is durable.
     fn checkpoint(&self) -> Note;
 
     /// What the next epoch's module should know of who has failed.
@@ -105,7 +105,7 @@ pub enum Event {
     Timer,
     /// [`Host::is_due`] may have become true. It comes at least every 50 ms.
     Work,
-    /// This leader is unreachable or silent, neglects work that a quorum holds, or is badly placed.
+    /// This leader is unreachable or silent, has been caught lying, or has missed its deadline.
     /// Repeated about every 50 ms while that holds. It is one validator's opinion.
     Suspect(ValidatorId),
 }
@@ -124,20 +124,31 @@ pub struct Note {
 /// Whether a note depends on what this validator has asked to remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
-    /// Once the checkpoint and the ready proposals, as of the end of this step, are durable.
+    /// Saves the checkpoint as of the end of this step, and sends once it and the ready proposals are durable.
     WhenDurable,
     /// At once. The core still holds back a note with a vote of this validator's that is not yet durable.
     Now,
 }
 
-/// How well a validator would lead, from here. Ordered from best to worst.
+/// What this validator has seen of another. Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
-    /// Voting, and among the closest to all the others.
-    Central,
-    Live,
+    Fit,
+    /// It has missed a heartbeat, or lately seemed to withhold batches. An honest validator may be either, so
+    /// this only makes it a later choice to lead.
+    Doubtful,
     /// Unreachable, silent, not seen voting, or lately caught lying or neglecting work.
     Unfit,
+}
+
+/// A proposal that the core holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Held<'a> {
+    pub proposal: &'a Proposal,
+    /// As in [`Event::Ready`].
+    pub is_ready: bool,
+    /// Whether its time is close enough to the network's for a Byzantine voter to take it as fresh.
+    pub is_timely: bool,
 }
 
 /// What the core does for a module.
@@ -153,9 +164,6 @@ pub trait Host {
     /// Seals an accepted proposal in `round`, once it is ready, executed and on disk. Seals match only if
     /// they name the same proposal and round, so seal every proposal rather than only the newest.
     fn seal(&mut self, proposal: ProposalId, round: Round);
-
-    /// Saves the checkpoint although nothing was signed.
-    fn persist(&mut self);
 
     fn send(&mut self, to: Recipient, note: Note, release: Release);
 
@@ -176,19 +184,9 @@ pub trait Host {
     fn fetch(&mut self, proposal: ProposalId, sequence: Sequence);
 
     /// An accepted proposal, or an ancestor of one, that is beyond the anchor.
-    fn proposal(&self, proposal: ProposalId) -> Option<&Proposal>;
-
-    /// True of the anchor too.
-    fn is_ready(&self, proposal: ProposalId) -> bool;
-
-    /// Whether a fresh proposal's time is close enough to the network's for a Byzantine voter to accept it.
-    fn is_timely(&self, proposal: &Proposal) -> bool;
+    fn held(&self, proposal: ProposalId) -> Option<Held<'_>>;
 
     fn standing(&self, validator: ValidatorId) -> Standing;
-
-    /// Whether `validator` was lately quarantined for withholding batches. A lying leader can bring that on an
-    /// honest validator, so it may only break ties. It is never true of more validators than can lie.
-    fn has_withheld(&self, validator: ValidatorId) -> bool;
 
     /// The round trip between two validators without queueing: the longer of what its two ends say that they have
     /// measured. A liar can lengthen its own, and shorten only those to other liars. It outlasts a validator's death.

@@ -15,6 +15,30 @@ impl Note {
     pub fn read<T: BorshDeserialize>(&self) -> Result<T, Misbehaviour> {
         borsh::from_slice(&self.body).map_err(|_| Misbehaviour::Malformed)
     }
+
+    /// The note's one quorum, if it has any. A liar can gather a quorum of any kind that honest validators sign.
+    pub fn quorum_of(&self, kind: u8) -> Result<Option<&Verified<Quorum>>, Misbehaviour> {
+        match &self.quorums[..] {
+            [] => Ok(None),
+            [quorum] if quorum.statement.slot.kind == kind => Ok(Some(quorum)),
+            _ => Err(Misbehaviour::Malformed),
+        }
+    }
+}
+
+impl dyn Host + '_ {
+    pub fn proposal(&self, proposal: ProposalId) -> Option<&Proposal> {
+        self.held(proposal).map(|held| held.proposal)
+    }
+
+    pub fn is_ready(&self, proposal: ProposalId) -> bool {
+        self.held(proposal).is_some_and(|held| held.is_ready)
+    }
+
+    /// Whether all that the core can check speaks for a Byzantine vote.
+    pub fn is_ready_and_timely(&self, proposal: ProposalId) -> bool {
+        self.held(proposal).is_some_and(|held| held.is_ready && held.is_timely)
+    }
 }
 
 /// A proposal, with the round that it was made in: a view of PBFT, or a term of Raft.

@@ -34,7 +34,7 @@ impl Server {
                 let has_voted = self.state.leader.is_none() && self.state.voted_for.is_some();
                 self.wait_for_turn(now, if has_voted { TURNS_PER_CAMPAIGN } else { 0 }, host);
             }
-            Role::Follower { stand_at: Some(at) } if now >= *at || self.has_moved_to_front(host) => {
+            Role::Follower { stand_at: Some(at) } if now >= *at || self.has_moved_to_front(now, host) => {
                 self.stand(now, Ballot { term: self.state.term.next(), binding: false }, host);
             }
             Role::Candidate(campaign) if now >= campaign.ends_at => {
@@ -53,26 +53,27 @@ impl Server {
 
     /// The best validator stands at once, the next a turn later, then two more, then four, and so on.
     fn wait_for_turn(&mut self, now: Time, turns: u32, host: &dyn Host) {
-        let better = self.better_candidates(host);
+        let better = self.better_candidates(now, host);
         let turns = turns + (usize::BITS - better.leading_zeros());
         let is_alone = better <= 1 && self.failures == 0;
         let jitter = if is_alone { Duration::ZERO } else { self.random_part_of(self.turn(host)) };
         self.role = Role::Follower { stand_at: Some(now + self.turn(host) * turns + jitter) };
     }
 
-    fn better_candidates(&self, host: &dyn Host) -> usize {
+    fn better_candidates(&self, now: Time, host: &dyn Host) -> usize {
+        let merits = self.schedule.merits(now, host);
         let size = self.committee.size() as u64;
         let merit = |validator: ValidatorId| {
             let rotation = (u64::from(validator.0) + size - self.state.term.0 % size) % size;
-            (Some(validator) == self.state.leader, host.standing(validator), rotation)
+            (Some(validator) == self.state.leader, merits[validator.index()], rotation)
         };
         let mine = merit(self.me);
         self.committee.validators().filter(|other| merit(*other) < mine).count()
     }
 
     /// Those ahead of this validator may turn out to have failed along with the leader.
-    fn has_moved_to_front(&self, host: &dyn Host) -> bool {
-        self.failures == 0 && self.state.leader.is_some() && self.better_candidates(host) == 0
+    fn has_moved_to_front(&self, now: Time, host: &dyn Host) -> bool {
+        self.failures == 0 && self.state.leader.is_some() && self.better_candidates(now, host) == 0
     }
 
     /// Draws from a linear congruential generator, whose high bits are good enough to break ties.
@@ -86,7 +87,6 @@ impl Server {
         if ballot.binding {
             self.observe_term(ballot.term);
             self.state.voted_for = Some(self.me);
-            host.persist();
         }
         self.role =
             Role::Candidate(Campaign { ballot, votes: ValidatorSet::default(), resend_at: now, ends_at });
@@ -125,7 +125,6 @@ impl Server {
         } else if ballot.binding && rules::may_vote(&self.state, ballot.term, candidate, log) {
             self.state.voted_for = Some(candidate);
             self.role = Role::Follower { stand_at: None };
-            host.persist();
             Body::Grant { ballot }
         } else if !ballot.binding && self.would_back(now, candidate, host) {
             Body::Grant { ballot }
@@ -154,6 +153,7 @@ impl Server {
         if ballot.binding {
             // Alone in its network, a candidate wins before its own vote is on disk, but tells nobody.
             self.state.leader = Some(self.me);
+            self.schedule.reputation.leader_changed(now);
             self.role = Role::Leader { proposed: None, release: Release::Now };
         } else {
             self.stand(now, Ballot { binding: true, ..ballot }, host);

@@ -28,7 +28,7 @@
 //! - Entries are chained by hash and the core fetches what is missing, so there is no next index to probe.
 //! - Acknowledgements go to everyone. Each validator sees the commit for itself, one message delay sooner.
 //! - The core's watch on the leader takes the place of heartbeats. It also reports a leader that is alive but useless.
-//! - Candidates stand in order of how well they would lead, and at random only when that fails.
+//! - Candidates stand in the order that the schedule prefers, and at random only when that fails.
 //! - A candidate that is refused for its log fetches the better one, so the best placed validator can win.
 
 mod election;

@@ -10,7 +10,7 @@ pub const ACKNOWLEDGE: u8 = 1;
 pub enum Body {
     /// With one proposal and, when repeated, the newest commit's acknowledgements.
     Append,
-    /// The sender leads `term`.
+    /// The sender leads `term`. It may come with the newest commit's acknowledgements.
     Leading {
         term: Round,
     },

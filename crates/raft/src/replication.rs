@@ -10,20 +10,18 @@ const SEAL_ROUND: Round = Round(0);
 
 impl Server {
     pub fn propose(&mut self, host: &mut dyn Host) {
+        let awaits_seals = self.awaits_only_seals();
         let Role::Leader { proposed, release } = &mut self.role else { return };
         let (term, log) = (self.state.term, self.state.log);
         if proposed.is_some_and(|entry| entry.rank() > log.rank()) {
             return;
         }
         // Entries of older terms are committed only by way of one of this term.
-        let opens_term = log.round < term;
+        let opens_term = log.round < term && !awaits_seals;
         if (opens_term || host.is_due(log.id))
             && let Some(proposal) = host.propose(log.id, term, Vec::new())
         {
             *proposed = Some(Place::of(&proposal));
-            if *release == Release::WhenDurable {
-                host.persist();
-            }
             host.send(
                 Recipient::Others,
                 Note { proposals: vec![proposal], ..Note::of(&Body::Append) },
@@ -32,13 +30,19 @@ impl Server {
         }
     }
 
-    /// Sends the last entry, from which a follower can fetch the rest.
+    /// Sends the newest commit and this term's last entry, from which a follower can fetch the rest.
     pub fn resend_log(&self, host: &mut dyn Host) {
         let Role::Leader { release, .. } = self.role else { return };
-        if let Some(last) = host.proposal(self.state.log.id).filter(|last| last.round == self.state.term) {
-            let (proposals, quorums) = (vec![last.clone()], self.commit.iter().cloned().collect());
-            host.send(Recipient::Others, Note { proposals, quorums, ..Note::of(&Body::Append) }, release);
-        }
+        let term = self.state.term;
+        let note = match host.proposal(self.state.log.id).filter(|last| last.round == term) {
+            Some(last) => Note { proposals: vec![last.clone()], ..Note::of(&Body::Append) },
+            None => Note::of(&Body::Leading { term }),
+        };
+        host.send(
+            Recipient::Others,
+            Note { quorums: self.commit.iter().cloned().collect(), ..note },
+            release,
+        );
     }
 
     pub fn on_append(
@@ -50,9 +54,7 @@ impl Server {
     ) -> Result<(), Misbehaviour> {
         let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
         require(proposal.proposer == sender, "a leader appends only its own entries")?;
-        if note.quorums.iter().any(|quorum| quorum.statement.slot.kind != ACKNOWLEDGE) {
-            return Err(Misbehaviour::Malformed);
-        }
+        let commit = note.quorum_of(ACKNOWLEDGE)?;
         let entry = Place::of(proposal);
         self.on_leader(now, sender, entry.round, host);
         if entry.round == self.state.term && entry.sequence > self.anchor.sequence {
@@ -64,7 +66,7 @@ impl Server {
                 host.fetch(entry.id, entry.sequence);
             }
         }
-        for commit in &note.quorums {
+        if let Some(commit) = commit {
             self.on_committed(commit.clone(), host);
         }
         Ok(())
@@ -76,6 +78,7 @@ impl Server {
             host.send(Recipient::One(leader), Note::of(&Body::Stale { term: self.state.term }), Release::Now);
         } else if self.state.leader.is_none() {
             self.state.leader = Some(leader);
+            self.schedule.reputation.leader_changed(now);
             self.role = Role::Follower { stand_at: None };
             self.doubt_until = now;
             self.wait = None;
@@ -93,6 +96,14 @@ impl Server {
         if rules::may_acknowledge(&self.state, entry) && entry != self.anchor {
             host.vote(entry.vote(ACKNOWLEDGE));
         }
+    }
+
+    /// Whether a whole pipeline is committed and not certified, as at a switch that waits for more than a majority.
+    /// If each new leader added an entry to that, a long wait would take the log beyond what the core will fetch.
+    fn awaits_only_seals(&self) -> bool {
+        let log = self.state.log;
+        log.sequence.0 >= self.anchor.sequence.0 + PIPELINE_DEPTH_MAX
+            && self.commit.as_ref().is_some_and(|commit| Place::of_quorum(commit) == log)
     }
 
     pub fn on_committed(&mut self, quorum: Verified<Quorum>, host: &mut dyn Host) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use switchyard_protocol::*;
 
 use crate::election::Campaign;
-use crate::notes::{Body, Saved};
+use crate::notes::{ACKNOWLEDGE, Body, Saved};
 use crate::rules;
 
 /// Generous, because the core reports a dead or idle leader sooner.
@@ -110,7 +110,11 @@ impl Server {
     ) -> Result<(), Misbehaviour> {
         match note.read()? {
             Body::Append => return self.on_append(now, sender, note, host),
-            Body::Leading { term } => self.on_leader(now, sender, term, host),
+            Body::Leading { term } => {
+                let commit = note.quorum_of(ACKNOWLEDGE)?;
+                self.on_leader(now, sender, term, host);
+                commit.into_iter().for_each(|commit| self.on_committed(commit.clone(), host));
+            }
             Body::Stale { term } => self.observe_term(term),
             Body::Request { ballot, log } => self.on_request(now, sender, ballot, log, host),
             Body::Grant { ballot } => self.on_grant(now, sender, ballot, host),
@@ -159,14 +163,19 @@ impl Module for Server {
     fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
-            Event::Quorum(quorum) => self.on_committed(quorum, host),
+            Event::Quorum(quorum) if quorum.statement.slot.kind == ACKNOWLEDGE => {
+                self.on_committed(quorum, host)
+            }
             Event::Ready(proposal) => self.on_ready(Place::of(&proposal), host),
             Event::Certified(anchor) => self.on_certified(Place::of_anchor(&anchor)),
             Event::Timer => self.on_timer(now, host),
             Event::Suspect(leader) if Some(leader) == self.state.leader => {
                 self.doubt_until = self.doubt_until.max(now + DOUBT);
             }
-            Event::Suspect(_) | Event::Split(_) | Event::Work => {}
+            Event::Quorum(_) | Event::Suspect(_) | Event::Split(_) | Event::Work => {}
+        }
+        if self.schedule.wants_better_than(now, self.state.leader, None, host) {
+            self.doubt_until = self.doubt_until.max(now + DOUBT);
         }
         self.campaign(now, host);
         self.propose(host);

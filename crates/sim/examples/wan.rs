@@ -12,7 +12,6 @@ use switchyard_sim::liars::Starved;
 use switchyard_sim::*;
 use switchyard_types::{Claim, Submission, Time, ValidatorId};
 
-const HOTSTUFF_STRIDE: usize = 18;
 const SWITCH_NOTICE_BLOCKS: u64 = 100;
 const START: Duration = Duration::from_secs(8);
 const PAYMENT_GAP: Duration = Duration::from_millis(5);
@@ -92,8 +91,8 @@ enum Victims {
     Row,
     /// Every third, 16 in all.
     Third,
-    /// The 16 that follow one another in HotStuff's order of leaders, from the first. Only among 49.
-    Stride,
+    /// The first 16 in the epoch's order of leaders.
+    Heirs,
     /// The first 24.
     Half,
 }
@@ -128,7 +127,7 @@ fn main() {
         Victims::Drawn => draw_with_leader(&mut cluster, most),
         Victims::Row => (0..most).collect(),
         Victims::Third => (0..3 * most).step_by(3).collect(),
-        Victims::Stride => (0..most).map(|turn| turn * HOTSTUFF_STRIDE % args.validators).collect(),
+        Victims::Heirs => cluster.epoch().succession()[..most].iter().map(|heir| heir.index()).collect(),
         Victims::Half => (0..args.validators / 2).collect(),
     };
     victims.iter().for_each(|victim| afflict(&mut cluster, *victim, &victims, args.fault));

@@ -145,12 +145,12 @@ impl Epoch {
         Some(Self::new(EPOCH.hash(&last.hash().0), config, last.height.next()))
     }
 
-    /// The first leader, and then the others as the epoch's scope shuffles them. Within an era no proposer can
-    /// sway that.
+    /// The first leader, and then the others as the epoch's number shuffles them. The shuffle rests on no hash of
+    /// a block or a key, which a liar could try again and again until liars lead in a row.
     pub fn succession(&self) -> Vec<ValidatorId> {
         let mut order: Vec<_> = self.committee().validators().collect();
         order.sort_by_cached_key(|&v| {
-            (v != self.config.first_leader, SUCCESSION.hash_value(&(self.scope(), v)))
+            (v != self.config.first_leader, SUCCESSION.hash_value(&(self.config.number, v)))
         });
         order
     }

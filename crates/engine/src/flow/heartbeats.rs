@@ -26,7 +26,6 @@ impl Core {
             cramped: self.chain.tree.is_cramped(),
             circle: self.neighbours.circle(),
             carries: self.offers_to_carry(),
-            reach_us: self.peers.own_reach_us(),
             overdue: self.overdue(),
             withholders: self.mempool.quarantine.named(now),
             ..Heartbeat::default()

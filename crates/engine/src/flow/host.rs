@@ -32,11 +32,10 @@ impl Host for Core {
         self.seal_if_executed(proposal);
     }
 
-    fn persist(&mut self) {
-        self.outbox.want_checkpoint();
-    }
-
     fn send(&mut self, to: Recipient, note: Note, release: Release) {
+        if release == Release::WhenDurable {
+            self.outbox.want_checkpoint();
+        }
         let has_own_vote = note.votes.iter().any(|vote| vote.signer == self.me());
         if release == Release::WhenDurable || (has_own_vote && !self.outbox.is_durable()) {
             self.outbox.hold(Held::Note(to, note));
@@ -86,31 +85,20 @@ impl Host for Core {
         }
     }
 
-    fn proposal(&self, proposal: ProposalId) -> Option<&Proposal> {
-        self.chain.tree.get(proposal).map(|node| &node.proposal)
-    }
-
-    fn is_ready(&self, proposal: ProposalId) -> bool {
-        self.chain.tree.is_ready(proposal)
-    }
-
-    fn is_timely(&self, proposal: &Proposal) -> bool {
-        let clock = &self.peers.clock;
-        clock.lead_of(self.now, proposal.time) <= TIME_AHEAD_MAX
-            && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX
+    fn held(&self, proposal: ProposalId) -> Option<switchyard_protocol::Held<'_>> {
+        let (tree, clock) = (&self.chain.tree, &self.peers.clock);
+        let proposal = &tree.get(proposal)?.proposal;
+        let is_timely = clock.lead_of(self.now, proposal.time) <= TIME_AHEAD_MAX
+            && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX;
+        Some(switchyard_protocol::Held { proposal, is_ready: tree.is_ready(proposal.id()), is_timely })
     }
 
     fn standing(&self, validator: ValidatorId) -> Standing {
         match self.peers.standing(self.now, validator) {
             _ if self.epoch.attendance.is_truant(validator) => Standing::Unfit,
-            Standing::Live if self.placement.is_betrayed(self.now) => Standing::Central,
+            Standing::Fit if self.mempool.quarantine.is_named(self.now, validator) => Standing::Doubtful,
             standing => standing,
         }
-    }
-
-    fn has_withheld(&self, validator: ValidatorId) -> bool {
-        let named = self.mempool.quarantine.named(self.now);
-        named.iter().take(self.peers.committee().liars_max()).any(|named| named == validator)
     }
 
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {

@@ -24,7 +24,6 @@ use switchyard_types::*;
 
 use crate::chain::Chain;
 use crate::mempool::Mempool;
-use crate::mempool::patience::Placement;
 use crate::pace::{Cadence, Pace};
 use crate::peers::Peers;
 use crate::relay::circles::Circles;
@@ -101,7 +100,6 @@ pub struct Core {
     server: Server,
     reads: Reads,
     recovery: Recovery,
-    placement: Placement,
     own_batches: own::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,

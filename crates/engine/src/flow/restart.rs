@@ -70,7 +70,6 @@ impl Core {
                 mark,
                 config.vouched,
             ),
-            placement: Placement::new(),
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
             evidence,

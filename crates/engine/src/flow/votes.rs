@@ -68,7 +68,6 @@ impl Core {
             Counted::Quorum(quorum) => self.on_quorum(quorum),
             Counted::Split if slot.kind == SEAL => {}
             Counted::Split => {
-                self.placement.note_betrayal(self.now);
                 self.epoch.events.push_back(Event::Split(slot.round));
             }
             Counted::Forged(forgers) => {

@@ -72,18 +72,13 @@ impl Core {
     }
 
     pub fn observe_leader(&mut self, leader: Option<ValidatorId>) {
-        let deposed = std::mem::replace(&mut self.leader, leader);
+        self.leader = leader;
         let Some(leader) = leader.filter(|&leader| self.mempool.deadline.observe_leader(self.now, leader))
         else {
             return;
         };
         tracing::debug!(%leader, "the leader has changed");
         self.counters.leader_changes += 1;
-        self.placement.remote.start_again(self.now);
-        if self.mempool.are_many_waiting() && deposed.is_some_and(|last| self.peers.is_voter(self.now, last))
-        {
-            self.placement.note_betrayal(self.now);
-        }
         // One that is known to be gone, or to lie, is skipped at once.
         if self.is_absent(leader) || self.peers.is_convicted(self.now, leader) {
             self.schedule.tick = self.schedule.tick.min(self.now + ms(1));
@@ -112,13 +107,8 @@ impl Core {
         if late && !absent {
             self.peers.distrust(now, leader);
         }
-        if (late && !absent) || convicted {
-            self.placement.note_betrayal(now);
-        }
-        let is_remote = self.peers.is_remote(leader) && !self.placement.is_betrayed(now);
-        let misplaced = self.placement.remote.runs_out(now, can_judge && is_remote);
-        if absent || convicted || late || misplaced {
-            tracing::debug!(%leader, absent, convicted, late, misplaced, "suspecting the leader");
+        if absent || convicted || late {
+            tracing::debug!(%leader, absent, convicted, late, "suspecting the leader");
             self.epoch.events.push_back(Event::Suspect(leader));
         }
     }

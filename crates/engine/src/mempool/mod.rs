@@ -4,7 +4,6 @@
 pub mod checker;
 pub mod deadline;
 mod junk;
-pub mod patience;
 pub mod pool;
 pub mod quarantine;
 mod reports;
@@ -283,7 +282,7 @@ impl Mempool {
         missed.shown || (missed.own && self.are_many_waiting())
     }
 
-    pub fn are_many_waiting(&self) -> bool {
+    fn are_many_waiting(&self) -> bool {
         self.reports.waiting_origins().len() > self.committee.liars_max()
     }
 

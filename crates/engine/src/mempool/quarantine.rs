@@ -54,8 +54,12 @@ impl Quarantine {
         is_news
     }
 
+    pub fn is_named(&self, now: Time, origin: ValidatorId) -> bool {
+        now < self.senders[origin.index()].named_until
+    }
+
     pub fn named(&self, now: Time) -> ValidatorSet {
-        self.committee.validators().filter(|origin| now < self.senders[origin.index()].named_until).collect()
+        self.committee.validators().filter(|origin| self.is_named(now, *origin)).collect()
     }
 
     pub fn take_names(&mut self, from: ValidatorId, names: ValidatorSet) {

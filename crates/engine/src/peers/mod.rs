@@ -50,7 +50,6 @@ pub struct Peer {
     /// Its last heartbeat's `sent`, and when that arrived.
     echo: Option<(Time, Time)>,
     pub round_trip: Option<Duration>,
-    reach: Option<Duration>,
     /// Its wall clock less this process's monotonic one.
     clock_offset_us: Option<i64>,
     clock_sampled: Time,
@@ -80,10 +79,9 @@ pub struct Peers {
     committee: Committee,
     peers: Vec<Peer>,
     pub distances: Distances,
-    /// These four are refreshed with each heartbeat sent.
+    /// These three are refreshed with each heartbeat sent.
     network_height: Height,
     round_trip: Duration,
-    good_reach: Option<Duration>,
     pub clock: Clock,
     /// The order in which peers are asked. Neighbours, which tend to fail together, are far apart in it.
     rotation: Vec<ValidatorId>,
@@ -126,7 +124,6 @@ impl Peers {
             distances: Distances::new(me, committee, secret),
             network_height: Height(0),
             round_trip: ms(100),
-            good_reach: None,
             clock: Clock::new(now, clock_offset_us),
             rotation,
             next_to_ask: me.index(),
@@ -177,8 +174,6 @@ impl Peers {
         peer.withholders = heartbeat.withholders;
         peer.carries = heartbeat.carries;
         peer.echo = Some((heartbeat.sent, now));
-        peer.reach =
-            (heartbeat.reach_us < u32::MAX).then(|| Duration::from_micros(heartbeat.reach_us.into()));
         // An echo from before this process started is on another clock.
         let echo = heartbeat
             .echo
@@ -219,20 +214,10 @@ impl Peers {
         let round_trip = ranked(live().filter_map(|v| self[v].round_trip), quorum);
         let enough =
             live().filter_map(|v| self[v].round_trip).count() >= self.committee.quorum(FaultModel::Crash);
-        let reach = ranked(live().filter_map(|v| self.distances.to(v)), quorum).filter(|_| enough);
         self.estimate_time(now);
         self.network_height = self.claimed(now, |position| position.height);
         self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
-        let me = &mut self.peers[self.me.index()];
-        (me.reach, me.voting) = (reach, voting);
-        self.good_reach = self.proved_reach(now);
-    }
-
-    /// A reach that some honest validator can match. Those that are unfit already use up places for liars.
-    fn proved_reach(&self, now: Time) -> Option<Duration> {
-        let fit = || self.committee.validators().filter(|&v| self.is_fit(now, v));
-        let liars_left = self.committee.liars_max().saturating_sub(self.committee.size() - fit().count());
-        ranked(fit().filter_map(|v| self[v].reach), liars_left + 1)
+        self.peers[self.me.index()].voting = voting;
     }
 
     /// A silent peer's last sample is left out, since it may have been long on its way.
@@ -261,10 +246,6 @@ impl Peers {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trip
-    }
-
-    pub fn own_reach_us(&self) -> u32 {
-        self[self.me].reach.map_or(u32::MAX, |reach| reach.as_micros() as u32)
     }
 
     pub fn own_clock(&self, now: Time) -> Timestamp {
@@ -297,16 +278,13 @@ impl Peers {
         self.is_voter(now, validator) && peer.round_trip.is_some() && now >= peer.distrusted_until
     }
 
-    /// Whether it is known to be clearly further from a quorum than an honest validator is.
-    pub fn is_remote(&self, validator: ValidatorId) -> bool {
-        self[validator].reach.zip(self.good_reach).is_some_and(|(its, good)| its > good + good / 16 + ms(3))
-    }
-
     pub fn standing(&self, now: Time, validator: ValidatorId) -> Standing {
+        // A heartbeat may wait for a whole interval to share a packet.
+        let is_quiet = |heard: Time| now - heard > heartbeat_interval(self.committee) * 9 / 4;
         match self.is_fit(now, validator) {
             false => Standing::Unfit,
-            true if self.is_remote(validator) || self[validator].reach.is_none() => Standing::Live,
-            true => Standing::Central,
+            true if self[validator].heard.is_some_and(is_quiet) => Standing::Doubtful,
+            true => Standing::Fit,
         }
     }
 

@@ -78,7 +78,6 @@ fn heartbeat(sent: Time) -> Message {
         ping: None,
         circle: ValidatorSet::default(),
         carries: false,
-        reach_us: 0,
         overdue: Vec::new(),
         withholders: ValidatorSet::default(),
     }))

@@ -59,6 +59,40 @@ fn what_one_validator_saw_certified_survives_a_restart_of_all_the_others() {
     }
 }
 
+/// What complaints or timeouts for a later round add up to.
+fn quorum_of_the_wrong_kind(network: &Network, protocol: Protocol) -> Verified<Quorum> {
+    let kind = (1..KINDS_MAX).find(|kind| !protocol.votes.contains(kind)).unwrap();
+    network.world.quorum_for(Place { round: Round(9), sequence: Sequence(9), id: Digest::ZERO }.vote(kind))
+}
+
+#[test]
+fn a_quorum_of_the_wrong_kind_is_never_taken() {
+    for protocol in all() {
+        let mut network = Network::new(protocol, 4);
+        network.submit(1);
+        let (quorum, before) = (quorum_of_the_wrong_kind(&network, protocol), network.status(1));
+        let genuine = network.sent.iter().find(|packet| packet.is_proposal()).and_then(Packet::note).unwrap();
+        let note = Note { quorums: vec![quorum.clone()], ..genuine.clone() };
+        assert!(network.step(1, Event::Note(ValidatorId(0), note)).is_err(), "{}", protocol.name);
+        network.step(1, Event::Quorum(quorum)).unwrap();
+        assert_eq!(network.status(1), before, "{}", protocol.name);
+    }
+}
+
+#[test]
+fn a_saved_lock_of_the_wrong_kind_is_dropped() {
+    for protocol in all() {
+        let mut network = Network::new(protocol, 4);
+        network.submit(1);
+        let quorum = quorum_of_the_wrong_kind(&network, protocol);
+        (0..4).for_each(|index| network.restart_with(index, quorum.clone()));
+        network.submit(2);
+        network.run(5000);
+        assert!(network.certified().iter().all(|count| *count >= 3), "{}", protocol.name);
+        assert!(network.status(1).round < Round(9), "{}", protocol.name);
+    }
+}
+
 #[test]
 fn a_note_that_cannot_be_read_is_blamed() {
     for protocol in all() {

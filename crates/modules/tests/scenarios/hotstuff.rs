@@ -13,14 +13,14 @@ fn rounds(network: &Network) -> Vec<u64> {
 fn suspect_first(network: &mut Network, unfit: &[usize], by: &[usize]) {
     unfit.iter().for_each(|index| network.world.standings[*index] = Standing::Unfit);
     network.suspect(0, by.iter().copied());
-    network.world.standings.fill(Standing::Central);
+    network.world.standings.fill(Standing::Fit);
 }
 
 #[test]
 fn every_round_has_a_new_leader() {
     let mut network = Network::new(PROTOCOL, 7);
     network.submit(8);
-    assert_eq!(network.proposers(), [0, 2, 4, 6, 1, 3, 5, 0]);
+    assert_eq!(network.proposers(), [0, 1, 2, 3, 4, 5, 6, 0]);
 }
 
 #[test]
@@ -29,36 +29,26 @@ fn a_silent_leader_costs_one_round_and_then_sits_out() {
     network.cut_off(&[2]);
     network.submit(8);
     network.run(500);
-    assert_eq!(network.proposers(), [0, 1, 0, 3, 0, 1, 3, 0]);
+    assert_eq!(network.proposers(), [0, 1, 3, 0, 1, 3, 0, 1]);
     assert_eq!(rounds(&network), [1, 2, 4, 5, 6, 7, 8, 9]);
-}
-
-#[test]
-fn a_proven_leader_comes_between_two_silent_ones() {
-    let mut network = Network::new(PROTOCOL, 7);
-    network.cut_off(&[4, 6]);
-    network.submit(5);
-    network.run(1000);
-    assert_eq!(network.proposers(), [0, 2, 0, 2, 1]);
-    assert_eq!(rounds(&network), [1, 2, 4, 6, 7]);
 }
 
 #[test]
 fn one_failed_round_benches_all_who_are_found_unfit() {
     let mut network = Network::new(PROTOCOL, 7);
-    network.cut_off(&[0, 6]);
-    suspect_first(&mut network, &[0, 6], &[1, 2, 3, 4, 5]);
+    network.cut_off(&[0, 3]);
+    suspect_first(&mut network, &[0, 3], &[1, 2, 4, 5, 6]);
     network.submit(5);
-    assert_eq!(network.proposers(), [2, 4, 1, 3, 5, 2]);
+    assert_eq!(network.proposers(), [1, 2, 4, 5, 6, 1]);
     assert_eq!(rounds(&network), [2, 3, 4, 5, 6, 7]);
 }
 
 #[test]
 fn one_timeout_passes_over_unfit_leaders_in_a_row() {
     let mut network = Network::new(PROTOCOL, 7);
-    network.cut_off(&[0, 2]);
-    suspect_first(&mut network, &[0, 2], &[1, 3, 4, 5, 6]);
-    assert_eq!(network.proposers(), [1]);
+    network.cut_off(&[0, 1]);
+    suspect_first(&mut network, &[0, 1], &[2, 3, 4, 5, 6]);
+    assert_eq!(network.proposers(), [2]);
     assert_eq!(rounds(&network), [3]);
 }
 
@@ -66,27 +56,27 @@ fn one_timeout_passes_over_unfit_leaders_in_a_row() {
 fn as_many_as_can_lie_neither_bench_nor_pass_over_a_leader() {
     let mut network = Network::new(PROTOCOL, 7);
     network.lose(|packet| packet.from == 0 && packet.is_proposal());
-    suspect_first(&mut network, &[0, 2, 6], &[1, 3]);
-    suspect_first(&mut network, &[], &[2, 4, 5, 6]);
+    suspect_first(&mut network, &[0, 1, 3], &[4, 5]);
+    suspect_first(&mut network, &[], &[1, 2, 3, 6]);
     network.submit(2);
-    assert_eq!(network.proposers(), [2, 4, 6]);
+    assert_eq!(network.proposers(), [1, 2, 3]);
 }
 
 #[test]
 fn a_needed_validator_that_passed_over_fit_leaders_is_waited_for() {
     let mut network = Network::new(PROTOCOL, 7);
-    network.cut_off(&[0, 5]);
-    suspect_first(&mut network, &[0, 2, 1], &[3]);
-    suspect_first(&mut network, &[0, 5], &[1, 2, 4, 6]);
+    network.cut_off(&[0, 6]);
+    suspect_first(&mut network, &[0, 1, 2], &[5]);
+    suspect_first(&mut network, &[0, 6], &[1, 2, 3, 4]);
     network.run(2000);
-    assert_eq!(network.proposers(), [6]);
+    assert_eq!(network.proposers(), [3]);
     assert_eq!(rounds(&network), [4]);
 }
 
 #[test]
 fn leaders_that_are_absent_from_a_failed_round_cost_one_short_round_together() {
     let mut network = Network::new(PROTOCOL, 13);
-    network.cut_off(&[0, 4, 7, 11]);
+    network.cut_off(&[0, 1, 5, 6]);
     network.submit(13);
     network.run(400);
     assert_eq!(network.proposers().len(), 13);
@@ -114,20 +104,10 @@ fn a_leader_that_was_late_is_not_waited_for_again() {
 }
 
 #[test]
-fn a_row_of_leaders_that_do_all_but_propose_is_broken_by_a_substitute() {
-    let mut network = Network::new(PROTOCOL, 13);
-    network.submit(4);
-    network.lose(|packet| [3, 7, 11, 2].contains(&packet.from) && packet.is_proposal());
-    network.submit(1);
-    network.run(700);
-    assert_eq!(network.proposers(), [0, 4, 8, 12, 12]);
-}
-
-#[test]
 fn leaders_that_do_all_but_propose_cost_a_short_round_each_after_the_first() {
     let mut network = Network::new(PROTOCOL, 13);
     network.submit(4);
-    network.lose(|packet| [3, 7, 12, 11].contains(&packet.from) && packet.is_proposal());
+    network.lose(|packet| [4, 5, 6].contains(&packet.from) && packet.is_proposal());
     network.submit(1);
     network.run(500);
     assert_eq!(rounds(&network), [1, 2, 3, 4, 8]);
@@ -158,7 +138,8 @@ fn an_idle_network_passes_over_one_suspect_and_then_rests_until_there_is_work() 
 #[test]
 fn a_remote_leader_steps_aside_and_is_tried_again_later() {
     let mut network = Network::new(PROTOCOL, 4);
-    network.world.standings[1] = Standing::Live;
+    network.world.round_trip_ms = Box::new(|one, other| Some(if one == 1 || other == 1 { 80 } else { 2 }));
+    network.run(400);
     network.submit(300);
     assert_eq!(network.proposers().iter().filter(|proposer| **proposer == 1).count(), 2);
 }
@@ -205,7 +186,7 @@ fn a_leader_cannot_bench_another_or_take_its_turn() {
     let content = ProposalContent::clone(&genuine.proposals[0]);
     // The memo ends with an empty bench, and no offer to sit on it.
     let bench = encode(&(vec![(ValidatorId(2), 1u8)], None::<u16>));
-    let benching = ProposalContent { memo: [&content.memo[..6], &bench].concat(), ..content.clone() };
+    let benching = ProposalContent { memo: [&content.memo[..2], &bench].concat(), ..content.clone() };
     let usurping = ProposalContent { proposer: ValidatorId(2), ..content };
     for forged in [benching, usurping].map(Proposal::new) {
         let event = Event::Note(forged.proposer, Note { proposals: vec![forged], ..genuine.clone() });

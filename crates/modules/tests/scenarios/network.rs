@@ -63,6 +63,12 @@ impl Network {
         self.settle();
     }
 
+    /// Restarts a validator whose checkpoint has `quorum` as its lock.
+    pub fn restart_with(&mut self, index: usize, quorum: Verified<Quorum>) {
+        self.validators[index].saved.as_mut().expect("it has saved something").quorums = vec![quorum];
+        self.restart(index);
+    }
+
     pub fn lose(&mut self, loses: impl Fn(&Packet) -> bool + 'static) {
         self.loses = Box::new(loses);
     }

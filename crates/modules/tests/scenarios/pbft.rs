@@ -25,11 +25,11 @@ fn leaders_that_took_no_part_in_a_view_change_cost_one_view_together() {
 }
 
 #[test]
-fn a_new_leader_that_sent_no_complaint_is_not_waited_for() {
+fn a_validator_that_went_quiet_along_with_the_leader_is_not_tried() {
     let mut network = Network::new(PROTOCOL, 7);
     network.cut_off(&[0, 1]);
+    network.world.standings[1] = Standing::Doubtful;
     network.suspect(0, 2..7);
-    network.run(100);
     assert_eq!(network.proposers(), [2]);
 }
 
@@ -49,8 +49,8 @@ fn validators_that_want_different_leaders_agree_on_one() {
     let mut network = Network::new(PROTOCOL, 7);
     network.cut_off(&[0]);
     for favourite in 1..7 {
-        network.world.standings.fill(Standing::Live);
-        network.world.standings[favourite] = Standing::Central;
+        network.world.standings.fill(Standing::Doubtful);
+        network.world.standings[favourite] = Standing::Fit;
         network.suspect(network.leader(favourite).unwrap(), [favourite]);
     }
     network.submit(1);
@@ -81,13 +81,26 @@ fn a_validator_that_missed_a_view_change_joins_on_a_certificate() {
 }
 
 #[test]
-fn a_claim_to_be_central_counts_for_nothing_after_a_view_that_certified_nothing() {
-    let mut network = Network::new(PROTOCOL, 4);
-    network.world.standings[2] = Standing::Live;
+fn places_count_for_nothing_while_well_placed_leaders_keep_failing() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.world.round_trip_ms = Box::new(|one, other| Some(if one == 2 || other == 2 { 80 } else { 2 }));
+    network.run(400);
     network.lose(|packet| packet.is_proposal() && packet.from == 1);
-    network.suspect(0, 0..4);
+    network.suspect(0, 0..7);
+    network.suspect(1, 0..7);
+    assert_eq!(network.proposers(), [2]);
     network.run(3000);
-    assert_eq!(network.proposers().pop(), Some(2));
+    assert_eq!(network.proposers(), [2, 3], "a better place is sought again later");
+}
+
+#[test]
+fn a_leader_that_has_failed_is_passed_over_when_its_turn_comes_again() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.suspect(0, 0..4);
+    network.world.standings[2..].fill(Standing::Doubtful);
+    network.suspect(1, 0..4);
+    network.suspect(2, 0..4);
+    assert_eq!(network.proposers(), [1, 2, 3]);
 }
 
 #[test]

@@ -5,12 +5,33 @@ use crate::network::Network;
 use crate::world::Packet;
 
 #[test]
-fn a_bare_majority_elects_a_central_leader_without_waiting() {
+fn a_bare_majority_elects_the_preferred_leader_without_waiting() {
     let mut network = Network::new(PROTOCOL, 5);
-    network.world.standings[..3].copy_from_slice(&[Standing::Unfit, Standing::Unfit, Standing::Live]);
+    network.world.standings[..3].copy_from_slice(&[Standing::Unfit, Standing::Unfit, Standing::Doubtful]);
     network.cut_off(&[0, 1]);
     network.suspect(0, 2..5);
     assert_eq!(network.proposers(), [3]);
+}
+
+#[test]
+fn a_far_leader_gives_way_to_a_central_one() {
+    let mut network = Network::new(PROTOCOL, 5);
+    network.world.round_trip_ms = Box::new(|one, other| Some(if one.min(other) < 2 { 80 } else { 2 }));
+    network.run(10_000);
+    assert_eq!(network.proposers(), [2]);
+}
+
+#[test]
+fn a_wait_for_seals_adds_no_more_than_a_pipeline_of_entries() {
+    let mut network = Network::new(PROTOCOL, 3);
+    network.lose(Packet::is_seal);
+    network.submit(1);
+    network.run(400_000);
+    assert!(network.status(0).round.0 > 2 * PIPELINE_DEPTH_MAX);
+    assert_eq!(network.world.proposals.len() as u64, PIPELINE_DEPTH_MAX);
+    network.heal();
+    network.run(10_000);
+    assert!(network.certified().iter().all(|count| *count >= PIPELINE_DEPTH_MAX));
 }
 
 #[test]

@@ -83,15 +83,27 @@ impl World {
             let (ready, events, must_save, signed) = Default::default();
             Core { key, anchor: epoch.origin(), ready, events, must_save, signed }
         };
-        let (cores, standings) = (keys().map(core).collect(), vec![Standing::Central; size]);
+        let (cores, standings) = (keys().map(core).collect(), vec![Standing::Fit; size]);
         let (proposals, stale, in_flight, work_until, me) = Default::default();
         let round_trip_ms = Box::new(|_, _| None);
         Self { round_trip_ms, epoch, cores, proposals, stale, in_flight, standings, work_until, me }
     }
 
+    /// A quorum that everyone has signed, behind their modules' backs.
+    pub fn quorum_for(&self, statement: Statement) -> Verified<Quorum> {
+        let signers = self.epoch.committee().validators().zip(&self.cores);
+        let signatures =
+            signers.map(|(id, core)| (id, self.epoch.sign(id, &core.key, statement).signature)).collect();
+        self.epoch.check_quorum(Quorum { statement, signatures }).unwrap()
+    }
+
     /// `id` and its ancestors, newest first.
     pub fn ancestry(&self, id: ProposalId) -> impl Iterator<Item = &Proposal> {
         std::iter::successors(self.proposals.get(&id), |proposal| self.proposals.get(&proposal.parent))
+    }
+
+    fn can_extend(&self, id: ProposalId) -> bool {
+        id == self.cores[self.me].anchor.id || self.held(id).is_some()
     }
 
     fn sequence(&self, id: ProposalId) -> Sequence {
@@ -118,12 +130,9 @@ impl Host for World {
         self.vote(Statement { slot, subject, claim: Claim::None });
     }
 
-    fn persist(&mut self) {
-        self.cores[self.me].must_save = true;
-    }
-
-    fn send(&mut self, recipient: Recipient, note: Note, _: Release) {
+    fn send(&mut self, recipient: Recipient, note: Note, release: Release) {
         let from = self.me;
+        self.cores[from].must_save |= release == Release::WhenDurable;
         let receivers = (0..self.cores.len()).filter(|to| match recipient {
             Recipient::One(one) => one.index() == *to,
             Recipient::Others => from != *to,
@@ -132,11 +141,11 @@ impl Host for World {
     }
 
     fn is_due(&self, parent: ProposalId) -> bool {
-        self.is_ready(parent) && self.sequence(parent) < self.work_until
+        self.can_extend(parent) && self.sequence(parent) < self.work_until
     }
 
     fn propose(&mut self, parent: ProposalId, round: Round, memo: Vec<u8>) -> Option<Proposal> {
-        let proposal = self.is_ready(parent).then_some(Proposal::new(ProposalContent {
+        let proposal = self.can_extend(parent).then_some(Proposal::new(ProposalContent {
             parent,
             sequence: self.sequence(parent).next(),
             round,
@@ -164,23 +173,13 @@ impl Host for World {
         }
     }
 
-    fn proposal(&self, id: ProposalId) -> Option<&Proposal> {
+    fn held(&self, id: ProposalId) -> Option<Held<'_>> {
         let core = &self.cores[self.me];
-        self.proposals
+        let proposal = self
+            .proposals
             .get(&id)
-            .filter(|known| core.ready.contains(&id) && known.sequence > core.anchor.sequence)
-    }
-
-    fn is_ready(&self, id: ProposalId) -> bool {
-        id == self.cores[self.me].anchor.id || self.proposal(id).is_some()
-    }
-
-    fn is_timely(&self, proposal: &Proposal) -> bool {
-        !self.stale.contains(&proposal.id())
-    }
-
-    fn has_withheld(&self, _: ValidatorId) -> bool {
-        false
+            .filter(|known| core.ready.contains(&id) && known.sequence > core.anchor.sequence)?;
+        Some(Held { proposal, is_ready: true, is_timely: !self.stale.contains(&id) })
     }
 
     fn standing(&self, validator: ValidatorId) -> Standing {

@@ -48,7 +48,7 @@ pub fn may_hand_over(view: Round, anchor: Place) -> bool {
 
 /// Rule 12, for the subject of a narrow quorum.
 pub fn is_checked(prepared: Place, host: &dyn Host) -> bool {
-    host.is_ready(prepared.id) && host.proposal(prepared.id).is_some_and(|held| host.is_timely(held))
+    host.is_ready_and_timely(prepared.id)
 }
 
 /// The panel that a prepare quorum names.

@@ -54,6 +54,15 @@ impl Reputation {
         self.bench[leader.index()].strike(now, BENCH_FIRST);
     }
 
+    /// It has led well, although it may have failed before.
+    pub fn leader_served(&mut self, leader: ValidatorId) {
+        self.bench[leader.index()].end();
+    }
+
+    pub fn is_benched(&self, now: Time, leader: ValidatorId) -> bool {
+        self.bench[leader.index()].holds(now)
+    }
+
     /// For any reason, a better place included.
     pub fn leader_changed(&mut self, now: Time) {
         self.moves.strike(now, MOVE_FIRST);
@@ -78,6 +87,7 @@ impl Reputation {
 pub enum Merit {
     WellPlaced,
     Fit,
+    Doubtful,
     /// It has failed as a leader lately.
     Benched,
     Unfit,
@@ -124,17 +134,18 @@ impl Schedule {
         self.succession[(number % self.succession.len() as u64) as usize]
     }
 
+    pub fn succession(&self) -> &[ValidatorId] {
+        &self.succession
+    }
+
     /// The newest map.
     pub fn map(&self) -> Option<&Map> {
         self.under_way.as_ref().or(self.finished.as_ref()).map(|survey| &survey.map)
     }
 
     /// Takes the survey one bounded step further, if it is time. A module calls it on every event, and the core's
-    /// regular [`Event::Work`] keeps it going while nothing else happens.
-    ///
-    /// The `leader` is judged by the `panel` that it uses, against the best that another could do. True if it has
-    /// now been clearly worse for long enough.
-    pub fn survey(&mut self, now: Time, leader: Option<ValidatorId>, panel: Panel, host: &dyn Host) -> bool {
+    /// regular [`Event::Work`] keeps it going while nothing else happens. True if that finished a survey.
+    pub fn survey(&mut self, now: Time, host: &dyn Host) -> bool {
         if now < self.next_step {
             return false;
         }
@@ -142,15 +153,36 @@ impl Schedule {
         if self.under_way.is_none() && now >= self.next_map {
             self.next_map = now + MAP_INTERVAL;
             self.under_way = self.draw_map(host).map(|map| Survey { map, waits: Vec::new() });
-        } else if self.survey_sites(now, host) {
-            self.finished = self.under_way.take();
-            let misplaced = leader.filter(|leader| self.is_misplaced(now, *leader, panel, host));
-            let known = self.misplaced.filter(|(known, _)| Some(*known) == misplaced);
-            self.misplaced = known.or(misplaced.map(|leader| (leader, now)));
-            return known.is_some_and(|(_, since)| now - since >= PATIENCE)
-                && !self.reputation.moves.holds(now);
+            return false;
         }
-        false
+        let is_finished = self.survey_sites(now, host);
+        if is_finished {
+            self.finished = self.under_way.take();
+        }
+        is_finished
+    }
+
+    /// Goes on with the survey, and judges a steady `leader` by the `panel` that it uses, against the best that
+    /// another could do. True while it has been clearly worse for long enough.
+    pub fn wants_better_than(
+        &mut self,
+        now: Time,
+        leader: Option<ValidatorId>,
+        panel: Panel,
+        host: &dyn Host,
+    ) -> bool {
+        self.misplaced.take_if(|(known, _)| Some(*known) != leader);
+        if self.survey(now, host) {
+            let misplaced = leader.filter(|leader| self.is_misplaced(now, *leader, panel, host));
+            self.misplaced = misplaced.map(|leader| self.misplaced.unwrap_or((leader, now)));
+        }
+        self.misplaced.is_some_and(|(_, since)| now - since >= PATIENCE) && !self.reputation.moves.holds(now)
+    }
+
+    /// What clients would wait under `leader`, if another is better placed.
+    pub fn remoteness(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> Option<Duration> {
+        let Survey { map, waits } = self.finished.as_ref()?;
+        Some(waits[map.site_of(leader)?]).filter(|wait| Some(*wait) > self.wait_of_well_placed(now, host))
     }
 
     fn draw_map(&self, host: &dyn Host) -> Option<Map> {
@@ -184,11 +216,12 @@ impl Schedule {
         wait > least + (least / 40).max(Duration::from_millis(5))
     }
 
-    /// Under any leader that is neither unfit nor benched.
+    /// Under any leader that is fit and not benched.
     fn least_wait(&self, now: Time, host: &dyn Host) -> Option<Duration> {
         let Survey { map, waits } = self.finished.as_ref()?;
-        let is_free =
-            |leader: &ValidatorId| is_fit(*leader, host) && !self.reputation.bench[leader.index()].holds(now);
+        let is_free = |leader: &ValidatorId| {
+            host.standing(*leader) == Standing::Fit && !self.reputation.is_benched(now, *leader)
+        };
         map.sites()
             .iter()
             .zip(waits)
@@ -197,22 +230,27 @@ impl Schedule {
             .min()
     }
 
+    /// It is a little more than the least, so that validators whose maps differ still prefer the same leader.
+    fn wait_of_well_placed(&self, now: Time, host: &dyn Host) -> Option<Duration> {
+        self.least_wait(now, host).map(|least| least + (least / 100).max(Duration::from_millis(2)))
+    }
+
     /// Each validator's merit, by its index.
     pub fn merits(&self, now: Time, host: &dyn Host) -> Vec<Merit> {
         let mut merits = vec![Merit::Fit; self.committee.size()];
-        let least = self.least_wait(now, host).filter(|_| !self.reputation.moves.holds(now));
-        if let Some((least, Survey { map, waits })) = least.zip(self.finished.as_ref()) {
-            let near_enough = least + (least / 100).max(Duration::from_millis(2));
+        let near_enough = self.wait_of_well_placed(now, host).filter(|_| !self.reputation.moves.holds(now));
+        if let Some((near_enough, Survey { map, waits })) = near_enough.zip(self.finished.as_ref()) {
             let best = map.sites().iter().zip(waits).filter(|(_, wait)| **wait <= near_enough);
             best.flat_map(|(members, _)| members)
                 .for_each(|member| merits[member.index()] = Merit::WellPlaced);
         }
         for (validator, merit) in self.committee.validators().zip(&mut merits) {
-            if !is_fit(validator, host) {
-                *merit = Merit::Unfit;
-            } else if self.reputation.bench[validator.index()].holds(now) {
-                *merit = Merit::Benched;
-            }
+            *merit = match host.standing(validator) {
+                Standing::Unfit => Merit::Unfit,
+                _ if self.reputation.is_benched(now, validator) => Merit::Benched,
+                Standing::Doubtful => Merit::Doubtful,
+                Standing::Fit => *merit,
+            };
         }
         merits
     }

@@ -31,7 +31,7 @@ pub struct Machine {
     pub vouched: bool,
     /// If it is faulty, it takes no notice of any quorum but a certificate, and so leads from too far back.
     pub ignores_locks: bool,
-    /// If it is a liar, it claims to be next to everybody, and hears of nobody who is closer.
+    /// If it is a liar, it claims to be next to everybody.
     pub is_ambitious: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,

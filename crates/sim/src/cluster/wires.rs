@@ -82,7 +82,7 @@ impl Cluster {
 
     fn lie(&mut self, machine: MachineId, to: ValidatorId, mut truth: Message) {
         if let (true, Message::Heartbeat(heartbeat)) = (self.machines[machine].is_ambitious, &mut truth) {
-            heartbeat.reach_us = 0;
+            heartbeat.ping.iter_mut().for_each(|ping| ping.distances.fill(Some(0)));
         }
         let mut liar = self.machines[machine].liar.take().expect("only a liar lies");
         let (network, mut pen) = (self.network_id, self.pen(machine));
@@ -132,9 +132,6 @@ impl Cluster {
         let ignores_locks = self.machines[liar].ignores_locks && self.may_lie(&message);
         match &mut message {
             Message::Report(report) => report.your_mark = None,
-            Message::Heartbeat(heartbeat) if self.machines[liar].is_ambitious => {
-                heartbeat.reach_us = u32::MAX
-            }
             Message::Note { note, .. } if ignores_locks => note.quorums.clear(),
             Message::Vote { statement, .. } if ignores_locks && statement.slot.kind != SEAL => return None,
             _ => {}

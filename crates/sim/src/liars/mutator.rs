@@ -160,7 +160,10 @@ fn mutate_heartbeat(pen: &mut Pen, heartbeat: &mut Heartbeat) {
         0 => heartbeat.voting ^= true,
         1 => nudge(pen.dice, &mut heartbeat.wall_clock.0),
         2 => heartbeat.echo = Some(Time(pen.dice.pick(&[0, u64::MAX]))),
-        3 => heartbeat.reach_us = pen.dice.pick(&[0, u32::MAX]),
+        3 => heartbeat
+            .ping
+            .iter_mut()
+            .for_each(|ping| ping.distances.fill(pen.dice.pick(&[None, Some(0), Some(u16::MAX)]))),
         4 => nudge(pen.dice, &mut heartbeat.sent.0),
         5 => heartbeat.withholders = (0..=u8::MAX.into()).map(ValidatorId).collect(),
         6 => {

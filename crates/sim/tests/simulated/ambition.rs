@@ -67,7 +67,7 @@ fn claims_to_be_next_to_everybody_depose_no_honest_leader() {
         for liar in cluster.others(&[leader]).into_iter().take(2) {
             lie_with(cluster, liar, |_, message| {
                 let Message::Heartbeat(mut heartbeat) = message else { return None };
-                heartbeat.reach_us = 0;
+                heartbeat.ping.iter_mut().for_each(|ping| ping.distances.fill(Some(0)));
                 Some(vec![Message::Heartbeat(heartbeat)])
             });
         }

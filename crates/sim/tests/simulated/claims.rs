@@ -32,7 +32,7 @@ fn depose(
                     })
                     .collect();
                 heartbeat.withholders.insert(id(sender));
-                heartbeat.reach_us = 0;
+                heartbeat.ping.iter_mut().for_each(|ping| ping.distances.fill(Some(0)));
             }
             vec![message]
         };
