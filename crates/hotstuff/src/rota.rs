@@ -85,7 +85,9 @@ impl<'a> Rota<'a> {
             bench.remove(least_pressing.expect("the bench is full"));
         }
         let place = self.succession.iter().position(|validator| *validator == leader);
-        let next = place.map_or(0, |place| place as u16 + 1);
+        let next = place
+            .filter(|_| !self.goes_back(self.failed_before(round)))
+            .map_or(self.memo.next, |place| place as u16 + 1);
         encode(&Memo { next, bench, remote_ms })
     }
 
@@ -93,11 +95,19 @@ impl<'a> Rota<'a> {
         round.0.saturating_sub(self.round.next().0).try_into().unwrap_or(usize::MAX)
     }
 
-    /// Everyone off the bench, once each.
+    /// Everyone off the bench, once each. Every second round after a failure goes back to a validator that has
+    /// just had its turn without being benched, so that a row of faulty leaders is no long stall.
     fn turns(&self) -> impl Iterator<Item = ValidatorId> {
         let bench: ValidatorSet = self.memo.bench.iter().map(|(benched, _)| *benched).collect();
         let (before, after) = self.succession.split_at(usize::from(self.memo.next) % self.succession.len());
-        after.iter().chain(before).copied().filter(move |validator| !bench.contains(*validator))
+        let mut free =
+            after.iter().chain(before).copied().filter(move |validator| !bench.contains(*validator));
+        (0..).map_while(move |failed| if self.goes_back(failed) { free.next_back() } else { free.next() })
+    }
+
+    /// At an epoch's start nobody has had a turn.
+    fn goes_back(&self, failed: usize) -> bool {
+        failed % 2 == 1 && self.sequence > Sequence(0)
     }
 }
 

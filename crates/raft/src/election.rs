@@ -153,7 +153,6 @@ impl Server {
         if ballot.binding {
             // Alone in its network, a candidate wins before its own vote is on disk, but tells nobody.
             self.state.leader = Some(self.me);
-            self.schedule.reputation.leader_changed(now);
             self.role = Role::Leader { proposed: None, release: Release::Now };
         } else {
             self.stand(now, Ballot { binding: true, ..ballot }, host);

@@ -78,7 +78,6 @@ impl Server {
             host.send(Recipient::One(leader), Note::of(&Body::Stale { term: self.state.term }), Release::Now);
         } else if self.state.leader.is_none() {
             self.state.leader = Some(leader);
-            self.schedule.reputation.leader_changed(now);
             self.role = Role::Follower { stand_at: None };
             self.doubt_until = now;
             self.wait = None;

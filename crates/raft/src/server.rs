@@ -161,6 +161,7 @@ impl Server {
 
 impl Module for Server {
     fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
+        let term = self.state.term;
         match event {
             Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
             Event::Quorum(quorum) if quorum.statement.slot.kind == ACKNOWLEDGE => {
@@ -178,6 +179,9 @@ impl Module for Server {
             self.doubt_until = self.doubt_until.max(now + DOUBT);
         }
         self.campaign(now, host);
+        if self.state.term > term {
+            self.schedule.reputation.leader_changed(now);
+        }
         self.propose(host);
         self.watch(now, host);
         Ok(())

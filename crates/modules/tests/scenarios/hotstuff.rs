@@ -29,8 +29,18 @@ fn a_silent_leader_costs_one_round_and_then_sits_out() {
     network.cut_off(&[2]);
     network.submit(8);
     network.run(500);
-    assert_eq!(network.proposers(), [0, 1, 3, 0, 1, 3, 0, 1]);
+    assert_eq!(network.proposers(), [0, 1, 1, 3, 0, 1, 3, 0]);
     assert_eq!(rounds(&network), [1, 2, 4, 5, 6, 7, 8, 9]);
+}
+
+#[test]
+fn a_proven_leader_comes_between_two_silent_ones() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.cut_off(&[2, 3]);
+    network.submit(5);
+    network.run(1000);
+    assert_eq!(network.proposers(), [0, 1, 1, 4, 5]);
+    assert_eq!(rounds(&network), [1, 2, 4, 5, 6]);
 }
 
 #[test]
@@ -104,10 +114,20 @@ fn a_leader_that_was_late_is_not_waited_for_again() {
 }
 
 #[test]
+fn a_row_of_leaders_that_do_all_but_propose_is_broken_by_a_proven_one() {
+    let mut network = Network::new(PROTOCOL, 13);
+    network.submit(4);
+    network.lose(|packet| [4, 5, 6, 7].contains(&packet.from) && packet.is_proposal());
+    network.submit(1);
+    network.run(700);
+    assert_eq!(network.proposers(), [0, 1, 2, 3, 3]);
+}
+
+#[test]
 fn leaders_that_do_all_but_propose_cost_a_short_round_each_after_the_first() {
     let mut network = Network::new(PROTOCOL, 13);
     network.submit(4);
-    network.lose(|packet| [4, 5, 6].contains(&packet.from) && packet.is_proposal());
+    network.lose(|packet| [4, 3, 5].contains(&packet.from) && packet.is_proposal());
     network.submit(1);
     network.run(500);
     assert_eq!(rounds(&network), [1, 2, 3, 4, 8]);

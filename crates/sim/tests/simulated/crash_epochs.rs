@@ -204,7 +204,7 @@ fn a_switch_that_has_waited_for_hours_is_made_if_nobody_restarts() {
 }
 
 #[test]
-#[ignore = "panel; slow"]
+#[ignore = "slow"]
 fn a_switch_that_has_waited_for_hours_is_made_although_one_validator_restarts() {
     wait_at_the_switch(hours(), 1);
 }

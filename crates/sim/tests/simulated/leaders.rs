@@ -39,6 +39,33 @@ fn commits_go_on_past_leaders_that_chat_but_never_propose() {
     });
 }
 
+/// The last validator reaches a majority, but not the leader. Before that, another's links were poor for a while.
+#[test]
+fn a_validator_that_reaches_a_quorum_but_not_the_leader_serves_its_clients() {
+    for (protocol, seed) in
+        switchyard_modules::all().iter().flat_map(|its| (0..6).map(move |seed| (its, seed)))
+    {
+        // Under liars' quorums it takes two more validators for one to reach a quorum without two others.
+        let size = if protocol.model == FaultModel::Crash { 5 } else { 7 };
+        run(Setup { seed, ..Setup::new(protocol.name, size) }, |cluster| {
+            let everyone = cluster.everyone();
+            let poor = cluster.impose(Rule::between(&[2], &everyone, Effect::Delay(millis(150 * seed))));
+            cluster.set_load(Some(millis(50)));
+            cluster.run_for(seconds(2));
+            cluster.lift(poor);
+            cluster.run_for(millis(200));
+            let leader = cluster.leader().unwrap();
+            let [one, _, three, apart, ..] = cluster.others(&[leader])[..] else { unreachable!() };
+            cluster.impose(Rule::between(&[leader], &[apart], Effect::Lose));
+            cluster.impose(Rule::one_way(&[one], &[apart], Effect::Lose));
+            cluster.impose(Rule::between(&[one], &[three], Effect::Lose));
+            for _ in 0..10 {
+                cluster.settle(apart, &[apart], seconds(3));
+            }
+        });
+    }
+}
+
 #[test]
 fn a_leader_whose_disk_hangs_holds_nobody_up() {
     on_every_protocol(4, |cluster| {
