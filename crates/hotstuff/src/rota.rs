@@ -84,10 +84,14 @@ impl<'a> Rota<'a> {
             let least_pressing = (0..bench.len()).min_by_key(|seat| bench[*seat].1);
             bench.remove(least_pressing.expect("the bench is full"));
         }
-        let place = self.succession.iter().position(|validator| *validator == leader);
-        let next = place
-            .filter(|_| !self.goes_back(self.failed_before(round)))
-            .map_or(self.memo.next, |place| place as u16 + 1);
+        // The order moves on even when a turn goes back, or a liar that trips its successors would lead for ever.
+        let failed = self.failed_before(round);
+        let furthest = self.turns().nth(failed - usize::from(self.goes_back(failed))).unwrap_or(leader);
+        let next = self
+            .succession
+            .iter()
+            .position(|validator| *validator == furthest)
+            .map_or(0, |place| place as u16 + 1);
         encode(&Memo { next, bench, remote_ms })
     }
 

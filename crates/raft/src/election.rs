@@ -52,7 +52,7 @@ impl Server {
     }
 
     /// The best validator stands at once, the next a turn later, then two more, then four, and so on.
-    fn wait_for_turn(&mut self, now: Time, turns: u32, host: &dyn Host) {
+    pub fn wait_for_turn(&mut self, now: Time, turns: u32, host: &dyn Host) {
         let better = self.better_candidates(now, host);
         let turns = turns + (usize::BITS - better.leading_zeros());
         let is_alone = better <= 1 && self.failures == 0;

@@ -29,6 +29,10 @@ pub enum Body {
     BetterLog {
         log: Place,
     },
+    /// The sender no longer leads `term`.
+    Resigned {
+        term: Round,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

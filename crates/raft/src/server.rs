@@ -77,7 +77,8 @@ impl Server {
         if rules::leads_unelected(&start) {
             server.role = Role::Leader { proposed: None, release: Release::WhenDurable };
         } else if server.state.leader == Some(server.me) {
-            server.resign(start.now);
+            // Standing again at once tells the followers that their leader is gone.
+            server.resign(Some(start.now));
         }
         server
     }
@@ -91,10 +92,9 @@ impl Server {
         }
     }
 
-    /// Standing again at once tells the followers that their leader is gone.
-    fn resign(&mut self, now: Time) {
+    fn resign(&mut self, stand_at: Option<Time>) {
         self.state.leader = None;
-        self.role = Role::Follower { stand_at: Some(now) };
+        self.role = Role::Follower { stand_at };
     }
 
     pub fn trusts_leader(&self, now: Time) -> bool {
@@ -115,6 +115,12 @@ impl Server {
                 self.on_leader(now, sender, term, host);
                 commit.into_iter().for_each(|commit| self.on_committed(commit.clone(), host));
             }
+            Body::Resigned { term } if (term, Some(sender)) == (self.state.term, self.state.leader) => {
+                self.state.leader = None;
+                self.schedule.reputation.leader_failed(now, sender);
+                self.wait_for_turn(now, 0, host);
+            }
+            Body::Resigned { .. } => {}
             Body::Stale { term } => self.observe_term(term),
             Body::Request { ballot, log } => self.on_request(now, sender, ballot, log, host),
             Body::Grant { ballot } => self.on_grant(now, sender, ballot, host),
@@ -142,8 +148,17 @@ impl Server {
         wait.resend_at = now + interval;
         match (&self.role, now >= wait.stalled_at) {
             (Role::Leader { .. }, false) => self.resend_log(host),
-            // Check-quorum: a leader that no majority follows must not keep its few followers loyal.
-            (Role::Leader { .. }, true) => self.resign(now),
+            // Check-quorum: a leader that no majority follows must not keep its few followers loyal. It lets
+            // the others stand first, since it would otherwise win again on the strength of its log.
+            (Role::Leader { .. }, true) => {
+                self.schedule.reputation.leader_failed(now, self.me);
+                self.resign(None);
+                host.send(
+                    Recipient::Others,
+                    Note::of(&Body::Resigned { term: self.state.term }),
+                    Release::Now,
+                );
+            }
             (_, true) => self.doubt_until = now + interval + DOUBT,
             (_, false) => {}
         }

@@ -39,8 +39,21 @@ fn a_proven_leader_comes_between_two_silent_ones() {
     network.cut_off(&[2, 3]);
     network.submit(5);
     network.run(1000);
-    assert_eq!(network.proposers(), [0, 1, 1, 4, 5]);
-    assert_eq!(rounds(&network), [1, 2, 4, 5, 6]);
+    assert_eq!(network.proposers(), [0, 1, 1, 1, 4]);
+    assert_eq!(rounds(&network), [1, 2, 4, 6, 7]);
+}
+
+#[test]
+fn a_leader_that_trips_each_successor_does_not_lead_for_ever() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.submit(1);
+    while network.proposers().iter().all(|proposer| *proposer == 0) {
+        assert!(network.proposers().len() <= 7);
+        let successor = network.leader(0).unwrap();
+        network.lose(move |packet| packet.from == successor && packet.is_proposal());
+        network.submit(1);
+        network.run(1000);
+    }
 }
 
 #[test]

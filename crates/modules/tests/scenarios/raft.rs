@@ -26,7 +26,7 @@ fn a_wait_for_seals_adds_no_more_than_a_pipeline_of_entries() {
     let mut network = Network::new(PROTOCOL, 3);
     network.lose(Packet::is_seal);
     network.submit(1);
-    network.run(400_000);
+    network.run(1_000_000);
     assert!(network.status(0).round.0 > 2 * PIPELINE_DEPTH_MAX);
     assert_eq!(network.world.proposals.len() as u64, PIPELINE_DEPTH_MAX);
     network.heal();
