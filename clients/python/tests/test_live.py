@@ -3,8 +3,10 @@
 import json
 import os
 import random
+import shutil
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import replace
@@ -218,3 +220,57 @@ def test_a_client_outlives_its_validator_and_that_validators_certificate(tmp_pat
                 (tmp_path / f"new{amount}" / file).replace(tmp_path / "home" / file)
             with (tmp_path / "home/client/api-ca.pem").open("a") as authorities:
                 authorities.write((tmp_path / "home/api.pem").read_text())
+
+
+def test_receipts_check_across_a_new_operator_key_and_a_recovery(tmp_path: Path) -> None:
+    def run(line: str, check: bool = True) -> str:
+        arguments = command(*line.split(), "--json")
+        environment = {**os.environ, "SWITCHYARD_NET": "."}
+        return subprocess.run(
+            arguments, cwd=tmp_path, env=environment, check=check, capture_output=True, text=True
+        ).stdout
+
+    def carry(kind: str, *options: str) -> str:
+        run(f"{kind} propose {kind}.json {' '.join(options)}")
+        for member in range(3):
+            run(f"{kind} approve {kind}.json --member {member}")
+        return run(f"{kind} submit {kind}.json")
+
+    def start(validator: int) -> subprocess.Popen[bytes]:
+        node = subprocess.Popen(command("node", "--config", tmp_path / f"validator-{validator}/config.toml"))
+        nodes.callback(node.wait)
+        nodes.callback(node.kill)
+        return node
+
+    def await_epoch(epoch: int) -> None:
+        for _ in range(300):
+            if all(
+                json.loads(run(f"status --validator {v}", check=False)).get("epoch") == epoch
+                for v in range(4)
+            ):
+                return
+            time.sleep(0.1)
+        pytest.fail(f"not every validator has reached epoch {epoch}")
+
+    port = free_ports(3 * VALIDATORS)
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.1:{port + 3 * v}\n" for v in range(VALIDATORS)))
+    run("testnet --dir . --hosts hosts --accounts 10")
+    network = Network.load(tmp_path)
+    with ExitStack() as nodes, Client(network) as client:
+        running = [start(validator) for validator in range(VALIDATORS)]
+        before = client.submit(pay(client, network, Transfer(0, 1, 5)))
+        key = json.loads(run("keygen --out next.key"))["public_key"]
+        motion = json.loads(carry("operator", "--member 3 --public-key", key))
+        run(f"receipt --member 0 --id {motion['id']} --receipt motion.json")
+        await_epoch(2)
+        for validator in range(3):
+            running[validator].kill()
+            running[validator].wait()
+        for validator in range(3):
+            shutil.rmtree(tmp_path / f"validator-{validator}/data")
+            start(validator)
+        await_epoch(2)
+        carry("recover")
+        after = client.submit(pay(client, network, Transfer(0, 1, 6)))
+    assert [check_receipt(network.genesis, paid.receipt) for paid in (before, after)] == [before, after]
+    assert check_receipt_file(network.genesis, tmp_path / "motion.json").outcomes == ("settled",)
