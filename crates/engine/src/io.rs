@@ -52,7 +52,7 @@ pub enum Input {
     Served { peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize },
     /// The download that [`Output::WantSnapshot`] began has gained a true piece.
     Downloading,
-    /// The members have decided to end this epoch. Give it again until the epoch has ended.
+    /// The members have decided to end this epoch. Give it again until a quorum votes.
     Decision(Verified<Decision>),
 }
 

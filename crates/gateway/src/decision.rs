@@ -14,7 +14,7 @@ pub async fn recover(context: &Context, request: RecoverRequest) -> Result<Recov
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));
     }
-    if handoffs.epoch() > *epoch || context.view.height() > base.height {
+    if context.view.height() > base.height {
         return Err(context.refusal(Cause::Conflict, "this validator holds a higher certificate"));
     }
     let decision = approved.into_verified(&context.network, &handoffs.operators(&context.sources.genesis));

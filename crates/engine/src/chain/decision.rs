@@ -43,11 +43,22 @@ impl Chain {
         }
     }
 
+    /// A decision's base may itself be an epoch's last block, and lost disks may have voted in the epoch after it.
+    /// The decision then first gets that block certified, and goes on to end that next epoch too.
+    pub fn follow_up(&self, decision: Verified<Decision>) -> Decision {
+        let (decision, epoch) = (decision.into_inner(), self.epochs.current());
+        if decision.epoch.next() != epoch.config.number || decision.base.block != self.tip.hash() {
+            return decision;
+        }
+        let base = Frontier { round: Round(0), sequence: Sequence(0), proposal: epoch.id, ..decision.base };
+        Decision { epoch: epoch.config.number, base, ..decision }
+    }
+
     /// Has the decision's proposal executed, after whatever it builds on has been fetched.
     pub fn take_decision(
         &mut self,
         now: Time,
-        decision: Verified<Decision>,
+        decision: &Decision,
         pool: &mut Pool,
     ) -> Result<(), Objection> {
         let (base, anchor, closing) = (decision.base, &self.tree.anchor, decision.proposal());

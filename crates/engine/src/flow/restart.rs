@@ -222,8 +222,9 @@ impl Core {
     }
 
     pub fn on_decision(&mut self, decision: Verified<Decision>) {
+        let decision = self.chain.follow_up(decision);
         self.recovery.take_decision(&decision);
-        match self.chain.take_decision(self.now, decision, &mut self.mempool.pool) {
+        match self.chain.take_decision(self.now, &decision, &mut self.mempool.pool) {
             Ok(()) => self.seal_decision(),
             Err(objection) => tracing::warn!(%objection, "refusing the members' decision"),
         }

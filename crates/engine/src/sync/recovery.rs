@@ -90,19 +90,21 @@ impl Recovery {
         is_due
     }
 
-    pub fn take_decision(&mut self, decision: &Verified<Decision>) {
+    pub fn take_decision(&mut self, decision: &Decision) {
         let (Rejoin { validator, nonce }, proposal) = (self.start, decision.proposal().id());
         if decision.starts.contains(&(validator, start_id(nonce))) && !self.readmitting.contains(&proposal) {
             self.readmitting.push(proposal);
         }
     }
 
-    /// Whether a follower may vote in the epoch that `commit` opens. If the commit depends on this start's
-    /// nonce, that epoch is younger than this start, so the validator cannot have voted in it before.
+    /// Whether a follower may vote in the epoch that `commit` opens. If what ended the last one names this
+    /// start, the new epoch is younger than this start, so the validator cannot have voted in it before.
     pub fn is_readmitted(&self, commit: &Commit, opened: &Epoch) -> bool {
+        let is_decided = |step: &Step| {
+            self.readmitting.contains(&step.proposal.id()) && !step.execution.headers.is_empty()
+        };
         self.amnesia().is_some()
-            && (opened.config.rejoined.contains(&self.start)
-                || commit.steps.iter().any(|step| self.readmitting.contains(&step.proposal.id())))
+            && (opened.config.rejoined.contains(&self.start) || commit.steps.iter().any(is_decided))
     }
 
     /// A report counts once this validator has come as far, which leaves a liar's inflated one out.

@@ -17,6 +17,8 @@ const ITEM_BYTES_MIN: usize = 1 << 10;
 const HEDGED_PEERS: usize = 3;
 /// as long as all their answers come to no more than this.
 const HEDGED_BYTES_MAX: usize = 96 << 10;
+/// One attempt in so many goes beyond the known holders.
+const ANYBODY_EVERY: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Item {
@@ -139,7 +141,7 @@ impl Requester {
         let has_room =
             |peer| self.asked_bytes.get(&peer).is_none_or(|bytes| *bytes < ASKED_BYTES_PER_PEER_MAX);
         // Liars may be the only holders that are known, so now and then the rest have a turn.
-        let anybody = holders.is_empty() || asked.attempts % 4 == 3;
+        let anybody = holders.is_empty() || asked.attempts % ANYBODY_EVERY == ANYBODY_EVERY - 1;
         let is_source = |peer| (anybody || holders.contains(peer)) && has_room(peer);
         if let Some(near) =
             (asked.attempts == 0 && !far).then(|| peers.pick_near(now, |peer, _| is_source(peer))).flatten()
@@ -166,5 +168,45 @@ impl Requester {
             }
         }
         (false, chosen)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The peers that each attempt goes to, among 49 of which none ever answers.
+    fn attempts(sources: Sources, count: usize) -> Vec<Vec<ValidatorId>> {
+        let mut peers = Peers::new(Time(0), ValidatorId(0), Committee::new(49), Timestamp(0), 0);
+        let (mut requester, item) = (Requester::default(), Item::Proposal(Digest::ZERO));
+        let attempt = |second: usize| {
+            let now = Time(second as u64 * 1_000_000);
+            for peer in peers.others() {
+                peers.set_link(now, peer, true);
+                peers.hear(now, peer);
+            }
+            requester.retain(now, |_| true);
+            assert!(requester.is_due(now, item));
+            let asked = requester.ask(now, &mut peers, &[item], sources);
+            assert!(!requester.is_due(now, item));
+            asked
+        };
+        (0..count).map(attempt).collect()
+    }
+
+    #[test]
+    fn every_signer_of_a_quorum_is_asked_once_within_four_attempts_and_nobody_else() {
+        let holders: ValidatorSet = (30..49).map(ValidatorId).collect();
+        let mut asked = attempts(Sources { holders, scarce: true, ..Sources::default() }, 4).concat();
+        asked.sort();
+        assert_eq!(asked, holders.iter().collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn the_author_comes_first_without_holders_and_others_get_a_turn_when_the_holders_are_silent() {
+        let (author, liar) = (ValidatorId(7), ValidatorId(9));
+        assert_eq!(attempts(Sources { author: Some(author), ..Sources::default() }, 1), [[author]]);
+        let asked = attempts(Sources { holders: [liar].into_iter().collect(), ..Sources::default() }, 6);
+        assert!(asked[..5].iter().all(|peers| *peers == [liar]) && asked[5].iter().any(|peer| *peer != liar));
     }
 }

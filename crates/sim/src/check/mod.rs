@@ -21,6 +21,8 @@ pub struct Witness {
     pub books: Books,
     /// Validators of whom nothing is expected.
     pub faulty: ValidatorSet,
+    /// False for a run that loses more disks than the protocol can spare, and so has no room for a liar as well.
+    pub presumes_liars: bool,
     validators: usize,
     /// What each honest validator has let out.
     signed: BTreeMap<(EpochNumber, ValidatorId, Slot), Vote>,
@@ -35,6 +37,7 @@ impl Witness {
             chain: Chain::new(genesis),
             books: Books::new(genesis, accounts),
             faulty: ValidatorSet::default(),
+            presumes_liars: true,
             validators: genesis.members.len(),
             signed: BTreeMap::new(),
             sealers: HashMap::new(),
@@ -140,7 +143,8 @@ impl Witness {
         let sealers = self.sealers.entry((epoch, *seal)).or_default();
         sealers.insert(signer);
         let honest = sealers.iter().filter(|&sealer| !self.faulty.contains(sealer)).count();
-        if honest + self.liars_max() >= needed { self.chain.finalise(epoch, seal) } else { Ok(()) }
+        let liars = if self.presumes_liars { self.liars_max() } else { 0 };
+        if honest + liars >= needed { self.chain.finalise(epoch, seal) } else { Ok(()) }
     }
 
     fn check_certificate(&self, epoch: EpochNumber, certificate: &Certificate) -> Result<(), Violation> {

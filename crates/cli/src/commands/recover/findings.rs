@@ -66,18 +66,17 @@ impl Findings {
         self.those(votes).len() >= self.signers.quorum()
     }
 
-    /// Whether the decision's epoch has ended where it says.
-    pub async fn has_carried_out(&self, client: &Client, Decision { epoch, base, .. }: &Decision) -> bool {
-        let is_last =
-            |header: &Header| header.epoch == *epoch && header.next_epoch.is_some() && header.entries == 0;
-        for height in [base.height, base.height.next()].into_iter().filter(|_| self.signers.epoch > *epoch) {
-            if client.block(height).await.is_ok_and(|read| {
-                is_last(&read.block.header) && [read.hash, read.block.header.parent].contains(&base.block)
-            }) {
-                return true;
-            }
-        }
-        false
+    pub fn epoch(&self) -> EpochNumber {
+        self.signers.epoch
+    }
+
+    /// Whether an empty block has ended an epoch just after the decision's base.
+    pub async fn has_carried_out(&self, client: &Client, Decision { base, .. }: &Decision) -> bool {
+        let is_last = |header: Header| {
+            header.parent == base.block && header.next_epoch.is_some() && header.entries == 0
+        };
+        self.certified.height > base.height
+            && client.block(base.height.next()).await.is_ok_and(|read| is_last(read.block.header))
     }
 
     /// Refuses a decision that is needless, would drop a block, or could not end the stall.

@@ -132,7 +132,7 @@ async fn submit(client: &Client, approved: &Approved<Decision>, asking: &Asking)
         sleep(DELIVERY_INTERVAL).await;
         findings = Findings::gather(client, &asking.without).await.unwrap_or(findings);
     }
-    let (epoch, height) = (decision.epoch.next(), decision.base.height);
+    let (epoch, height) = (findings.epoch(), decision.base.height);
     let text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
     Ok(Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height})))
 }
