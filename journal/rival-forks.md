@@ -38,4 +38,4 @@ once four before it have committed nothing and the parent is four rounds old.
 
 ## Costs
 
-Dropped rivals stay in the log until the next commit, so a restart in between reads them back, beyond the 48 MiB.
+[Later](one-requester.md), full followers came to say so, and the log to forget dropped rivals.
