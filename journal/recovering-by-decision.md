@@ -28,6 +28,10 @@ before a switch, had voted in the next epoch and was then wiped. The decision's 
 that epoch, and the validator signed a slot twice. Now only a proposal that itself makes the last block readmits, and the decision
 goes on to end the next epoch too.
 
+**A second one.** A validator at first gave up its own seal for a base of a higher round, as in a view change. A review showed that
+nothing proves that round: one member could report a far one, and have all others drop a block that they had sealed. No seal is
+given up now. That costs nothing, since the protocols never abandon a fork that more than f honest validators have sealed.
+
 ## Signing offline
 
 A submission can be ordered for 60 s after the time in its id, which is too short to carry a file out of a safe room.

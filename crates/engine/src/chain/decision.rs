@@ -79,16 +79,21 @@ impl Chain {
     }
 
     /// The verdict on the decision once its proposal is executed: that proposal, with the round to seal it in.
-    /// A seal of a lower round than the base's is on a fork that the protocol itself has given up.
+    /// Nobody has proved the base's round, so no seal is given up for it. A fork that the protocol has abandoned
+    /// has too few sealers to hold a decision up.
     pub fn judge_decision(&mut self, own: Frontier) -> Option<Result<(ProposalId, Round), Objection>> {
         let (closing, base) = self.decision?;
         let round = self.tree.get(closing).filter(|node| node.executed.is_some())?.proposal.round;
         self.decision = None;
-        let is_kept = own.proposal == self.tree.anchor.id || self.tree.descends(closing, own.proposal);
+        // Two decisions on one base make the same block.
+        let is_same =
+            own.round.is_decided() && self.newest_after(closing).is_some_and(|last| last.hash() == own.block);
+        let is_kept =
+            is_same || own.proposal == self.tree.anchor.id || self.tree.descends(closing, own.proposal);
         let newest = self.newest_after(base.proposal).map(|newest| (newest.height, newest.hash()));
         Some(match () {
             _ if newest != Some((base.height, base.block)) => Err(Objection::OtherBlock),
-            _ if !is_kept && own.round >= base.round => Err(Objection::HigherSeal { height: own.height }),
+            _ if !is_kept => Err(Objection::HigherSeal { height: own.height }),
             _ => Ok((closing, round)),
         })
     }

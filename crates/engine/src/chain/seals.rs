@@ -37,7 +37,8 @@ impl Chain {
     ///
     /// In a crash epoch a validator never seals a rival of what it has sealed. No honest leader asks for
     /// that, but members may turn liar once the network has left the epoch, and mislead those still in it.
-    /// So many seal the epoch's last block that the rest and the liars are no majority.
+    /// So many seal the epoch's last block that the rest and the liars are no majority. A decision has been
+    /// judged against the earlier seals already.
     pub fn take_due_seal(&mut self, subject: ProposalId) -> Option<Statement> {
         let (epoch, node) = (self.epochs.current(), self.tree.get(subject)?);
         let (_, newest) = node.executed.as_ref()?;
@@ -46,7 +47,9 @@ impl Chain {
         let is_rival = |&(sealed, _): &(ProposalId, Height)| {
             !self.tree.descends(subject, sealed) && !self.tree.descends(sealed, subject)
         };
-        let is_barred = epoch.config.model == FaultModel::Crash && self.seals.sealed.iter().any(is_rival);
+        let is_barred = epoch.config.model == FaultModel::Crash
+            && !slot.round.is_decided()
+            && self.seals.sealed.iter().any(is_rival);
         (!is_barred).then(|| Statement { slot, subject, claim: epoch.claim_of(newest) })
     }
 

@@ -1,6 +1,7 @@
 //! What the validators of a stalled network say and can prove, and what follows for a decision.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::json;
@@ -85,8 +86,9 @@ impl Findings {
         let readmitted =
             self.those(|view| decision.starts.contains(&(view.validator, view.engine.start))).len();
         // Once the decision is under way, its own proposal is the furthest.
-        let sealed =
-            Some(self.frontier()).filter(|its| *its > base && its.proposal != decision.proposal().id());
+        let closing = decision.proposal().id();
+        let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
+        let left_out = self.those(|view| view.engine.height == height && is_left_out(view.engine.frontier));
         if self.has_quorum() {
             Err(Failure::refused(
                 "not_stalled",
@@ -100,11 +102,14 @@ impl Findings {
                 "a validator holds a higher certificate, for block {height}: propose another decision"
             );
             Err(Failure::refused("higher_certificate", message).with("height", height))
-        } else if let Some(Frontier { height, .. }) = sealed {
+        } else if !left_out.is_empty() {
             let message = format!(
-                "a validator has sealed block {height}, which may have receipts: propose another decision"
+                "these validators have sealed more than the decision keeps, and it may have receipts: {}. Propose \
+                 another. If they contradict the others, settle by the members' receipts whom to go --without\n{}",
+                list(&left_out),
+                self.seals()
             );
-            Err(Failure::refused("higher_seal", message).with("height", height))
+            Err(Failure::refused("higher_seal", message).with("validators", left_out))
         } else if readmitted < quorum {
             let message = format!(
                 "{readmitted} validators would vote, and it takes {quorum}. Start more, on empty disks if need be, and \
@@ -116,26 +121,29 @@ impl Findings {
         }
     }
 
+    /// A line for each block beyond the certified one that is some validator's highest seal.
+    fn seals(&self) -> String {
+        let frontiers: BTreeSet<_> = self.views.iter().map(|view| view.engine.frontier).collect();
+        let line = |frontier: &Frontier| {
+            let sealers = list(&self.those(|view| view.engine.frontier == *frontier));
+            format!(
+                "sealed      block {} in round {}, by the word of: {sealers}\n",
+                frontier.height, frontier.round
+            )
+        };
+        frontiers.iter().rev().filter(|frontier| frontier.height > self.certified.height).map(line).collect()
+    }
+
     /// What is known, and what cannot be.
-    pub fn report(&self, decision: &Decision) -> Report {
-        let (committee, height, kept) =
-            (self.signers.committee(), self.certified.height, decision.base.height);
+    pub fn report(&self) -> Report {
+        let (committee, height) = (self.signers.committee(), self.certified.height);
         let sound = self.those(|view| !matches!(view.engine.phase, Phase::Following { .. }));
         let answered = self.those(|_| true);
         let silent: Vec<_> =
             committee.validators().filter(|validator| !answered.contains(validator)).collect();
-        let list = |validators: &[ValidatorId]| match validators {
-            [] => "none".to_owned(),
-            _ => validators.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
-        };
         let mut text =
             format!("proved      block {height} has the highest certificate that any validator shows\n");
-        if kept > height {
-            let sealers = list(&self.those(|view| view.engine.frontier == decision.base));
-            text += &format!(
-                "also kept   the blocks up to {kept}, on the word of those that have sealed them: {sealers}\n"
-            );
-        }
+        text += &self.seals();
         text += &format!("own disks   {}\nno answer   {}\n", list(&sound), list(&silent));
         let meets_every_quorum = sound.len() + self.signers.quorum() > committee.size();
         text += if meets_every_quorum {
@@ -146,5 +154,12 @@ impl Findings {
         };
         let json = json!({"certified_height": height, "own_disks": sound, "no_answer": silent, "may_lose_receipts": !meets_every_quorum});
         Report::new(text, json)
+    }
+}
+
+fn list(validators: &[ValidatorId]) -> String {
+    match validators {
+        [] => "none".into(),
+        _ => validators.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
     }
 }

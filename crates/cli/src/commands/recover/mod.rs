@@ -82,8 +82,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let findings = Findings::gather(&client, &asking.without).await?;
             let decision = findings.draft(now());
             findings.require_sound(&decision)?;
-            let report = MotionFile::propose(&client, &findings.certified, decision.clone(), &file).await?;
-            Ok(report.followed_by(findings.report(&decision)))
+            let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
+            Ok(report.followed_by(findings.report()))
         }
         Step::Show(Copies { files, asking }) => {
             let client = asking.net.connect()?;
@@ -92,7 +92,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let findings = Findings::gather(&client, &asking.without).await?;
             findings.require_sound(&file.motion)?;
             let opening = "the validators bear out the motion to".into();
-            Ok(file.report(opening, genesis).followed_by(findings.report(&file.motion)))
+            Ok(file.report(opening, genesis).followed_by(findings.report()))
         }
         Step::Approve(args) => MotionFile::<Decision>::approve(args),
         Step::Submit(Copies { files, asking }) => {
