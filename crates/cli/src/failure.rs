@@ -71,8 +71,8 @@ impl Failure {
     /// The command may have moved money, so the status must not read as a refusal or as "nothing was sent".
     pub fn output_lost(place: impl Display, cause: impl Display) -> Self {
         let message = format!(
-            "{place} could not be written: {cause}. Whatever was sent stands: to get the output, run the \
-             command again, under the same name if it has one"
+            "{place} could not be written: {cause}. Whatever was sent stands, so repeat a payment or an order only \
+             under the name that it had"
         );
         Self::unknown("output_lost", message)
     }

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use switchyard_api::question::Call;
 use switchyard_api::{Movements, MovementsDigest, MovementsRequest, Span, movements_request};
 use switchyard_types::*;
@@ -67,16 +68,24 @@ impl Client {
         mut each: impl FnMut(Movement),
     ) -> Result<(), Error> {
         let (mut next, last) = ((*span.start()).max(Height(1)), *span.end());
-        let (mut progress_at, mut blocks) = (Instant::now(), PAGE_BLOCKS_MIN);
+        let (mut progress_at, mut blocks, mut unchecked) = (Instant::now(), PAGE_BLOCKS_MIN, None::<Page>);
         while next <= last {
-            match self.page_of_movements(holder, next, last.min(Height(next.0 + blocks - 1))).await {
-                Ok((reached, page)) => {
-                    page.iter()
-                        .flat_map(|one| Movement::all_in(one.entry(), one.header()))
-                        .for_each(&mut each);
-                    blocks = PAGE_BLOCKS_MIN.max(2 * (reached.0 + 1 - next.0));
-                    (next, progress_at) = (reached.next(), Instant::now());
-                }
+            // The next page is fetched while the witnesses read this one.
+            let first = unchecked.as_ref().map_or(next, |page| page.last.next());
+            let until = last.min(Height(first.0.saturating_add(blocks - 1)));
+            let fetched = OptionFuture::from((first <= last).then(|| self.fetch_page(holder, first, until)));
+            let checked = OptionFuture::from(unchecked.take().map(|page| self.check_page(holder, page)));
+            let (fetched, checked) = tokio::join!(fetched, checked);
+            if let Some(Ok(Page { first, last, entries, .. })) = &checked {
+                entries
+                    .iter()
+                    .flat_map(|one| Movement::all_in(one.entry(), one.header()))
+                    .for_each(&mut each);
+                blocks = PAGE_BLOCKS_MIN.max(2 * (last.0 + 1 - first.0));
+                (next, progress_at) = (last.next(), Instant::now());
+            }
+            match checked.transpose().and(fetched.transpose()) {
+                Ok(page) => unchecked = page,
                 Err(error) if progress_at.elapsed() > self.timeout => return Err(error),
                 Err(_) => sleep(REOPEN_PAUSE).await,
             }
@@ -84,37 +93,37 @@ impl Client {
         Ok(())
     }
 
-    /// The entries from `first` on, from a validator picked at random, and the last block that they cover.
-    async fn page_of_movements(
-        &self,
-        holder: Holder,
-        first: Height,
-        last: Height,
-    ) -> Result<(Height, Vec<Confirmation>), Error> {
+    /// From a validator picked at random. The page may end before `last`.
+    async fn fetch_page(&self, holder: Holder, first: Height, last: Height) -> Result<Page, Error> {
         let mut source =
             self.read(Some(self.any_validator()), |link| open(link, request(holder, first, last))).await?;
-        let (began, mut next, mut page, mut transfers) = (Instant::now(), first, Vec::new(), 0);
+        let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
         while next <= last
             && transfers < PAGE_TRANSFERS_MAX
             && began.elapsed() < PAGE_TIME_MAX
             && let Ok(Ok((height, proved))) = timeout(SILENCE_MAX, receive(&mut source, next..=last)).await
         {
             transfers += proved.iter().map(|one| one.outcomes().len()).sum::<usize>();
-            page.extend(proved);
+            entries.extend(proved);
             next = next.max(height.next());
         }
-        let (validator, reached) = (source.0.validator, Height(next.0 - 1));
-        drop(source);
-        if reached < first {
+        let validator = source.0.validator;
+        if next == first {
             let detail = format!("validator {validator} does not serve the movements of block {first}");
             return Err(Error::Unavailable { detail });
         }
+        Ok(Page { validator, first, last: Height(next.0 - 1), entries })
+    }
+
+    async fn check_page(&self, holder: Holder, page: Page) -> Result<Page, Error> {
         let mut digest = MovementsDigest::default();
-        page.iter().for_each(|one| digest.add(one.height().0, one.index()));
-        if digest != self.agreed_digest(request(holder, first, reached)).await? {
-            return Err(Error::Wrong { detail: format!("validator {validator} leaves out movements") });
+        page.entries.iter().for_each(|one| digest.add(one.height().0, one.index()));
+        if digest != self.agreed_digest(request(holder, page.first, page.last)).await? {
+            return Err(Error::Wrong {
+                detail: format!("validator {} leaves out movements", page.validator),
+            });
         }
-        Ok((reached, page))
+        Ok(page)
     }
 
     async fn agreed_digest(&self, request: MovementsRequest) -> Result<MovementsDigest, Error> {
@@ -126,6 +135,14 @@ impl Client {
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
         self.race(plan, ask, |digest| words.hear(digest)).await
     }
+}
+
+/// The entries that one validator lists for the blocks from `first` to `last`.
+struct Page {
+    validator: ValidatorId,
+    first: Height,
+    last: Height,
+    entries: Vec<Confirmation>,
 }
 
 type Source = (Arc<Link>, Streaming<Movements>);
