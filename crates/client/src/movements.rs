@@ -22,7 +22,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
 /// Movements are checked a page at a time. A page ends with this many transfers, or after this long, so that its
 /// witnesses answer in time too.
-const PAGE_TRANSFERS_MAX: usize = 50_000;
+const PAGE_TRANSFERS_MAX: usize = 20_000;
 const PAGE_TIME_MAX: Duration = Duration::from_secs(1);
 /// A page has at most twice the blocks of the last, or this many, so a liar cannot make its witnesses read all.
 const PAGE_BLOCKS_MIN: u64 = 2_000;
