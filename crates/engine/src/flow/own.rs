@@ -99,7 +99,15 @@ impl Core {
         let patience = self.peers.distance(carrier.unwrap_or(me)) + self.pace.proposal + ENTRUSTED_SLACK;
         let mut spread = VecDeque::new();
         for own in self.own_batches.by_age.values_mut().filter(|own| own.reach != Reach::Everybody) {
-            if own.reach != Reach::Nobody && self.mempool.pool.is_pinned(own.batch.id()) {
+            // A new leader cannot take over a proposal that has not become ready.
+            let is_stranded = || {
+                let mut unready = self.chain.tree.gathering().map(|node| &node.proposal);
+                unready.any(|proposal| {
+                    Some(proposal.proposer) != self.leader
+                        && proposal.batches.iter().any(|batch| batch.id == own.batch.id())
+                })
+            };
+            if own.reach != Reach::Nobody && self.mempool.pool.is_pinned(own.batch.id()) && !is_stranded() {
                 continue;
             }
             let message = || Message::Batch(own.batch.clone());

@@ -204,24 +204,29 @@ impl Mempool {
 
     /// The batches to report in the next heartbeat.
     pub fn report(&mut self, outlook: &Outlook, progress: &Progress, height: Height) -> Vec<Overdue> {
-        let is_overdue = |source, queued: &Queued| {
+        let is_late = |source, queued: &Queued| {
             let patience = if progress.proposed.contains(&queued.id) { PROPOSED_PATIENCE } else { 1 };
-            let is_late = match source == self.me {
-                true => outlook.now - queued.since > (outlook.trip + REPORT_AFTER) * patience,
-                false => self.reports.is_reported_by_origin(BatchRef { id: queued.id, source }),
-            };
-            let is_kept_out = || {
-                self.quarantine.applies(source, queued.id, queued.since) && !self.pool.is_pinned(queued.id)
-            };
-            (is_late || queued.available || is_kept_out()) && self.pool.checked(queued.id).is_some()
+            queued.available
+                || match source == self.me {
+                    true => outlook.now - queued.since > (outlook.trip + REPORT_AFTER) * patience,
+                    false => self.reports.is_reported_by_origin(BatchRef { id: queued.id, source }),
+                }
         };
         let overdue = Reports::merge(self.committee.validators().map(|source| {
-            let oldest = self.pool.queue(source).filter(move |queued| is_overdue(source, queued));
+            let (quarantine, pool) = (&self.quarantine, &self.pool);
+            let is_kept_out = move |queued: &Queued| {
+                quarantine.applies(source, queued.id, queued.since) && !pool.is_pinned(queued.id)
+            };
+            // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.
+            let late = self.pool.queue(source).filter(move |queued| is_late(source, queued));
+            let kept_out =
+                self.pool.queue(source).filter(move |queued| is_kept_out(queued) && !is_late(source, queued));
+            let checked = late.chain(kept_out).filter(|queued| self.pool.checked(queued.id).is_some());
             let report = move |queued: &Queued| Overdue {
                 batch: BatchRef { id: queued.id, source },
                 available: queued.available,
             };
-            oldest.take(REPORTS_PER_ORIGIN_MAX).map(report)
+            checked.take(REPORTS_PER_ORIGIN_MAX).map(report)
         }));
         self.reports.take(self.me, &overdue, height);
         overdue

@@ -170,6 +170,15 @@ fn private_batches_push_no_other_origin_out_of_a_heartbeat() {
 }
 
 #[test]
+fn what_an_origin_in_quarantine_reports_is_reported_in_whatever_order_it_came() {
+    let mut follower = mempool();
+    quarantine(&mut follower, LIAR);
+    let batches: Vec<_> = (0..20).map(|number| hold(&mut follower, LIAR, batch(number, 100))).collect();
+    hear(&mut follower, &[LIAR], batches[19], false);
+    assert_eq!(follower.report(&outlook(Time(0)), &idle(), Height(0))[0].batch, batches[19]);
+}
+
+#[test]
 fn a_late_batch_of_ones_own_counts_only_while_another_honest_validator_may_be_waiting() {
     let missed_after = |others: &[ValidatorId]| {
         let mut follower = mempool();
