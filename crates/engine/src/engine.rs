@@ -142,7 +142,7 @@ impl Engine {
                 core.peers.convict(core.now, sender, &misbehaviour);
             }
             let last_leader = core.leader;
-            core.observe_leader(module.status().leader);
+            core.observe_leader(module.status().leader, module.status().round);
             if core.leader != last_leader {
                 core.route_own_batches();
             }

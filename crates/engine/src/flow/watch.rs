@@ -71,9 +71,10 @@ impl Core {
         self.mempool.report(&self.outlook(), &self.progress(), self.chain.tip.height)
     }
 
-    pub fn observe_leader(&mut self, leader: Option<ValidatorId>) {
+    pub fn observe_leader(&mut self, leader: Option<ValidatorId>, round: Round) {
         self.leader = leader;
-        let Some(leader) = leader.filter(|&leader| self.mempool.deadline.observe_leader(self.now, leader))
+        let Some(leader) =
+            leader.filter(|&leader| self.mempool.deadline.observe_leader(self.now, leader, round))
         else {
             return;
         };

@@ -5,7 +5,7 @@
 //! So one pause is forgiven, and a habit is not.
 //!
 //! While the network is busy the clock runs slowly, but only until as much other work has been proposed as fair
-//! turns allow. Only a change of leader starts the clock again. The end of an epoch does not.
+//! turns allow. Only a view change starts the clock again. The end of an epoch does not.
 
 use std::time::Duration;
 
@@ -77,6 +77,7 @@ pub struct Missed {
 pub struct Deadline {
     validators: usize,
     leader: Option<ValidatorId>,
+    round: Round,
     /// The leader answers for no time before this.
     began: Time,
     /// How many leaders have taken over since the last commit, the one that made it included.
@@ -96,6 +97,7 @@ impl Deadline {
         Self {
             validators: committee.size(),
             leader: None,
+            round: Round(0),
             began: Time(0),
             takeovers: 0,
             waits: Map::default(),
@@ -107,11 +109,11 @@ impl Deadline {
         }
     }
 
-    /// True if `leader` is not the last one.
-    pub fn observe_leader(&mut self, now: Time, leader: ValidatorId) -> bool {
+    /// True if `leader` is not the last one. A leader that stays for a later round must take over again too.
+    pub fn observe_leader(&mut self, now: Time, leader: ValidatorId, round: Round) -> bool {
         let is_new = self.leader.replace(leader) != Some(leader);
-        if is_new {
-            self.takeovers = TAKEOVERS_COUNTED_MAX.min(self.takeovers + 1);
+        self.takeovers = TAKEOVERS_COUNTED_MAX.min(self.takeovers + u32::from(is_new));
+        if round > std::mem::replace(&mut self.round, round) || is_new {
             self.excuse(now);
         }
         is_new

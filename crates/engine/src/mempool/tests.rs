@@ -231,17 +231,19 @@ fn other_work_excuses_a_leader_only_until_its_turns_are_used_up() {
 }
 
 #[test]
-fn only_another_leader_starts_the_clock_again_and_a_pause_of_ones_own_does_not_run_it() {
-    let missed_after = |leader_at: fn(Time) -> ValidatorId| {
+fn only_a_view_change_starts_the_clock_again_and_a_pause_of_ones_own_does_not_run_it() {
+    let missed_after = |rounds: [u64; 2], next_leader| {
         let mut deadline = Deadline::new(committee());
         time_until(|now| {
-            deadline.observe_leader(now, leader_at(now));
+            let (leader, round) = if now.0 < 300_000 { (LIAR, rounds[0]) } else { (next_leader, rounds[1]) };
+            deadline.observe_leader(now, leader, Round(round));
             deadline.note_commit();
             deadline.check(now, TRIP, Excuse::Pause, own_since(Time(0))).own
         })
     };
-    assert_eq!(missed_after(|_| LIAR), Some(ms(350)));
-    assert_eq!(missed_after(|now| if now.0 < 300_000 { LIAR } else { OTHER }), Some(ms(600)));
+    assert_eq!(missed_after([5, 0], LIAR), Some(ms(350)), "a new epoch begins in round 0");
+    assert_eq!(missed_after([5, 6], LIAR), Some(ms(600)));
+    assert_eq!(missed_after([5, 6], OTHER), Some(ms(600)));
     let after_pause =
         Deadline::new(committee()).check(Time(0) + ms(5000), TRIP, Excuse::Pause, own_since(Time(0)));
     assert_eq!(after_pause, Missed::default());
