@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
+use crate::Set;
+
 /// An honest door lets junk through only by a race, or when an outage makes a whole share of batches late.
 const BURST_BYTES: usize = 2 << 20;
 const BYTES_PER_SECOND: f64 = 32e3;
@@ -27,15 +29,16 @@ impl Rations {
     }
 
     /// Charges the junk in `step` to its origins. The proposer's word on an origin counts only if it `is_true`.
+    /// A batch counts once, however often the proposer names it.
     pub fn charge(&mut self, now: Time, step: &Step, is_true: impl Fn(BatchRef) -> bool) {
         if !step.execution.fates.iter().any(is_junk) {
             return;
         }
-        let mut fates = step.execution.fates.iter();
+        let (mut fates, mut charged) = (step.execution.fates.iter(), Set::default());
         for (batch, &named) in step.batches.iter().zip(&step.proposal.batches) {
             let junk = batch.submissions().zip(&mut fates).filter(|(_, fate)| is_junk(fate));
             let bytes = junk.map(|((_, encoding), _)| encoding.len()).sum();
-            if is_true(named) {
+            if is_true(named) && charged.insert(named.id) {
                 let repaid = &mut self.repaid[named.source.index()];
                 *repaid = now.max(*repaid) + price(bytes);
             }

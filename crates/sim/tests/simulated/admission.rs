@@ -92,3 +92,18 @@ fn batches_that_only_the_leader_gets_do_not_make_it_look_late() {
         }
     }
 }
+
+/// An honest door can lose a race, and let one batch of junk through.
+#[test]
+fn a_leader_cannot_use_up_a_members_ration_by_naming_one_batch_many_times() {
+    let mut cluster = quiet(lean("pbft", 4));
+    let (leader, victim) = (cluster.leader().unwrap(), 3);
+    let repeat = |rival: &mut ProposalContent| rival.batches = rival.batches.repeat(15);
+    cluster.corrupt(leader, liars::equivocator((0..4).map(id).collect(), repeat));
+    for _ in 0..3 {
+        let slipped = batch_of(&junk(&mut cluster, 2000)).check(&cluster.genesis.id()).unwrap();
+        cluster.give(victim, switchyard_engine::Input::Submit(slipped));
+        cluster.run_for(millis(200));
+    }
+    assert!(cluster.takes_submissions(victim));
+}
