@@ -39,6 +39,7 @@
 //!
 //! [`panel`] is a second protocol on the same code.
 
+mod backlog;
 mod complaints;
 mod notes;
 mod ordering;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use switchyard_protocol::*;
 
+use crate::backlog::Backlog;
 use crate::complaints::Complaints;
 use crate::notes::{Body, PREPARE, Saved};
 use crate::panel::{Chair, Narrow};
@@ -13,6 +14,8 @@ use crate::view_change::{Grievance, ViewChange};
 /// Generous, because the core reports a dead or idle leader sooner.
 const STALL_SLACK: Duration = Duration::from_millis(500);
 const STALL_ROUND_TRIPS: u32 = 4;
+/// A proposal may wait for so many stalls' time. On slow disks it waits behind a write twice for each of its votes.
+const BACKLOG_STALLS: u32 = 4;
 
 pub struct Replica {
     pub me: ValidatorId,
@@ -33,6 +36,7 @@ pub struct Replica {
 
     /// The leader's first proposal for each sequence beyond the tip.
     pub offers: BTreeMap<Sequence, Proposal>,
+    pub backlog: Backlog,
     pub complaints: Complaints,
     /// Each validator's newest view change to a view that this one leads.
     pub view_changes: Vec<Option<ViewChange>>,
@@ -78,6 +82,7 @@ impl Replica {
             wished: saved.wished,
             summons: note.votes,
             offers: BTreeMap::new(),
+            backlog: Backlog::default(),
             complaints: Complaints::new(start.committee),
             view_changes: vec![None; start.committee.size()],
             new_view: None,
@@ -124,6 +129,7 @@ impl Replica {
     fn on_certified(&mut self, now: Time, certified: Anchor) {
         let anchor = Place::of_anchor(&certified);
         (self.anchor, self.anchor_memo) = (anchor, certified.memo);
+        self.backlog.settle(anchor.sequence);
         self.follow(now, anchor);
         if anchor.round == self.view {
             self.failures = 0;
@@ -168,13 +174,16 @@ impl Replica {
         }
     }
 
-    fn watch(&mut self, now: Time, host: &dyn Host) {
+    fn watch(&mut self, now: Time, host: &mut dyn Host) {
+        let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
+        if self.backlog.age_beyond(now, self.anchor.sequence) > timeout * BACKLOG_STALLS {
+            self.complain(now, Grievance::LeaderFailed, host);
+        }
         let is_certified = |tip: Place| tip.round == self.view && tip.sequence <= self.anchor.sequence;
         // An offer counts although it has no vote: it may be too old to get one, and block all after it.
         if self.tip.is_some_and(is_certified) && self.offers.is_empty() {
             self.wait = None;
         } else if self.wait.is_none() {
-            let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
             self.wait = Some(Wait { resend_at: now + resend_interval(host), complain_at: now + timeout });
         }
     }
@@ -191,6 +200,7 @@ impl Module for Replica {
                 self.on_prepared(now, quorum, host);
             }
             Event::Certified(anchor) => self.on_certified(now, anchor),
+            Event::Ready(ready) if ready.round == self.view => self.backlog.add(now, ready.sequence),
             Event::Timer => self.on_timer(now, host),
             Event::Suspect(leader) if leader == self.leader() => {
                 self.complain(now, Grievance::LeaderFailed, host)

@@ -149,6 +149,7 @@ impl Replica {
         self.view = view;
         self.tip = None;
         self.offers.clear();
+        self.backlog = Default::default();
         self.new_view = None;
         self.wait = None;
     }

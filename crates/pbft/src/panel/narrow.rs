@@ -12,6 +12,8 @@ use crate::view_change::Grievance;
 
 /// How long a narrow quorum may take beside a round trip. It outlasts a disk's usual stall.
 const QUORUM_SLACK: Duration = Duration::from_millis(110);
+/// While quorums keep coming, a proposal may wait so many times as long for its own.
+const BACKLOG_STALLS: u32 = 2;
 
 /// The state of one view.
 #[derive(Default)]
@@ -107,11 +109,14 @@ impl Replica {
         let unchecked = self.narrow.unchecked.keys().next_back().copied();
         let in_view = [self.locked(), self.anchor].into_iter().filter(|place| place.round == self.view);
         let prepared = in_view.map(|place| place.sequence).chain(unchecked).max().unwrap_or_default();
-        let is_late = self.narrow.awaited.is_some_and(|(known, due)| known == prepared && now >= due);
+        let patience = QUORUM_SLACK + host.round_trip();
+        let is_dripping = self.backlog.age_beyond(now, prepared) > patience * BACKLOG_STALLS;
+        let is_late =
+            self.narrow.awaited.is_some_and(|(known, due)| is_dripping || known == prepared && now >= due);
         if seating.panel.is_none() || tip.sequence <= prepared {
             self.narrow.awaited = None;
         } else if is_late || self.narrow.awaited.is_none_or(|(known, _)| known != prepared) {
-            self.narrow.awaited = Some((prepared, now + QUORUM_SLACK + host.round_trip()));
+            self.narrow.awaited = Some((prepared, now + patience));
         }
         if is_late {
             self.complain(now, Grievance::PanelStalled, host);

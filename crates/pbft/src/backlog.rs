@@ -1,0 +1,26 @@
+//! How long ready proposals have waited. A stall shows only when nothing moves, and liars can let one quorum
+//! through at a time while a whole window of proposals queues behind it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_protocol::*;
+
+/// When each sequence beyond the anchor first had a ready proposal of this view.
+#[derive(Default)]
+pub struct Backlog(BTreeMap<Sequence, Time>);
+
+impl Backlog {
+    pub fn add(&mut self, now: Time, sequence: Sequence) {
+        self.0.entry(sequence).or_insert(now);
+    }
+
+    pub fn settle(&mut self, certified: Sequence) {
+        self.0.retain(|sequence, _| *sequence > certified);
+    }
+
+    /// How long the first proposal after `reached` has been ready.
+    pub fn age_beyond(&self, now: Time, reached: Sequence) -> Duration {
+        self.0.range(reached.next()..).next().map_or(Duration::ZERO, |(_, since)| now - *since)
+    }
+}
