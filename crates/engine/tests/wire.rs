@@ -26,8 +26,9 @@ fn samples() -> Vec<Message> {
     };
     let (version, protocols) = ("1".into(), vec!["p".into()]);
     let report = Report { nonce, intact: true, position, your_mark: Some(mark), version, protocols };
-    let (author, has_them) = (signer, Some(signer));
-    let label = Label { author, start: nonce, serial: 26, epoch, height, sequence: Some(sequence), has_them };
+    let (author, has_them, signer) = (signer, Some(signer), PublicKey([27; 32]));
+    let label =
+        Label { author, start: nonce, serial: 26, signer, height, sequence: Some(sequence), has_them };
     vec![
         Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
         Message::Note { epoch, note, mark: Some(mark) },

@@ -90,8 +90,8 @@ impl Core {
     ) -> Bytes {
         let (author, serial) = (self.me(), self.parcels.next_serial());
         let (sequence, note) = note.unzip();
-        let (start, epoch, height) = (self.config.nonce, self.epoch_number(), self.chain.tip.height);
-        let label = Label { author, start, serial, epoch, height, sequence, has_them };
+        let (start, signer, height) = (self.config.nonce, self.guard.public_key(), self.chain.tip.height);
+        let label = Label { author, start, serial, signer, height, sequence, has_them };
         let mut contents = note.as_ref().map_or_else(Vec::new, encode);
         let bytes_max = label.lane().frame_bytes_max() - WRAPPING_BYTES;
         while let Some(batch) =
@@ -111,15 +111,11 @@ impl Core {
         if !self.parcels.is_new(&label) || frame.len() > label.lane().frame_bytes_max() || !is_heard {
             return;
         }
-        if !parcel.is_signed_by(
-            self.chain.epochs.network(),
-            &self.chain.epochs.current().config.validators[author.index()],
-        ) {
-            // In another epoch the author may have had another key.
-            if label.epoch == self.epoch_number() {
-                self.peers.convict(self.now, from, &"it passed on a parcel with a wrong signature");
-            }
+        if label.signer != self.chain.epochs.current().config.validators[author.index()] {
             return;
+        }
+        if !parcel.is_signed(self.chain.epochs.network()) {
+            return self.peers.convict(self.now, from, &"it passed on a parcel with a wrong signature");
         }
         self.parcels.remember(&label);
         self.peers.hear(self.now, author);
@@ -131,8 +127,8 @@ impl Core {
         for batch in batches {
             let id = batch.id();
             let was_held = self.mempool.pool.get(id).is_some();
-            if label.has_them != Some(self.me()) && !self.mempool.pool.was_committed_beyond(id, label.height)
-            {
+            let is_stale = self.mempool.pool.may_be_committed_beyond(id, label.height, self.chain.tip.height);
+            if label.has_them != Some(self.me()) && !is_stale {
                 self.on_batch(author, batch, Some(author));
             }
             // New batches are rationed by the author's share of the pool instead.

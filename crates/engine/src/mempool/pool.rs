@@ -16,6 +16,8 @@ const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 const OVERHEAD_BYTES: usize = 256;
 /// A pinned batch uses no share, so it joins only this many queues: its proposer's and its origin's.
 const PINNED_ORIGINS_MAX: usize = 2;
+/// It also joins any queue this short, or liars could take those places and keep it from being reported.
+const SHORT_QUEUE_MAX: usize = 64;
 
 pub struct Held {
     pub batch: Batch,
@@ -64,7 +66,7 @@ pub struct Pool {
     pins: Map<BatchId, u32>,
     shares: Vec<Share>,
     committed: Map<BatchId, Committed>,
-    committed_order: VecDeque<BatchId>,
+    committed_order: VecDeque<(BatchId, Height)>,
     /// The highest turn that has been committed.
     turn_served: u64,
 }
@@ -112,6 +114,12 @@ impl Pool {
         self.committed.get(&id).is_some_and(|committed| committed.after >= height)
     }
 
+    /// The same, or else such a commit may be forgotten. `tip` is this validator's height.
+    pub fn may_be_committed_beyond(&self, id: BatchId, height: Height, tip: Height) -> bool {
+        let remembered_from = self.committed_order.front().map_or(tip, |(_, after)| *after);
+        height < remembered_from || self.was_committed_beyond(id, height)
+    }
+
     pub fn own_loose_bytes(&self) -> usize {
         self.shares[self.me.index()].loose_bytes
     }
@@ -132,8 +140,13 @@ impl Pool {
         if is_foreign && self.committed.get_mut(&id).is_some_and(|old| std::mem::take(&mut old.copy_due)) {
             return Arrival::Known;
         }
-        let has_room =
-            |origin| if pinned { self.origins(id).len() < PINNED_ORIGINS_MAX } else { self.fits(origin, id) };
+        let has_room = |origin: ValidatorId| match pinned {
+            true => {
+                self.origins(id).len() < PINNED_ORIGINS_MAX
+                    || self.shares[origin.index()].queue.len() < SHORT_QUEUE_MAX
+            }
+            false => self.fits(origin, id),
+        };
         let origin = origin.filter(|&origin| origin == self.me || has_room(origin));
         let arrival = match self.held.contains_key(&id) {
             true => Arrival::Known,
@@ -225,10 +238,10 @@ impl Pool {
         }
         self.unpin(id);
         if self.committed.insert(id, Committed { after, copy_due: fetched }).is_none() {
-            self.committed_order.push_back(id);
+            self.committed_order.push_back((id, after));
         }
         if self.committed_order.len() > COMMITTED_REMEMBERED_MAX
-            && let Some(oldest) = self.committed_order.pop_front()
+            && let Some((oldest, _)) = self.committed_order.pop_front()
         {
             self.committed.remove(&oldest);
         }

@@ -265,3 +265,26 @@ fn a_window_holds_a_burst_until_batches_queue_and_an_outage_does_not_close_it() 
     window.commit(now + ms(600), 0, ms(100), ms(300));
     assert_eq!(window.bytes() / 100_000, 5);
 }
+
+/// Otherwise this validator would never report it, and the leader would never owe it.
+#[test]
+fn copies_of_a_proposed_batch_do_not_keep_it_out_of_its_origins_queue() {
+    let (mut mempool, batch) = (mempool(), batch(1, 100));
+    mempool.pool.pin(batch.id());
+    let [.., true_origin] = [LIAR, OTHER, ORIGIN].map(|source| hold(&mut mempool, source, batch.clone()));
+    assert!(mempool.pool.is_queued(true_origin));
+}
+
+/// Liars can play a quiet author's old parcels to a validator that has restarted.
+#[test]
+fn a_batch_from_before_the_oldest_remembered_commit_is_not_taken_for_new() {
+    let (mut mempool, replayed) = (mempool(), batch(1, 100).id());
+    let is_stale = |mempool: &Mempool, height, tip| {
+        mempool.pool.may_be_committed_beyond(replayed, Height(height), Height(tip))
+    };
+    assert!(is_stale(&mempool, 49, 50) && !is_stale(&mempool, 50, 50));
+    let other = hold(&mut mempool, ORIGIN, batch(2, 100)).id;
+    mempool.pool.pin(other);
+    mempool.pool.commit(other, Height(50));
+    assert!(is_stale(&mempool, 49, 60) && !is_stale(&mempool, 50, 60));
+}

@@ -118,7 +118,9 @@ mod tests {
     #[test]
     fn a_parcel_is_new_once_and_only_from_its_authors_present_process() {
         let (mut parcels, author) = (Parcels::new(Committee::new(4)), ValidatorId(1));
-        let label = |start, serial| Label { author, start, serial, ..Label::default() };
+        let (signer, height) = (PublicKey([0; 32]), Height(0));
+        let label =
+            |start, serial| Label { author, start, serial, signer, height, sequence: None, has_them: None };
         parcels.note_start(author, 7);
         for serial in (2..1000).chain([1001, 1000]) {
             assert!(parcels.is_new(&label(7, serial)));

@@ -38,6 +38,10 @@ impl Guard {
         Self { me, public_key: key.public_key(), key, network, kinds }
     }
 
+    pub fn public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
     pub fn is_listed_in(&self, epoch: &Epoch) -> bool {
         epoch.config.validators.get(self.me.index()) == Some(&self.public_key)
     }

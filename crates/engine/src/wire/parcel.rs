@@ -15,14 +15,15 @@ const CONTENTS: HashDomain = HashDomain::new("switchyard 2 parcel");
 /// packets by themselves, and would only load the leader's uplink.
 pub const CARRIED_BYTES_MAX: u32 = 4 << 10;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Label {
     pub author: ValidatorId,
     /// The nonce in the author's [`Message::Hello`].
     pub start: u128,
     /// Counts that process's parcels.
     pub serial: u64,
-    pub epoch: EpochNumber,
+    /// The key that signs it. Validators learn of a new key at different times, and none must blame a relay for that.
+    pub signer: PublicKey,
     /// The author's certified height, by which a late copy of a batch is told from a new one.
     pub height: Height,
     /// That of the proposal inside, if there is one.
@@ -60,9 +61,9 @@ impl Parcel {
     }
 
     #[must_use]
-    pub fn is_signed_by(&self, network: &NetworkId, key: &PublicKey) -> bool {
+    pub fn is_signed(&self, network: &NetworkId) -> bool {
         let signed = signed_bytes(&self.label, &self.contents);
-        key.verifies(&Context::new(Purpose::Parcel, network), &signed, &self.signature)
+        self.label.signer.verifies(&Context::new(Purpose::Parcel, network), &signed, &self.signature)
     }
 
     /// What a well-formed parcel holds, batches first.

@@ -75,7 +75,7 @@ impl ForgingRelay {
             1 => parcel.contents = old.contents,
             2 => parcel.label.serial += pen.dice.pick(&[1, 1_000_000]),
             3 => parcel.label.author = ValidatorId(pen.dice.pick(&[0, 1, pen.cast.me.0, u16::MAX])),
-            4 => parcel.label.epoch = parcel.label.epoch.next(),
+            4 => parcel.label.signer = pen.key.public_key(),
             _ => *parcel = Parcel::sign(&pen.network, &pen.key, parcel.label, old.contents),
         }
     }

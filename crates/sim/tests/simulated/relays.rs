@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use switchyard_engine::wire::{Label, Message, Parcel};
+
 use crate::fixture::*;
 
 const SITES: usize = 3;
@@ -88,4 +90,32 @@ fn a_leader_that_sends_rival_parcels_or_keeps_batches_out_of_them_holds_nobody_u
             expect_prompt_service(cluster, &cluster.honest());
         });
     }
+}
+
+/// Around the end of the epoch, its parcels are good for some validators and not for others. The cluster fails the
+/// test if an honest relay is blamed for one.
+#[test]
+fn a_liar_that_changes_its_key_gets_no_relay_convicted() {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        let (liar, epoch) = (followers_at_every_site(cluster)[0], cluster.epoch().config.number);
+        let (network, old) = (cluster.genesis.id(), cluster.pen(liar).key.clone());
+        let order = MemberOrder::rekey_validator(&network, id(liar), &SecretKey::from_seed(&[9; 32]));
+        let (order, honest) = (cluster.order(liar, order), cluster.others(&[liar]));
+        lie_with(cluster, liar, |_, _| None);
+        honest.iter().for_each(|&to| cluster.inject(liar, id(to), &Message::Hello { nonce: 1 }));
+        let laggard = followers_at_every_site(cluster)[1];
+        cluster.impose(
+            Rule::one_way(&honest, &[laggard], Effect::Delay(millis(100))).only(&[Topic::Seal, Topic::Other]),
+        );
+        cluster.submit(honest[0], &order);
+        for serial in 0..100 {
+            let (author, signer, height) = (id(liar), old.public_key(), cluster.newest().height);
+            let label = Label { author, start: 1, serial, signer, height, sequence: None, has_them: None };
+            let parcel = Message::Parcel(Box::new(Parcel::sign(&network, &old, label, Default::default())));
+            cluster.inject(liar, id(laggard), &parcel);
+            cluster.run_for(millis(5));
+        }
+        assert_eq!(cluster.epoch().config.number, epoch.next());
+        expect_prompt_service(cluster, &honest);
+    });
 }
