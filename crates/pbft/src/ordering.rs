@@ -82,7 +82,7 @@ impl Replica {
 
     /// Only those that lead on from the tip. The core keeps what is ready until a certificate settles it, so
     /// a leader that could name any parent could fill it with forks and leave no room for its successor.
-    /// And only those that need not wait for a vote, since the core takes a ready proposal for work that is done.
+    /// Nor one that waits for a handover, since the core takes a ready proposal for work that is done.
     fn accept_offers(&self, tip: Place, host: &mut dyn Host) {
         let mut parent = tip;
         for offer in self.offers.values() {
@@ -90,7 +90,7 @@ impl Replica {
                 return;
             }
             if host.proposal(offer.id()).is_none() {
-                if !host.is_timely(offer) || self.panel_after(parent, host).is_none() {
+                if self.panel_after(parent, host).is_none() {
                     return;
                 }
                 host.accept(offer.clone());

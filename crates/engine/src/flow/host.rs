@@ -8,7 +8,7 @@ use switchyard_types::limits::MEMO_BYTES_MAX;
 use super::*;
 use crate::voting::outbox::Held;
 
-const TIME_AHEAD_MAX: Duration = ms(1000);
+pub(super) const TIME_AHEAD_MAX: Duration = ms(1000);
 /// Less than an id may be early by, so that a slow clock cannot keep fresh submissions out.
 const TIME_BEHIND_MAX: Duration = ms(4000);
 

@@ -29,7 +29,13 @@ impl Core {
         let own =
             tree.ready().map(|node| &node.proposal).filter(|proposal| Some(proposal.proposer) == self.leader);
         let newest = own.max_by_key(|proposal| (proposal.round, proposal.sequence, proposal.id()));
-        let chain: Vec<_> = newest.into_iter().flat_map(|newest| tree.ancestry(newest.id())).collect();
+        let mut chain: Vec<_> = newest.into_iter().flat_map(|newest| tree.ancestry(newest.id())).collect();
+        // Byzantine voters wait for a proposal's time to come, so until then neither it nor its children count.
+        let is_early =
+            |node: &&Node| self.peers.clock.lead_of(self.now, node.proposal.time) > host::TIME_AHEAD_MAX;
+        if self.chain.epochs.current().model == FaultModel::Byzantine {
+            chain.drain(..chain.iter().rposition(is_early).map_or(0, |oldest| oldest + 1));
+        }
         let ends_epoch =
             |node: &&Node| node.executed.as_ref().is_some_and(|(_, newest)| self.chain.ends_epoch(newest));
         let is_ending = chain.iter().any(ends_epoch);

@@ -83,10 +83,11 @@ impl ForgingRelay {
 
 fn forge_quorum(pen: &mut Pen, Quorum { statement, signatures }: &mut Quorum) {
     let me = pen.cast.me;
-    match pen.dice.below(4) {
+    match pen.dice.below(5) {
         0 => drop(signatures.pop()),
         1 => statement.subject = pen.random_digest(),
         2 => statement.slot.sequence = statement.slot.sequence.next(),
+        3 => signatures[1] = signatures[0],
         _ => {
             statement.claim = Claim::Panel([me].into_iter().collect());
             *signatures = vec![(me, pen.sign(*statement).signature)];
