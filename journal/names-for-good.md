@@ -45,8 +45,8 @@ For the same reason a frozen account is not refused as such, since it may be tha
 - Execution now reads the disk. If that fails, the validator stands still until it has mended the page.
 - A member's orders have no limit, so a member can grow the book with named orders.
 - `audit` keeps every name in memory, as it does every block's hash.
-- Names that had lapsed under 0.3.0 are not in the state, and validators that prune do not have them at all, so they
-  cannot bind. The upgrade keeps those that were still held, without their results.
+- Names that had lapsed under 0.3.0 are not in the state, so the ledger cannot bind them. The validators that hold their
+  blocks do so at the door: see [a payer's month](a-payers-month.md).
 
 **Wrong guess.** That one cached read for each index file would be too cheap to matter. It was half to two thirds of a new
 name's cost, which is why the shorter files have filters.

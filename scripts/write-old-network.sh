@@ -3,6 +3,7 @@
 # what it leaves for crates/cli/tests/operating/upgrade.rs. Needs faketime, jq and xz; takes about a minute.
 #
 # usage: write-old-network.sh OLD_BINARY LAST_PROTOCOL ARCHIVE.tar.xz [TRANSFERS_PER_SECOND]
+# With LAPSE=1 it only pays, and lets nine days pass so that the release forgets the names.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
 folder=$(mktemp -d)
@@ -16,6 +17,12 @@ export SWITCHYARD_NET=.
 start() { "$old" node --config validator-"$1"/*.toml 2>>log & validators[$1]=$!; }
 await_voters() { until "$old" status --json | jq -e '[.validators[].state] == ["voting","voting","voting","voting"]' >/dev/null; do sleep 0.2; done; }
 pay() { "$old" transfer --from 2 --to 3 --amount 1 --name "$1" --receipt "receipts/$1" >/dev/null 2>&1; }
+pack() {
+  kill -9 "${validators[@]}" $(jobs -p) 2>/dev/null || true
+  sleep 0.5
+  rm -f validator-*/data/spare
+  tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} | xz -9 >"$archive"
+}
 
 port=$((20000 + RANDOM % 800 * 12))
 for validator in 0 1 2 3; do echo "127.0.0.1:$((port + 3 * validator))"; done >hosts
@@ -25,6 +32,19 @@ mkdir receipts
 for validator in 0 1 2 3; do start $validator; done
 await_voters
 pay first
+
+if [ -n "${LAPSE:-}" ]; then
+  printf 'from,to,amount\n5,7,10\n6,7,20\n' >wages.csv
+  "$old" submit wages.csv --name wages >/dev/null
+  kill "${validators[@]}"
+  wait
+  FAKETIME=$((${FAKETIME%d} + 9))d
+  for validator in 0 1 2 3; do start $validator; done
+  await_voters
+  pay ninth-day
+  pack
+  exit
+fi
 
 awk 'BEGIN { print "from,to,amount"; for (line = 0; line < 250000; line++) print "0,1,1" }' >payments.csv
 "$old" submit payments.csv --name many --results results.csv >/dev/null
@@ -45,7 +65,4 @@ done
 "$old" bench --rate "$rate" --seconds 10 --warm-up 0 >/dev/null 2>&1 &
 (for ((count = 0; ; count++)); do pay "loaded-$count" || break; done) &
 sleep 2
-kill -9 "${validators[@]}" $(jobs -p) 2>/dev/null || true
-sleep 0.5
-rm -f validator-*/data/spare
-tar --create --owner 0 --group 0 genesis.json receipts validator-*/{data,mark} | xz -9 >"$archive"
+pack

@@ -34,27 +34,7 @@ impl Client {
     /// The first uses of any number of a name's parts, each the same from more validators than can lie.
     pub async fn first_uses(&self, label: &str, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
         let prefer = parts.first().and_then(|(scope, _)| self.validator_for(*scope));
-        self.ask_in_pages(label, parts, prefer, self.witnesses()).await
-    }
-
-    /// The same on one validator's word, which is that of `prefer` if it answers.
-    pub async fn claimed_first_uses(
-        &self,
-        label: &str,
-        parts: &[(Scope, u32)],
-        prefer: ValidatorId,
-    ) -> Result<FirstUses, Error> {
-        self.ask_in_pages(label, parts, Some(prefer), 1).await
-    }
-
-    async fn ask_in_pages(
-        &self,
-        label: &str,
-        parts: &[(Scope, u32)],
-        prefer: Option<ValidatorId>,
-        witnesses: usize,
-    ) -> Result<FirstUses, Error> {
-        let plan = Plan { kind: Kind::Read, prefer, width: witnesses, queues: false };
+        let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
         let pages: Vec<_> =
             parts.chunks(READ_NAMES_MAX).map(|page| self.agreed_uses(label, page, plan)).collect();
         let (mut all, mut pages) = (FirstUses::default(), stream::iter(pages).buffered(REQUESTS_AT_ONCE));

@@ -27,6 +27,7 @@ mod state;
 pub use genesis::{GenesisError, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use ledger::Ledger;
+pub use memo::name_key;
 pub use names::{NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameRecord, Recall, Shelf, Unreadable};
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;

@@ -65,6 +65,13 @@ pub fn name_key(scope: Scope, label: &str, part: u32) -> Key {
 pub struct NameMemo(pub [u8; NAME_MEMO_BYTES]);
 
 impl NameMemo {
+    /// That of a submission that has a name, charged to no member in particular.
+    pub fn of(submission: &Submission) -> Option<Self> {
+        submission.content.name.as_ref()?;
+        let encoding = encode(submission);
+        Candidate::of_all([(submission.clone(), &encoding[..], 0)].into_iter())[0].name_memo(ValidatorId(0))
+    }
+
     pub fn key(&self) -> &Key {
         self.0.first_chunk().expect("a memo starts with its key")
     }

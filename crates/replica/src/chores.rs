@@ -9,7 +9,7 @@ use switchyard_store::{History, StoreError, Upkeep};
 use switchyard_types::{Time, ValidatorId};
 
 use crate::Settings;
-use crate::archive::{Keeper, Repair};
+use crate::archive::{Keeper, OldNames, Repair};
 use crate::download::{Download, DownloadInput, Outbox, Reply};
 use crate::mend::{Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
@@ -25,6 +25,7 @@ pub struct Chores {
     pub(crate) upkeep: Upkeep,
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) keeper: Keeper,
+    pub(crate) old_names: OldNames,
     pub(crate) repair: Repair,
     pub(crate) taker: Taker,
     pub(crate) download: Download,
@@ -42,6 +43,7 @@ impl Chores {
         }
         self.upkeep.prepare_segment()?;
         self.keeper.step(&self.ledger)?;
+        self.old_names.step()?;
         if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
             if let Some(base) = self.catalog.add(snapshot, &self.settings)? {
@@ -94,7 +96,7 @@ impl Chores {
     /// A peer's snapshot is on disk, or damaged names have been mended. The driver must stop the engine and every
     /// part of this replica, open a new replica on the same disks, and build a new engine.
     pub fn must_reopen(&self) -> bool {
-        self.download.is_installed() || self.keeper.archive.must_restart()
+        self.download.is_installed() || self.keeper.archive.must_restart() || self.old_names.must_reopen
     }
 
     /// The pieces of a download, and of history, that wait to be checked.

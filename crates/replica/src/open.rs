@@ -7,7 +7,7 @@ use switchyard_ledger::{Ledger, Unreadable};
 use switchyard_store::{Disks, ReadError, Store, StoreError, has_room, prune_before_start};
 use switchyard_types::*;
 
-use crate::archive::{Keeper, Repair};
+use crate::archive::{Keeper, OldNames, PAGES_FILE, Repair};
 use crate::download::Download;
 use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
@@ -63,7 +63,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let mut listed = origins.list()?;
     prune(disks, &mut listed, &settings)?;
     remove_drafts(disks)?;
-    let mut keeper = Keeper::open(disks, origins.network, settings.name_pages_per_run)?;
+    let mut keeper = Keeper::open(disks, PAGES_FILE, origins.network, settings.name_pages_per_run)?;
     let archive = keeper.archive.clone();
     let Origin { scan, snapshot } = origins.choose(&listed, &archive)?;
     let Store { recovered, log, history, upkeep } = scan.open(settings.segment_bytes)?;
@@ -89,6 +89,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     }
     tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
 
+    let old_names = OldNames::open(disks, genesis, history.clone(), settings.name_pages_per_run)?;
     let listed = Arc::new(Mutex::new(listed));
     let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
     let taker = executor.schedule.taker(catalog.clone());
@@ -96,6 +97,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         genesis: Arc::new(genesis.clone()),
         ledger: ledger.clone(),
         archive: archive.clone(),
+        old_names: old_names.keeper.archive.clone(),
         activity: Activity::open(disks.data.clone(), history.clone(), settings.activity_marks_per_run)?
             .into(),
         history: history.clone(),
@@ -112,6 +114,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         upkeep,
         ledger,
         keeper,
+        old_names,
         repair,
         taker,
         download,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use switchyard_ledger::{Ledger, ReadError as LedgerError, Unreadable};
+use switchyard_ledger::{Ledger, NameRecord, ReadError as LedgerError, Shelf, Unreadable, name_key};
 use switchyard_store::{History, ReadError};
 use switchyard_types::*;
 
@@ -20,6 +20,7 @@ pub struct Reader {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) history: History,
     pub(crate) archive: Arc<Archive>,
+    pub(crate) old_names: Arc<Archive>,
     pub(crate) activity: Arc<Activity>,
     pub(crate) catalog: Arc<Catalog>,
 }
@@ -54,8 +55,33 @@ impl Reader {
 
     /// What the certified chain has made of a name, at any age. It waits for the disk, but holds no lock meanwhile.
     pub fn first_use(&self, scope: Scope, label: &str, part: u32) -> Result<Option<FirstUse>, Unreadable> {
+        Ok(self.name_record(scope, label, part)?.map(|record| record.first))
+    }
+
+    /// The same, with what tells a rerun from a conflict.
+    pub fn name_record(
+        &self,
+        scope: Scope,
+        label: &str,
+        part: u32,
+    ) -> Result<Option<NameRecord>, Unreadable> {
         let recall = self.ledger.read().recall(scope, label, part);
-        recall.first_use()
+        Ok(match recall.record()? {
+            Some(held) if held.first.result.is_some() => Some(held),
+            held => {
+                let is_same_use =
+                    |old: &NameRecord| held.as_ref().is_none_or(|held| held.first.height == old.first.height);
+                self.old_name(scope, label, part)?.filter(is_same_use).or(held)
+            }
+        })
+    }
+
+    /// A name's use in a version 1 block that this validator has held. The ledger may have forgotten it.
+    pub fn old_name(&self, scope: Scope, label: &str, part: u32) -> Result<Option<NameRecord>, Unreadable> {
+        match self.old_names.pages() {
+            0 => Ok(None),
+            pages => self.old_names.find(&name_key(scope, label, part), pages),
+        }
     }
 
     /// The proof that the block at `height` is final. A downloaded snapshot's block has one too.

@@ -1,6 +1,8 @@
 //! Finding a submission. The index rules out nearly all commits by the times in their ids, and the
 //! fingerprints beside a certificate rule out the rest, so that only the right one's batches are read.
 
+use std::ops::Range;
+
 use borsh::BorshSerialize;
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
@@ -80,6 +82,30 @@ fn look_in(
 }
 
 impl History {
+    /// The commits that hold any of the blocks at `heights`, less those without names. After an error it goes on
+    /// with a later commit.
+    pub fn commits_with_names(
+        &self,
+        heights: Range<Height>,
+    ) -> impl Iterator<Item = Result<Commit, ReadError>> + use<> {
+        let mut cursor = Some(Cursor::seek(self, |reach| reach.height >= heights.start));
+        std::iter::from_fn(move || {
+            loop {
+                let Ok(open) = cursor.as_mut()? else { return cursor.take()?.err().map(Err) };
+                let entry = match open.next_held().transpose()? {
+                    Ok((entry, _)) => entry,
+                    Err(error) => return Some(Err(error)),
+                };
+                let read = || open.stored(entry).and_then(|stored| open.read(|reader| reader.commit(stored)));
+                let commit = entry.keys.has_names.then(read);
+                cursor.take_if(|_| entry.reach.height.next() >= heights.end);
+                if commit.is_some() {
+                    return commit;
+                }
+            }
+        })
+    }
+
     pub fn find(&self, scope: Scope, id: SubmissionId) -> Result<Search, ReadError> {
         let time = id.time();
         let has_opened = |reach: &Reach| reach.height > Height(0) && reach.time + ID_EARLY_MAX >= time;

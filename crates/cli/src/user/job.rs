@@ -16,6 +16,7 @@ use indicatif::ProgressBar;
 use switchyard_client::{Cause, Client, Confirmation, Error};
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 use switchyard_types::*;
+use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::connect::refusal_code;
@@ -70,8 +71,10 @@ pub struct Job {
     label: String,
     digest: [u8; 16],
     transfers: Vec<Transfer>,
-    /// Each payer's places in `transfers`. Payers are in the order of their first line.
+    /// Each payer's places in `transfers`. The lowest payer comes first, and the rest in the order of
+    /// their first line.
     payers: Vec<Vec<usize>>,
+    has_a_receipt: Notify,
 }
 
 /// By payer, the verdicts of the first lines, where those are final and have no receipts any more.
@@ -122,8 +125,11 @@ impl Job {
             payers.resize_with(payers.len().max(place + 1), Vec::new);
             payers[place].push(line);
         }
+        if let Some((_, lowest)) = places.into_iter().min() {
+            payers[..=lowest].rotate_right(1);
+        }
         let digest = job_digest(&Action::Transfers(transfers.clone()));
-        Self { client, label, digest, transfers, payers }
+        Self { client, label, digest, transfers, payers, has_a_receipt: Notify::new() }
     }
 
     pub fn transfers(&self) -> &[Transfer] {
@@ -144,25 +150,11 @@ impl Job {
 
     /// Looks the name up for every payer, and fails if one has used it for another list.
     ///
-    /// The ledger alone keeps a payer from paying twice. This keeps a changed list's new payers from paying at
-    /// all, and for that the word of `validator`, the payer's own, is enough to go ahead.
-    pub async fn check_name(&self, validator: ValidatorId) -> Result<Earlier, Failure> {
-        let (client, label, mark) = (&self.client, &self.label, job_mark(&self.digest));
+    /// The ledger alone keeps a payer from paying twice. This keeps a changed list's new payers from paying at all.
+    pub async fn check_name(&self) -> Result<Earlier, Failure> {
         let firsts: Vec<_> = (0..self.payers.len()).map(|payer| self.part(payer, 0)).collect();
-        let is_other = |first: &Option<FirstUse>| first.as_ref().is_some_and(|first| first.job != mark);
-        let mut found = client.claimed_first_uses(label, &firsts, validator).await?;
-        if let Some(payer) = found.uses.iter().position(is_other) {
-            let receipt =
-                client.receipt(firsts[payer].0, &Lookup::Name { label: label.clone(), part: 0 }).await;
-            let is_proof = |receipt: &Confirmation| {
-                receipt.entry().submission.content.name.as_ref().is_some_and(|name| name.job != self.digest)
-            };
-            if let Some(receipt) = receipt.ok().filter(is_proof) {
-                return Err(self.conflict(receipt.header().time));
-            }
-            found = client.first_uses(label, &firsts).await?;
-        }
-        if let Some(other) = found.uses.iter().filter(|first| is_other(first)).flatten().next() {
+        let found = self.client.first_uses(&self.label, &firsts).await?;
+        if let Some(other) = found.uses.iter().flatten().find(|first| first.job != job_mark(&self.digest)) {
             return Err(self.conflict(other.time));
         }
         let is_pruned =
@@ -208,6 +200,9 @@ impl Job {
     }
 
     /// Starts no further payer after a conflict, or after an outcome that is unknown.
+    ///
+    /// The lowest payer goes alone until a part is final. Of two lists that are started at once under one name and
+    /// have that payer in common, only one then pays anything.
     pub async fn run(self: &Arc<Self>, keys: Keys, mut earlier: Earlier, progress: &ProgressBar) -> Results {
         let keys = Arc::new(keys);
         let sign = |first: usize| {
@@ -228,11 +223,16 @@ impl Job {
         let mut results =
             Results { verdicts: vec![Verdict::NotSent; self.transfers.len()], stopped_by: None };
         let (mut paying, mut lines_in_flight) = (JoinSet::new(), 0);
+        let mut payers_max = 1;
         loop {
-            let has_room = paying.len() < PAYERS_IN_FLIGHT_MAX && lines_in_flight < LINES_IN_FLIGHT_MAX;
+            let has_room = paying.len() < payers_max && lines_in_flight < LINES_IN_FLIGHT_MAX;
             tokio::select! {
                 biased;
+                () = self.has_a_receipt.notified(), if payers_max == 1 && !paying.is_empty() => {
+                    payers_max = PAYERS_IN_FLIGHT_MAX;
+                }
                 Some(paid) = paying.join_next() => {
+                    payers_max = PAYERS_IN_FLIGHT_MAX;
                     let paid: Paid = paid.expect("paying cannot fail");
                     lines_in_flight -= self.payers[paid.payer].len();
                     self.record(paid, &mut results);
@@ -275,6 +275,7 @@ impl Job {
                 let (place, repeat) = ((receipt.height(), receipt.index()), ids.next() != Some(receipt.id()));
                 paid.verdicts.extend(finals(receipt.outcomes().iter().copied(), place, receipt.id(), repeat));
                 progress.inc(receipt.outcomes().len() as u64);
+                self.has_a_receipt.notify_one();
             };
             let Err(error) = self.client.submit_in_order(&parts, None, confirmed).await else { break };
             // The name makes it safe to sign anew. An id that expires while still young means a slow clock.

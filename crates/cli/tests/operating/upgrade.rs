@@ -11,11 +11,11 @@ use switchyard_types::*;
 use crate::fixture::*;
 
 /// Only the ports and the configuration files are new.
-fn unpack(protocol: &str) -> Net {
-    let archive = format!("{}/tests/samples/0.3.0-{protocol}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+fn unpack(sample: &str) -> Net {
+    let archive = format!("{}/tests/samples/0.3.0-{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let folder = Folder::new();
     let extract = || Command::new("tar").args(["xf", &archive]).current_dir(folder.path("")).status();
-    let mut spec = Spec::local(4, 100, protocol, FaultModel::Byzantine).unwrap();
+    let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     spec.test.seed = 0;
     let committee = spec.write(&folder.path("")).unwrap().committee();
     for validator in committee.validators() {
@@ -79,4 +79,42 @@ fn an_old_network_goes_on_under_hotstuff() {
 #[test]
 fn an_old_network_goes_on_under_raft() {
     goes_on_in_version_2("raft");
+}
+
+/// Nine days before it stopped, that network paid the transfer `first` and the file `wages`.
+#[test]
+fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
+    let mut net = unpack("lapsed");
+    net.start_all();
+    net.folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
+    net.folder.write("changed.csv", "from,to,amount\n4,7,10\n6,7,20\n");
+    let balances = |folder: &Folder| {
+        [3, 7].map(|payee| folder.run(&format!("balance {payee}")).done()["balance"].clone())
+    };
+    let before = balances(&net.folder);
+    let check = |folder: &Folder, options: &str| {
+        let first = folder.run(&format!("transfer --from 2 --to 3 --amount 1 --name first {options}")).done();
+        assert_eq!((&first["height"], &first["repeat"]), (&1.into(), &true.into()));
+        folder
+            .run(&format!("transfer --from 2 --to 3 --amount 2 --name first {options}"))
+            .fails(1, "other contents");
+        assert_eq!(
+            number(&folder.run(&format!("submit wages.csv --name wages {options}")).done()["repeats"]),
+            2
+        );
+        folder.run(&format!("submit changed.csv --name wages {options}")).fails(1, "other contents");
+        assert_eq!(balances(folder), before);
+    };
+    check(&net.folder, "");
+    assert_keeps_its_receipts(&net.folder);
+
+    net.processes.kill_all();
+    let data = |validator| net.processes.folder(ValidatorId(validator)).join("data");
+    std::fs::remove_dir_all(data(1)).unwrap();
+    let length = std::fs::metadata(data(2).join("old-names")).unwrap().len();
+    std::fs::write(data(2).join("old-names"), vec![0; length as usize]).unwrap();
+    net.start_all();
+    net.folder.await_status(|status| status["voters"] == 4);
+    check(&net.folder, "--validator 1");
+    check(&net.folder, "--validator 2");
 }

@@ -179,3 +179,22 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
     calendar.run("submit pay.csv --name wages").done();
     assert_eq!(calendar.balance(6), OPENING + 11);
 }
+
+#[test]
+fn of_two_files_started_at_once_under_one_name_only_one_pays() {
+    let calendar = Calendar::start(None);
+    calendar.write_file("first.csv", (10..210).map(|payer| (payer, 4, 1)));
+    calendar.write_file("second.csv", (10..310).rev().map(|payer| (payer, 5, 1)));
+    let mut paid = [0, 0];
+    for round in 0..5 {
+        let jobs = ["first", "second"].map(|file| {
+            calendar.spawn(&format!("submit {file}.csv --name wages-{round} --results {file}-results.csv"))
+        });
+        match jobs.map(|job| Ran::of(job).exit) {
+            [0, 1] => paid[0] += 200,
+            [1, 0] => paid[1] += 300,
+            exits => panic!("{exits:?}"),
+        }
+        assert_eq!([4, 5].map(|payee| calendar.balance(payee) - OPENING), paid);
+    }
+}

@@ -13,7 +13,8 @@ fn one_validator_listed_at_every_address_is_one_witness() {
 
     let audit = folder.run("audit");
     assert!(audit.exit == 3 && audit.json["agreeing"] == serde_json::json!([0]), "{audit:?}");
-    for line in ["balance 0", "receipt --from 0 --name never"] {
+    folder.write("pay.csv", "from,to,amount\n0,2,7\n");
+    for line in ["balance 0", "receipt --from 0 --name never", "submit pay.csv --name wages"] {
         folder.run(&format!("{line} --timeout 5")).fails(3, "it takes the word of 2");
     }
     folder.run("balance 0 --validator 1").fails(3, "network.toml is that of validator 0");

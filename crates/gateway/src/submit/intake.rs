@@ -9,6 +9,7 @@ use switchyard_engine::Input;
 use switchyard_types::*;
 
 use super::door::Cut;
+use super::junk::is_suspect;
 use super::ticket::Ticket;
 use super::{BEHIND, BUSY, Junk};
 use crate::Stage;
@@ -50,10 +51,9 @@ impl Intake {
     fn sort(&self, run: Vec<Ticket>) -> (Vec<Ticket>, Vec<Ticket>) {
         let (mut sound, mut suspects) = (Vec::with_capacity(run.len()), Vec::new());
         for ticket in run {
-            let ledger = self.context.sources.reader.ledger();
-            match read_whole(&ticket.submission).map(|submission| ledger.read().junk_fate(&submission)) {
-                Ok(None) => sound.push(ticket),
-                Ok(Some(_)) => suspects.push(ticket),
+            match read_whole(&ticket.submission).map(|submission| is_suspect(&self.context, &submission)) {
+                Ok(false) => sound.push(ticket),
+                Ok(true) => suspects.push(ticket),
                 Err(error) => self.refuse(ticket, &error),
             }
         }

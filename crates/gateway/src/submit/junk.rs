@@ -1,4 +1,4 @@
-//! Answers submissions that no block could include, without having them ordered and stored.
+//! Answers submissions that no block could or should include, without having them ordered and stored.
 //!
 //! The intake goes by this validator's own state, which may lag. So the verdict waits for a state that holds all
 //! that any validator had acknowledged, such as the opening of the payer's account.
@@ -81,12 +81,27 @@ fn fate(
     if height < fresh {
         return Err(behind(height));
     }
-    let Some(fate) = ledger.junk_fate(submission) else { return Ok(None) };
-    let by_id = ledger.find_id(content.scope(), &content.id);
-    let name = content.name.as_ref().map(|name| ledger.recall(content.scope(), &name.label, name.part));
+    let (fate, by_id) = (ledger.junk_fate(submission), ledger.find_id(content.scope(), &content.id));
     drop(ledger);
-    let by_name = name.map(|name| name.first_use()).transpose();
-    let by_name = by_name.map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?;
-    let first = by_id.or(by_name.flatten().map(|first| first.height));
-    Ok(Some((first.map_or(fate, |first| Fate::Duplicate { first }), height)))
+    let reader = &context.sources.reader;
+    let by_name =
+        content.name.as_ref().map(|name| reader.name_record(content.scope(), &name.label, name.part));
+    let by_name =
+        by_name.transpose().map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?;
+    let fate = match (by_id, by_name.flatten()) {
+        (Some(first), _) => Some(Fate::Duplicate { first }),
+        (_, Some(used)) if used.is_repeated_by(submission) => {
+            Some(Fate::Duplicate { first: used.first.height })
+        }
+        (_, used) => fate.or(used.map(|used| Fate::Conflict { first: used.first.height })),
+    };
+    Ok(fate.map(|fate| (fate, height)))
+}
+
+/// Whether it looks like junk, or has a name of version 1, which the ledger may have forgotten.
+pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
+    let (reader, content) = (&context.sources.reader, &submission.content);
+    let is_old = |name: &Name| reader.old_name(content.scope(), &name.label, name.part) != Ok(None);
+    let is_junk = reader.ledger().read().junk_fate(submission).is_some();
+    is_junk || content.name.as_ref().is_some_and(is_old)
 }

@@ -42,14 +42,14 @@ pub enum Recall {
 }
 
 impl Recall {
-    pub(crate) fn record(self) -> Result<Option<NameRecord>, Unreadable> {
+    /// It may wait for the disk.
+    pub fn record(self) -> Result<Option<NameRecord>, Unreadable> {
         match self {
             Self::Known(record) => Ok(record),
             Self::Shelved { shelf, key, pages } => shelf.find(&key, pages),
         }
     }
 
-    /// It may wait for the disk.
     pub fn first_use(self) -> Result<Option<FirstUse>, Unreadable> {
         Ok(self.record()?.map(|record| record.first))
     }
@@ -114,12 +114,14 @@ impl Book {
 
     /// The book must not have `key` yet.
     pub fn push(&mut self, key: Key, record: &NameRecord) {
-        let body = encode(record);
-        if !self.open_page().has_room_for(&body) {
-            self.pages.push_back(Arc::new(NamePage::after(self.open_page())));
+        loop {
+            let place = self.next_place();
+            if Arc::make_mut(self.pages.back_mut().expect("there is always an open page")).add(&key, record) {
+                self.index.insert(key, place);
+                return;
+            }
+            self.pages.push_back(Arc::new(NamePage::after(self.open_page().digest())));
         }
-        self.index.insert(key, self.next_place());
-        Arc::make_mut(self.pages.back_mut().expect("there is always an open page")).push(&key, &body);
     }
 
     pub fn close_block(&mut self) {

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use crate::register::{KEY_BYTES, Key};
+use crate::memo::NameMemo;
+use crate::register::{KEY_BYTES, Key, Stamp};
 
 const PAGE: HashDomain = HashDomain::new("switchyard 2 name page");
 
@@ -18,7 +19,21 @@ const HEAD_BYTES: usize = KEY_BYTES + size_of::<u16>();
 pub struct NameRecord {
     /// A short hash of the name and the action, which tells a rerun from a conflict.
     pub(crate) contents: [u8; 8],
-    pub(crate) first: FirstUse,
+    pub first: FirstUse,
+}
+
+impl NameRecord {
+    /// The key and the record of an entry that has a name, in the block that has this `header`.
+    pub fn of(entry: &Entry, header: &Header) -> Option<(Key, Self)> {
+        let memo = NameMemo::of(&entry.submission)?;
+        let result = FirstResult::new(entry.submission.content.id, entry.index, &entry.outcomes);
+        Some((*memo.key(), memo.record(Stamp { height: header.height, time: header.time }, Some(result))))
+    }
+
+    /// Whether a `submission` under this record's name is a rerun, and not a conflict.
+    pub fn is_repeated_by(&self, submission: &Submission) -> bool {
+        NameMemo::of(submission).is_some_and(|memo| memo.contents() == self.contents)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,8 +44,8 @@ pub struct NamePage {
 }
 
 impl NamePage {
-    pub(super) fn after(page: &Self) -> Self {
-        Self { before: page.digest(), records: Vec::new() }
+    pub fn after(before: Digest) -> Self {
+        Self { before, records: Vec::new() }
     }
 
     pub fn digest(&self) -> Digest {
@@ -41,15 +56,16 @@ impl NamePage {
         self.records.len()
     }
 
-    pub(super) fn has_room_for(&self, body: &[u8]) -> bool {
-        self.bytes() + HEAD_BYTES + body.len() <= RECORDS_BYTES_MAX
-    }
-
-    /// `body` is an encoded [`NameRecord`].
-    pub(super) fn push(&mut self, key: &Key, body: &[u8]) {
+    /// False if the page has no room for it.
+    pub fn add(&mut self, key: &Key, record: &NameRecord) -> bool {
+        let body = encode(record);
+        if self.bytes() + HEAD_BYTES + body.len() > RECORDS_BYTES_MAX {
+            return false;
+        }
         self.records.extend_from_slice(key);
         self.records.extend((body.len() as u16).to_le_bytes());
-        self.records.extend_from_slice(body);
+        self.records.extend(body);
+        true
     }
 
     pub(super) fn truncate(&mut self, bytes: usize) {

@@ -7,6 +7,7 @@
 
 mod filter;
 mod keeper;
+mod old_names;
 mod repair;
 mod run;
 mod slots;
@@ -17,6 +18,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use keeper::Keeper;
+pub(crate) use old_names::OldNames;
 use parking_lot::{Mutex, RwLock};
 pub(crate) use repair::Repair;
 use run::{Entry, Run};
@@ -26,13 +28,16 @@ use switchyard_ledger::{NAME_PAGE_BYTES_MAX, NameKey, NamePage, NameRecord, Shel
 use switchyard_store::{Disk, Meter, StoreError};
 use switchyard_types::*;
 
-const PAGES_FILE: &str = "names";
+/// Holds the pages of the ledger's book.
+pub(crate) const PAGES_FILE: &str = "names";
 const PAGE_SLOT_BYTES: usize = (NAME_PAGE_BYTES_MAX + SLOT_HEAD_BYTES).next_power_of_two();
 const INDEX: HashDomain = HashDomain::new("switchyard 2 name index");
 
 pub(crate) struct Archive {
     disk: Arc<dyn Disk>,
     network: NetworkId,
+    /// The name of the file of pages.
+    book: &'static str,
     slots: Slots,
     /// Keeps clients from choosing names that all fall into one bucket.
     salt: u64,
@@ -119,7 +124,7 @@ impl Archive {
     /// Removes a run that cannot be read. The next start makes it again.
     fn discard(&self, run: &Run, error: &StoreError) -> Unreadable {
         tracing::warn!(%error, "found a damaged index of names, and will make it again");
-        if let Err(error) = self.disk.remove(&Run::name(&run.pages)) {
+        if let Err(error) = self.disk.remove(&Run::name(self.book, &run.pages)) {
             tracing::error!(%error, "cannot remove a damaged index of names");
         }
         self.restart_when_whole();
@@ -131,7 +136,7 @@ impl Archive {
         let Some(first) = self.damaged.lock().first().copied() else { return Ok(()) };
         let runs = self.index.read().runs.clone();
         let mut lost = runs.iter().filter(|run| run.pages.end > first);
-        lost.try_for_each(|run| self.disk.remove(&Run::name(&run.pages)))
+        lost.try_for_each(|run| self.disk.remove(&Run::name(self.book, &run.pages)))
     }
 
     pub fn restart_when_whole(&self) {

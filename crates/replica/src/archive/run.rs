@@ -11,10 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_store::{Disk, StoreError};
 use switchyard_types::NetworkId;
 
+use super::Archive;
 use super::filter::Filter;
 use super::slots::{SLOT_HEAD_BYTES, Slots};
 
-const SUFFIX: &str = ".names-index";
 const SLOT_BYTES: usize = 2 << 10;
 const ENTRY_BYTES: usize = 12;
 const BUCKET_ENTRIES_MAX: usize = (SLOT_BYTES - SLOT_HEAD_BYTES - size_of::<u32>()) / ENTRY_BYTES;
@@ -53,14 +53,15 @@ fn entries_in(bucket: &[u8]) -> impl Iterator<Item = Entry> {
 }
 
 impl Run {
-    pub fn name(pages: &Range<u64>) -> String {
-        format!("{:010}-{:010}{SUFFIX}", pages.start, pages.end)
+    /// `book` is the name of the file that holds the pages.
+    pub fn name(book: &str, pages: &Range<u64>) -> String {
+        format!("{:010}-{:010}.{book}-index", pages.start, pages.end)
     }
 
     /// The ranges that have a file, by their start, and the longest first among those with one start.
-    pub fn list(disk: &dyn Disk) -> Result<Vec<Range<u64>>, StoreError> {
+    pub fn list(disk: &dyn Disk, book: &str) -> Result<Vec<Range<u64>>, StoreError> {
         let range = |name: &String| {
-            let (start, end) = name.strip_suffix(SUFFIX)?.split_once('-')?;
+            let (start, end) = name.strip_suffix(&format!(".{book}-index"))?.split_once('-')?;
             Some(start.parse().ok()?..end.parse().ok()?)
         };
         let mut ranges: Vec<Range<u64>> = disk.list()?.iter().filter_map(range).collect();
@@ -68,8 +69,13 @@ impl Run {
         Ok(ranges)
     }
 
-    pub fn open(disk: &Arc<dyn Disk>, network: &NetworkId, pages: Range<u64>) -> Result<Self, StoreError> {
-        let slots = Slots::open(disk, &Self::name(&pages), network, SLOT_BYTES)?;
+    pub fn open(
+        disk: &Arc<dyn Disk>,
+        network: &NetworkId,
+        book: &str,
+        pages: Range<u64>,
+    ) -> Result<Self, StoreError> {
+        let slots = Slots::open(disk, &Self::name(book, &pages), network, SLOT_BYTES)?;
         let run = Arc::new(Self { pages, shape: slots.read(0)?, slots, filter: None });
         let mut filter = Filter::for_run_of(run.shape.entries);
         if let Some(filter) = &mut filter {
@@ -112,25 +118,27 @@ pub(super) struct RunWriter {
     pub run: Run,
     entries: std::iter::Peekable<Entries>,
     next_bucket: u64,
+    name: String,
 }
 
 impl RunWriter {
     /// `entries` ascend, and `shape` counts them.
     pub fn new(
-        (disk, network): (&Arc<dyn Disk>, &NetworkId),
+        Archive { disk, network, book, .. }: &Archive,
         pages: Range<u64>,
         shape: Shape,
         entries: Entries,
     ) -> Result<Self, StoreError> {
-        let slots = Slots::open(disk, &draft_name(&pages), network, SLOT_BYTES)?;
+        let name = Run::name(book, &pages);
+        let slots = Slots::open(disk, &draft_name(&name), network, SLOT_BYTES)?;
         slots.write(0, &shape)?;
         let run = Run { pages, shape, slots, filter: Filter::for_run_of(shape.entries) };
-        Ok(Self { run, entries: entries.peekable(), next_bucket: 0 })
+        Ok(Self { run, entries: entries.peekable(), next_bucket: 0, name })
     }
 
     /// Writes up to so many `buckets` durably. True once the run is whole and has its real name.
     pub fn write(&mut self, disk: &dyn Disk, buckets: u64) -> Result<bool, StoreError> {
-        let Run { pages, shape, slots, filter } = &mut self.run;
+        let Run { shape, slots, filter, .. } = &mut self.run;
         for number in self.next_bucket..self.next_bucket + buckets {
             let is_due =
                 |entry: &Result<Entry, _>| !entry.as_ref().is_ok_and(|its| shape.home(its.0) > number);
@@ -144,7 +152,7 @@ impl RunWriter {
             // The last bucket has room, so that every look-up ends.
             if number >= shape.home(u64::MAX) && bucket.len() < BUCKET_ENTRIES_MAX * ENTRY_BYTES {
                 slots.sync()?;
-                disk.rename(&draft_name(pages), &Run::name(pages))?;
+                disk.rename(&draft_name(&self.name), &self.name)?;
                 return disk.sync().map(|()| true);
             }
         }
@@ -153,8 +161,8 @@ impl RunWriter {
     }
 }
 
-fn draft_name(pages: &Range<u64>) -> String {
-    format!("{}.draft", Run::name(pages))
+fn draft_name(name: &str) -> String {
+    format!("{name}.draft")
 }
 
 /// Two ascending sequences as one. An error comes as soon as it is met.

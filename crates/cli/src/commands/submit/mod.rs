@@ -55,10 +55,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let destination = args.results.as_deref().map(|path| reserve_results(path, &args.file)).transpose()?;
     let job = Arc::new(Job::new(client.clone(), label.clone(), transfers));
     let keys = keys(&client, &args.key, &job).await?;
-    let validator = client
-        .ready(job.payers().next().and_then(|payer| client.validator_for(Scope::Account(payer))))
-        .await?;
-    let earlier = job.check_name(validator).await?;
+    client.ready(job.payers().next().and_then(|payer| client.validator_for(Scope::Account(payer)))).await?;
+    let earlier = job.check_name().await?;
 
     let count = lines.len();
     let plan = format!("{count} lines, {total} in all, under the name {label}");
