@@ -19,3 +19,8 @@ leader. Under rotating leaders it is believed only after 500 ms without a commit
 The log now records the forks that the tree drops, so a restart does not read them back on top of the cap.
 
 **Left.** The download of snapshots, and the mending of history and names, run outside the engine and keep their own loops.
+
+**Charging for what is read.** A peer now pays for the bytes that its request reads from disk. At first that made catching up far
+slower, since every request for a batch of 300 bytes read its segment's index of 167 KB. Five wiped validators of seven took more
+than 8 s for 2,700 blocks from the other two. With the last four indexes and long commits kept in memory, a request reads about 2 KB,
+and the same took a little over 1 s. Each figure is one run of a debug build on a busy machine.

@@ -30,7 +30,10 @@ impl History {
     }
 
     pub(crate) fn reader(&self) -> Reader {
-        Reader::new(&self.1.as_ref().map_or_else(|| self.0.disk.clone(), |meter| meter.on(&self.0.disk)))
+        let Some(meter) = &self.1 else { return Reader::new(&self.0.disk) };
+        let mut reader = Reader::new(&meter.on(&self.0.disk));
+        reader.recent = Some(self.0.clone());
+        reader
     }
 
     /// The newest block.

@@ -19,6 +19,7 @@ mod open;
 mod patch;
 mod patches;
 mod reader;
+mod recent;
 mod scan;
 mod search;
 mod segments;

@@ -89,7 +89,11 @@ impl Scan {
         let Carried { tip, checkpoint, evidence, .. } = state.carried.clone();
         let view = View::new(first.unwrap_or(current), current, &state, self.base.epochs.handoffs());
         let (disk, view, patches) = (self.disks.data, Mutex::new(view), Mutex::default());
-        let history = History(Arc::new(Shared { disk, segment_bytes, view, patches }), None);
+        let (recent_indexes, recent_commits) = Default::default();
+        let history = History(
+            Arc::new(Shared { disk, segment_bytes, view, patches, recent_indexes, recent_commits }),
+            None,
+        );
         history.find_patches(&network)?;
         let checkpoint = checkpoint.map(|stored| stored.checkpoint);
         Ok(Store {

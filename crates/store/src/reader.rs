@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use crate::format::*;
 use crate::frame::{Frame, Place, Span};
-use crate::segments::{Segment, damaged, segment_name};
+use crate::segments::{Segment, Shared, damaged, segment_name};
 use crate::{Disk, File, Preamble, StoreError};
 
 /// Covers the frame of a summary, or of an extent.
@@ -17,11 +17,13 @@ const OPENING_BYTES_MAX: usize = 128;
 pub(crate) struct Reader {
     disk: Arc<dyn Disk>,
     open: Option<(u32, Box<dyn File>)>,
+    /// Present when it reads for a peer. Other reads always go to the disk, and so find its damage.
+    pub recent: Option<Arc<Shared>>,
 }
 
 impl Reader {
     pub fn new(disk: &Arc<dyn Disk>) -> Self {
-        Self { disk: disk.clone(), open: None }
+        Self { disk: disk.clone(), open: None, recent: None }
     }
 
     fn bytes(&mut self, start: Place, length: usize) -> Result<Vec<u8>, StoreError> {
@@ -75,11 +77,17 @@ impl Reader {
     }
 
     pub fn index_at(&mut self, span: Span) -> Result<Vec<IndexEntry>, StoreError> {
-        self.item(span, |item| if let Item::Index(index) = item { Some(index) } else { None })
+        let recent = self.recent.clone();
+        let mut read =
+            || self.item(span, |item| if let Item::Index(index) = item { Some(index) } else { None });
+        if let Some(shared) = recent { shared.recent_indexes.get_or_read(span, read) } else { read() }
     }
 
     pub fn stored_commit(&mut self, span: Span) -> Result<StoredCommit, StoreError> {
-        self.item(span, |item| if let Item::Commit(commit) = item { Some(*commit) } else { None })
+        let recent = self.recent.clone();
+        let mut read =
+            || self.item(span, |item| if let Item::Commit(commit) = item { Some(*commit) } else { None });
+        if let Some(shared) = recent { shared.recent_commits.get_or_read(span, read) } else { read() }
     }
 
     pub fn proposal(&mut self, span: Span) -> Result<StoredProposal, StoreError> {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use switchyard_types::*;
 
-use crate::format::{IndexEntry, Point, Summary};
+use crate::format::{IndexEntry, Point, StoredCommit, Summary};
 use crate::frame::Place;
 use crate::patches::Patches;
+use crate::recent::Recent;
 use crate::state::State;
 use crate::{Disk, StoreError};
 
@@ -59,6 +60,8 @@ pub(crate) struct Shared {
     /// Neither is held across I/O.
     pub view: Mutex<View>,
     pub patches: Mutex<Patches>,
+    pub recent_indexes: Recent<Vec<IndexEntry>>,
+    pub recent_commits: Recent<StoredCommit>,
 }
 
 /// Covers only what has been written to the files.

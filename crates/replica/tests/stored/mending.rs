@@ -349,3 +349,23 @@ fn a_request_that_gets_no_history_is_still_charged_for_what_was_read() {
     let served = PLAIN.serve(&past_the_page);
     assert!(served.frames.concat().len() < 100 && served.read_bytes > 100 << 10, "{}", served.read_bytes);
 }
+
+#[test]
+fn a_peer_that_catches_up_is_not_charged_for_one_index_with_every_request() {
+    let settings = Settings { segment_bytes: 64 << 20, ..NO_SNAPSHOTS };
+    let (machine, process) = Machine::at_tip(&CHAIN, settings);
+    drop(process);
+    let reader = machine.start().unwrap().replica.reader;
+    let Commit { epoch, steps, .. } =
+        &**CHAIN.commits.iter().find(|commit| !commit.steps[0].batches.is_empty()).unwrap();
+    let (sequence, batches) = (steps[0].proposal.sequence, vec![steps[0].batches[0].id()]);
+    let request = switchyard_engine::wire::Request::Batches { epoch: *epoch, sequence, batches };
+    let [first, second] = [(); 2].map(|()| reader.serve(&request));
+    assert!(first.frames.len() == 1 && first.frames == second.frames);
+    assert!(
+        second.read_bytes + (4 << 10) < first.read_bytes,
+        "{} after {}",
+        second.read_bytes,
+        first.read_bytes
+    );
+}
