@@ -25,6 +25,8 @@ pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 4 * PINNED_BYTES_MAX;
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
 /// A leader's newest proposals, kept for those whose relays have failed them.
 pub const PARCELS_KEPT_BYTES_MAX: usize = 2 << 20;
+/// Parcels that a second relay holds for a moment.
+pub const PARCELS_DEFERRED_MAX: usize = 8;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Clients' submissions, with room for their answers.
@@ -38,6 +40,7 @@ pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PROPOSALS_BYTES_MAX
     + PARCELS_KEPT_BYTES_MAX
+    + PARCELS_DEFERRED_MAX * Lane::Bulk.frame_bytes_max()
     + SERVING_BYTES_MAX
     + HANDSHAKE_BYTES_MAX
     + CLIENT_BYTES_MAX;

@@ -35,6 +35,8 @@ pub const RELAY_SLACK: Duration = ms(50);
 /// How long a relay that has missed its turns is dropped. It doubles with each relapse, so liars cost ever less.
 pub const RELAY_DROP_FIRST: Duration = ms(5000);
 pub const RELAY_DROP_MAX: Duration = ms(320_000);
+/// How long a second relay waits to see whether the first passes a parcel on. Both get it at about the same time.
+pub const SECOND_RELAY_WAIT: Duration = ms(3);
 /// How long a proposal may be overtaken before it is asked for. A busy relay is often a few milliseconds late.
 pub const PARCEL_GAP_GRACE: Duration = ms(15);
 /// How long a leader goes on carrying small batches after it has withdrawn its offer to.

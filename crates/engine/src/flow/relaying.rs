@@ -27,6 +27,12 @@ impl Core {
         self.has_steady_leader() && self.circles.are_used()
     }
 
+    /// Until a round has a certificate, its messages go directly too. Faults often come together, and relays that
+    /// have failed with the last leader have yet to be dropped.
+    pub(super) fn is_settled(&self, round: Round) -> bool {
+        round <= self.chain.tree.anchor.round
+    }
+
     /// Whether to tell the peers that, as leader, this validator carries their small batches.
     pub(super) fn offers_to_carry(&mut self) -> bool {
         let saves = self.circles.fan_out() * CARRYING_SAVING_MIN <= self.peers.linked().len();
@@ -66,6 +72,9 @@ impl Core {
         else {
             return self.outbox.send(Recipient::Others, &note);
         };
+        if !self.is_settled(proposal.round) {
+            self.outbox.send(Recipient::Others, &note);
+        }
         let carried =
             proposal.batches.iter().filter(|batch| is_carrying && batch.id.bytes <= CARRIED_BYTES_MAX);
         let mut batches = carried.filter_map(|batch| self.mempool.pool.checked(batch.id).cloned()).collect();
@@ -106,6 +115,11 @@ impl Core {
 
     pub(super) fn on_parcel(&mut self, from: ValidatorId, parcel: &Parcel, frame: &[u8]) {
         let label @ Label { author, .. } = parcel.label;
+        let duty = self.circles.duty(label.key());
+        let is_from_first = duty.own_relays()[0] == from;
+        if is_from_first {
+            self.parcels.cancel(&label);
+        }
         let is_heard =
             !self.peers.is_convicted(self.now, from) || self.peers.afford_checks(self.now, from, 1);
         if !self.parcels.is_new(&label) || frame.len() > label.lane().frame_bytes_max() || !is_heard {
@@ -135,10 +149,16 @@ impl Core {
             let is_work = is_leaders || (!was_held && self.mempool.pool.get(id).is_some());
             idle_bytes -= if is_work { id.bytes as usize } else { 0 };
         }
-        let duty = self.circles.duty(label.key());
-        let onward = duty.onward(author, from);
-        if !onward.is_empty() && self.afford_parcel(author, idle_bytes) {
-            self.outbox.send_frame(onward, label.lane(), &Bytes::copy_from_slice(frame));
+        let (onward, mut later) = (duty.onward(author, from), ValidatorSet::default());
+        if !is_from_first {
+            later = duty.backed_up().iter().filter(|&peer| peer != author && peer != from).collect();
+        }
+        if !(onward.is_empty() && later.is_empty()) && self.afford_parcel(author, idle_bytes) {
+            let frame = Bytes::copy_from_slice(frame);
+            self.outbox.send_frame(onward, label.lane(), &frame);
+            if !later.is_empty() {
+                self.parcels.defer(self.now, label, later, frame);
+            }
         }
         let Some((note, bytes)) = note else { return };
         if let Message::Note { note, .. } = &note
@@ -153,8 +173,11 @@ impl Core {
         self.peers.afford_checks(self.now, payer, PARCEL_CHECKS + bytes / BYTES_PER_CHECK)
     }
 
-    /// Asks the leader for the proposals that neither relay has brought.
-    pub(super) fn ask_for_missed(&mut self) {
+    /// Steps in for first relays that have failed, and asks the leader for the proposals that neither relay brought.
+    pub(super) fn mend_parcels(&mut self) {
+        while let Some((to, lane, frame)) = self.parcels.take_deferred(self.now) {
+            self.outbox.send_frame(to, lane, &frame);
+        }
         while let Some(sequence) = self.parcels.take_missed(self.now) {
             if let Some(leader) = self.leader.filter(|_| sequence > self.chain.tree.anchor.sequence) {
                 self.counters.parcels_missed += 1;

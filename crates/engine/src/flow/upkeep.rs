@@ -14,7 +14,7 @@ impl Core {
     pub fn run_timers(&mut self) {
         let now = self.now;
         self.finish_recovery();
-        self.ask_for_missed();
+        self.mend_parcels();
         if now >= self.schedule.tick {
             self.schedule.tick = now + TICK;
             self.work_stirred = true;

@@ -291,10 +291,13 @@ impl Core {
 
     /// Relays get it, unless it ends a quiet spell: then packets are plenty, and no next quorum may follow.
     fn send_fresh_vote(&mut self, vote: Vote) {
-        let Slot { kind, sequence, .. } = vote.statement.slot;
+        let Slot { kind, round, sequence } = vote.statement.slot;
         let last = self.epoch.newest_votes[usize::from(kind)];
         let mut left_out = ValidatorSet::default();
-        if self.uses_relays() && last.is_some_and(|(_, sent, _)| self.now - sent < self.pace.quiet) {
+        if self.uses_relays()
+            && self.is_settled(round)
+            && last.is_some_and(|(_, sent, _)| self.now - sent < self.pace.quiet)
+        {
             let (message, relays) = (self.vote_message(vote), self.circles.duty(sequence.0).first_relays());
             self.outbox.send_frame(relays, message.lane(), &message.encode());
             left_out = self.peers.others().filter(|&peer| !relays.contains(peer)).collect();

@@ -88,12 +88,21 @@ impl Duty {
         self.owners(|pair| pair.first == self.me)
     }
 
-    /// Where a parcel of `author`'s goes next, which has come `from` a peer or from this validator itself.
+    /// Those to whom this validator is only the second relay.
+    pub fn backed_up(&self) -> ValidatorSet {
+        self.owners(|pair| pair.second == self.me && pair.first != self.me)
+    }
+
+    /// Where a parcel of `author`'s goes at once, which has come `from` a peer or from this validator itself.
     pub fn onward(&self, author: ValidatorId, from: ValidatorId) -> ValidatorSet {
-        let mut onward =
-            self.owners(|pair| pair.first == self.me || (pair.second == self.me && pair.first != from));
+        let mut onward = self.served();
         if author == self.me {
-            onward = onward.iter().chain(self.first_relays().iter()).chain(self.own_relays()).collect();
+            onward = onward
+                .iter()
+                .chain(self.backed_up().iter())
+                .chain(self.first_relays().iter())
+                .chain(self.own_relays())
+                .collect();
         }
         if self.pairs[author.index()].first == self.me {
             onward = onward.iter().chain(self.pairs.iter().map(|pair| pair.second)).collect();
@@ -128,22 +137,31 @@ mod tests {
         };
         let (mut reached, mut packets) = (ValidatorSet::default(), 0);
         let mut under_way = VecDeque::from([(AUTHOR, AUTHOR)]);
+        let mut deferred = Vec::new();
         while let Some((from, to)) = under_way.pop_front() {
-            if Some(to) != dead && reached.insert(to) {
-                let onward = duty(to).onward(AUTHOR, from);
-                packets += onward.len();
-                under_way.extend(onward.iter().map(|next| (to, next)));
+            if duty(to).own_relays()[0] == from {
+                deferred.retain(|(second, _)| *second != to);
             }
+            if Some(to) != dead && reached.insert(to) {
+                under_way.extend(duty(to).onward(AUTHOR, from).iter().map(|next| (to, next)));
+                if to != AUTHOR && duty(to).own_relays()[0] != from {
+                    deferred.extend(duty(to).backed_up().iter().map(|next| (to, next)));
+                }
+            }
+            if under_way.is_empty() {
+                under_way.extend(deferred.drain(..));
+            }
+            packets += 1;
         }
         (reached, packets)
     }
 
     #[test]
-    fn a_parcel_reaches_everybody_in_about_two_packets_each() {
+    fn a_parcel_reaches_everybody_in_little_more_than_a_packet_each() {
         for key in 0..50 {
             let (reached, packets) = spread(key, None);
             assert_eq!(reached.len(), 49);
-            assert!(packets <= 2 * 49, "key {key} took {packets} packets");
+            assert!(packets <= 64, "key {key} took {packets} packets");
         }
     }
 

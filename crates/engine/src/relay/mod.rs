@@ -8,7 +8,7 @@
 //! - A vote goes to the first relays, and each hands on the whole quorum. If one fails, the next proposal's quorum
 //!   serves as well.
 //! - A *parcel*, which holds a proposal or batches, goes to the first relays. One of its author's neighbours sends a
-//!   copy to the second relays, so a dead relay or a lost packet costs nothing.
+//!   copy to the second relays, which step in after a moment. So a dead relay or a lost packet costs only that.
 //!
 //! Relays are trusted for nothing: quorums and parcels are signed, and a relay that misses its turns is dropped.
 

@@ -1,13 +1,13 @@
-//! Tells new parcels from repeats, and mends the gaps in a leader's.
+//! Tells new parcels from repeats, holds those that wait for a first relay, and mends the gaps in a leader's.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use switchyard_types::*;
 
-use crate::budget::PARCELS_KEPT_BYTES_MAX;
-use crate::tuning::PARCEL_GAP_GRACE;
-use crate::wire::Label;
+use crate::budget::{PARCELS_DEFERRED_MAX, PARCELS_KEPT_BYTES_MAX};
+use crate::tuning::{PARCEL_GAP_GRACE, SECOND_RELAY_WAIT};
+use crate::wire::{Label, Lane};
 
 /// An author's older parcels are taken for repeats.
 const SERIALS_REMEMBERED: usize = 128;
@@ -24,7 +24,16 @@ struct Author {
 /// A proposal's place among all those of the chain's leaders.
 pub type Place = (EpochNumber, Round, Sequence);
 
+/// A parcel that this validator, as a second relay, passes on unless the first does.
+struct Deferred {
+    due: Time,
+    label: Label,
+    to: ValidatorSet,
+    frame: Bytes,
+}
+
 pub struct Parcels {
+    deferred: VecDeque<Deferred>,
     authors: Vec<Author>,
     last_serial: u64,
     /// This validator's newest proposals, as it sent them.
@@ -38,7 +47,7 @@ pub struct Parcels {
 impl Parcels {
     pub fn new(committee: Committee) -> Self {
         let (authors, (kept, heard, gaps)) = (vec![Author::default(); committee.size()], Default::default());
-        Self { authors, last_serial: 0, kept, kept_bytes: 0, heard, gaps }
+        Self { deferred: VecDeque::new(), authors, last_serial: 0, kept, kept_bytes: 0, heard, gaps }
     }
 
     pub fn next_serial(&mut self) -> u64 {
@@ -98,7 +107,27 @@ impl Parcels {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.gaps.front().map(|(due, _)| *due)
+        self.gaps
+            .front()
+            .map(|(due, _)| *due)
+            .into_iter()
+            .chain(self.deferred.front().map(|its| its.due))
+            .min()
+    }
+
+    pub fn defer(&mut self, now: Time, label: Label, to: ValidatorSet, frame: Bytes) {
+        if self.deferred.len() < PARCELS_DEFERRED_MAX {
+            self.deferred.push_back(Deferred { due: now + SECOND_RELAY_WAIT, label, to, frame });
+        }
+    }
+
+    /// For a parcel that the first relay has passed on.
+    pub fn cancel(&mut self, label: &Label) {
+        self.deferred.retain(|deferred| deferred.label != *label);
+    }
+
+    pub fn take_deferred(&mut self, now: Time) -> Option<(ValidatorSet, Lane, Bytes)> {
+        self.deferred.pop_front_if(|its| its.due <= now).map(|its| (its.to, its.label.lane(), its.frame))
     }
 
     /// A proposal that later ones have overtaken for too long.
@@ -107,7 +136,7 @@ impl Parcels {
     }
 
     pub fn bytes(&self) -> usize {
-        self.kept_bytes
+        self.kept_bytes + self.deferred.iter().map(|deferred| deferred.frame.len()).sum::<usize>()
     }
 }
 
