@@ -7,6 +7,7 @@ mod host;
 mod messages;
 mod own;
 mod proposing;
+mod readmission;
 mod relaying;
 mod restart;
 mod serving;

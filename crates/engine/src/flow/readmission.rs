@@ -1,0 +1,156 @@
+//! Earning the right to sign: by peers' reports, by a rejoin, or by the members' decision.
+
+use super::*;
+use crate::wire::Report;
+
+/// A report is for operators to read, so a peer cannot make it large.
+const REPORT_TEXT_BYTES_MAX: usize = 1 << 10;
+
+impl Core {
+    pub(super) fn follow(&mut self, reason: String) {
+        tracing::warn!(reason, "following without voting until a new epoch readmits this validator");
+        self.recovery.follow(reason);
+        self.outbox.want_checkpoint();
+    }
+
+    /// Asks those that have not reported. Once voting, the answers serve only to show peers' versions.
+    pub(super) fn greet(&mut self) {
+        for peer in self.peers.others() {
+            let unanswered = self.recovery.awaits_report_of(peer);
+            if self.peers[peer].linked_since.is_some() && (unanswered || self.peers[peer].version.is_empty())
+            {
+                self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
+            }
+        }
+    }
+
+    pub(super) fn on_hello(&mut self, from: ValidatorId, nonce: u128) {
+        let report = Report {
+            nonce,
+            intact: self.recovery.amnesia().is_none(),
+            position: self.chain.position(),
+            your_mark: self.peers[from].mark,
+            version: env!("CARGO_PKG_VERSION").into(),
+            protocols: self.protocol_names(),
+        };
+        self.outbox.send_to(from, &Message::Report(Box::new(report)));
+    }
+
+    pub(super) fn protocol_names(&self) -> Vec<String> {
+        self.config.protocols.iter().map(|protocol| protocol.name.into()).collect()
+    }
+
+    pub(super) fn on_report(&mut self, from: ValidatorId, report: Report) {
+        if report.nonce != self.config.nonce || encode(&report).len() > REPORT_TEXT_BYTES_MAX {
+            return;
+        }
+        (self.peers[from].version, self.peers[from].protocols) = (report.version, report.protocols);
+        if !self.recovery.is_asking() {
+            return;
+        }
+        if let Some(seen) = report.your_mark.filter(|seen| seen.mark > self.recovery.logged) {
+            if !self.peers.afford_checks(self.now, from, 1) {
+                return;
+            }
+            if self.guard.has_signed(&seen) {
+                return self.follow(format!("validator {from} has seen it sign beyond the end of its log"));
+            }
+        }
+        self.recovery.take_report(from, report.intact, report.position);
+    }
+
+    /// Peers forget marks when they restart, but not certificates.
+    pub(super) fn look_for_own_seal(&mut self, certificate: &Verified<Certificate>) {
+        if self.recovery.is_asking() && self.guard.has_forgotten(certificate) {
+            self.follow("a certificate holds its seal from beyond the end of its log".into());
+        }
+    }
+
+    pub(super) fn finish_recovery(&mut self) {
+        if self.recovery.is_complete(self.now, self.chain.epochs.current(), self.chain.position())
+            && self.peers.knows_time()
+        {
+            self.start_voting();
+        }
+    }
+
+    fn start_voting(&mut self) {
+        tracing::info!(height = %self.chain.tip.height, epoch = %self.epoch_number(), "voting");
+        self.recovery.start_voting(self.now);
+        self.schedule.heartbeat = self.now;
+    }
+
+    pub(super) fn ask_to_rejoin(&mut self) {
+        let listed = self.guard.is_listed_in(self.chain.epochs.current());
+        let in_touch = self.peers.voters(self.now) >= self.chain.epochs.current().quorum();
+        let can_rejoin = listed && in_touch && !self.is_behind() && !self.chain.tip.epoch_ending;
+        if can_rejoin && self.recovery.take_turn_to_rejoin(self.now) {
+            let random = self.config.nonce.to_le_bytes();
+            let id =
+                SubmissionId::new(self.peers.network_time(self.now), random.first_chunk().expect("16 bytes"));
+            self.broadcast_batch(self.guard.sign_rejoin(id, self.config.nonce));
+        }
+    }
+
+    /// `commit` has ended an epoch.
+    pub(super) fn rejoin_if_named(&mut self, commit: &Commit) {
+        if self.recovery.is_readmitted(commit, self.chain.epochs.current()) {
+            self.start_voting();
+            self.outbox.want_checkpoint();
+        }
+    }
+
+    /// The last block of a crash epoch may need more seals than validators with disks can give, and rejoins
+    /// wait behind it. A majority's seals show that it is committed, which no forgotten vote can change.
+    pub(super) fn second_last_seals(&mut self) {
+        let epoch = self.chain.epochs.current();
+        if self.recovery.amnesia().is_none()
+            || epoch.config.model != FaultModel::Crash
+            || !self.guard.is_listed_in(epoch)
+        {
+            return;
+        }
+        for (seal, signers) in self.epoch.tally.short_seals(epoch, self.me()) {
+            self.chain.want(self.now, seal.subject, seal.slot.sequence, signers);
+            self.chain.want_seal(seal.subject, seal.slot.round);
+            self.seal_if_executed(seal.subject);
+        }
+    }
+
+    pub fn on_decision(&mut self, decision: Verified<Decision>) {
+        let decision = self.chain.follow_up(decision);
+        self.recovery.take_decision(&decision);
+        match self.chain.take_decision(self.now, &decision, &mut self.mempool.pool) {
+            Ok(()) => self.seal_decision(),
+            Err(objection) => tracing::warn!(%objection, "refusing the members' decision"),
+        }
+    }
+
+    /// Once it has sealed the decision, this validator takes no more part in the epoch's protocol.
+    pub(super) fn seal_decision(&mut self) {
+        match self.chain.judge_decision(self.frontier()) {
+            Some(Ok((closing, round))) if self.guard.is_listed_in(self.chain.epochs.current()) => {
+                if self.recovery.amnesia().is_none() {
+                    self.follow("it has sealed the members' decision to end this epoch".into());
+                }
+                self.chain.want_only_seal(closing, round);
+                self.seal_if_executed(closing);
+            }
+            Some(Err(objection)) => tracing::warn!(%objection, "refusing the members' decision"),
+            _ => {}
+        }
+    }
+
+    pub(super) fn frontier(&self) -> Frontier {
+        self.chain.frontier(self.guard.high_water().into_iter().find(|signed| signed.slot.kind == SEAL))
+    }
+
+    pub(super) fn phase(&self) -> Phase {
+        match self.recovery.phase(self.now, self.chain.epochs.current(), self.chain.position()) {
+            Phase::Voting if !self.may_sign() => {
+                Phase::Following { reason: "this epoch does not list its key".into() }
+            }
+            phase => phase,
+        }
+    }
+}
