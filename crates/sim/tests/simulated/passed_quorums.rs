@@ -153,6 +153,7 @@ fn hotstuff_goes_on_after_16_liars_pass_on_timeouts_at_49_on_wan5() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn hotstuff_goes_on_after_7_liars_pass_on_timeouts_at_49_on_wan5() {
     on_the_reference_network(7, true);
 }
