@@ -5,6 +5,8 @@ mod certificates;
 mod decision;
 mod seals;
 pub mod tree;
+#[cfg(test)]
+mod tree_tests;
 
 use std::sync::Arc;
 

@@ -5,4 +5,6 @@ pub mod guard;
 #[cfg(test)]
 mod guard_tests;
 pub mod outbox;
+#[cfg(test)]
+mod outbox_tests;
 pub mod tally;

@@ -1,0 +1,81 @@
+//! What the tree gives room to, and that it gives all of it back.
+
+use switchyard_types::limits::{BATCH_BYTES_MAX, PROPOSAL_BYTES_MAX};
+use switchyard_types::*;
+
+use super::tree::{Backing, Stage, Tree};
+use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX};
+use crate::mempool::pool::Pool;
+
+const NOW: Time = Time(0);
+
+fn origin() -> Anchor {
+    Anchor { id: Digest::ZERO, sequence: Sequence(0), round: Round(0), memo: Vec::new() }
+}
+
+fn new_tree() -> (Tree, Pool) {
+    (Tree::new(origin()), Pool::new(ValidatorId(0), Committee::new(4), 1 << 20))
+}
+
+fn child(parent: &Anchor, round: u64, batches: Vec<BatchId>) -> Proposal {
+    Proposal::new(ProposalContent {
+        parent: parent.id,
+        sequence: parent.sequence.next(),
+        round: Round(round),
+        proposer: ValidatorId(1),
+        time: Timestamp(0),
+        memo: Vec::new(),
+        batches: batches.into_iter().map(|id| BatchRef { id, source: ValidatorId(1) }).collect(),
+    })
+}
+
+/// Adds a child of the origin that names as many bytes as one may. Returns it with the stage that it reaches.
+fn add_full(tree: &mut Tree, pool: &mut Pool, round: u64, backing: Backing) -> (Proposal, Stage) {
+    let batch = BatchId { digest: Digest([round as u8; 32]), bytes: BATCH_BYTES_MAX as u32 };
+    let proposal = child(&origin(), round, vec![batch; PROPOSAL_BYTES_MAX / BATCH_BYTES_MAX]);
+    tree.want(NOW, proposal.id(), proposal.sequence, backing, ValidatorSet::default());
+    tree.insert(NOW, proposal.clone(), pool);
+    tree.advance(NOW, pool, false);
+    let stage = tree.get(proposal.id()).unwrap().stage;
+    (proposal, stage)
+}
+
+#[test]
+fn a_proposal_is_ready_only_after_its_parent_and_with_its_batches_checked() {
+    let ((mut tree, mut pool), batch) = (new_tree(), Batch::new(vec![1; 100].into()).unwrap());
+    let first = child(&origin(), 0, vec![batch.id()]);
+    let second = child(&first.anchor(), 0, Vec::new());
+    for proposal in [&second, &first] {
+        tree.insert(NOW, proposal.clone(), &mut pool);
+        assert_eq!(tree.advance(NOW, &mut pool, false).0, []);
+    }
+    pool.add(NOW, batch.clone(), None);
+    assert_eq!(tree.advance(NOW, &mut pool, false), (Vec::new(), true));
+    pool.get_mut(batch.id()).unwrap().checked = true;
+    assert_eq!(tree.advance(NOW, &mut pool, false).0, [first, second]);
+}
+
+#[test]
+fn forks_fill_only_the_room_of_their_backing_and_a_certificate_always_finds_room() {
+    let ((mut tree, mut pool), mut rounds) = (new_tree(), 0..200);
+    for (backing, room) in
+        [(Backing::Proposer, PINNED_BYTES_MAX), (Backing::Quorum, PINNED_OR_UNWRITTEN_BYTES_MAX)]
+    {
+        assert!(rounds.any(|round| add_full(&mut tree, &mut pool, round, backing).1 == Stage::Waiting));
+        assert!((room - 2 * PROPOSAL_BYTES_MAX..=room).contains(&tree.pinned_bytes()));
+    }
+    assert_eq!(add_full(&mut tree, &mut pool, 201, Backing::Certificate).1, Stage::Pinned);
+    assert!(tree.pinned_bytes() <= PINNED_OR_UNWRITTEN_BYTES_MAX);
+}
+
+#[test]
+fn a_new_anchor_frees_all_that_its_rivals_held() {
+    let (mut tree, mut pool) = new_tree();
+    let (rival, _) = add_full(&mut tree, &mut pool, 1, Backing::Quorum);
+    tree.insert(NOW, child(&rival.anchor(), 1, Vec::new()), &mut pool);
+    assert!(pool.is_pinned(rival.batches[0].id));
+
+    tree.move_anchor(child(&origin(), 2, Vec::new()).anchor(), &mut pool);
+    assert_eq!((tree.pinned_bytes(), tree.proposal_bytes()), (0, 0));
+    assert!(!pool.is_pinned(rival.batches[0].id));
+}
