@@ -77,11 +77,10 @@ impl Fetcher {
         }
     }
 
-    /// Takes in that `peer` no longer holds the history that follows this validator's.
+    /// Takes in that `peer` no longer holds the history that follows this validator's, whatever it was asked for.
     pub fn take_pruned(&mut self, peer: ValidatorId, chain: &Chain) {
-        if self.requester.take_refusal(Item::Stretch(chain.tree.final_reach()), peer) {
-            self.catch_up.pruned.insert(peer);
-        }
+        self.requester.take_refusal(Item::Stretch(chain.tree.final_reach()), peer);
+        self.catch_up.pruned.insert(peer);
     }
 
     /// Takes in that the download of a snapshot has gained a piece.

@@ -91,10 +91,11 @@ impl Requester {
         self.asked.get(&item).is_none_or(|asked| now >= asked.until)
     }
 
-    /// Takes in that `peer` says it lacks the item. False if it was not the one asked.
-    pub fn take_refusal(&mut self, item: Item, peer: ValidatorId) -> bool {
-        let asked = self.asked.get_mut(&item).filter(|asked| asked.peer == peer);
-        asked.map(|asked| (asked.until, asked.is_owed) = (Time(0), false)).is_some()
+    /// Takes in that `peer` says it lacks the item.
+    pub fn take_refusal(&mut self, item: Item, peer: ValidatorId) {
+        if let Some(asked) = self.asked.get_mut(&item).filter(|asked| asked.peer == peer) {
+            (asked.until, asked.is_owed) = (Time(0), false);
+        }
     }
 
     /// The peers that one request for all of `items` goes to now. None if no source has room for it.

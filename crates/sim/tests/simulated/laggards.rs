@@ -145,3 +145,26 @@ fn a_laggard_gets_a_snapshot_under_load_although_a_peer_answers_no_request() {
         assert!(cluster.machines[6].downloads > 0);
     });
 }
+
+/// It follows the proposals and certificates all along, so nearly all that it asks for is batches.
+#[test]
+fn a_laggard_whose_missing_batches_are_pruned_gets_a_snapshot_while_the_chain_moves_on() {
+    let pruning = Setup {
+        segment_bytes: 4096,
+        snapshot_period: millis(200),
+        snapshot_every_transfers: 1,
+        retain: Some(Duration::ZERO),
+        ..Setup::new("pbft", 13)
+    };
+    run(pruning, |cluster| {
+        let laggard = cluster.others(&[cluster.leader().unwrap()])[0];
+        let rest = cluster.others(&[laggard]);
+        let starved = cluster.impose(Rule::one_way(&rest, &[laggard], Effect::Lose).only(&[Topic::Batch]));
+        let payment = cluster.settle(rest[1], &rest, SOON);
+        cluster.set_load(Some(millis(100)));
+        cluster.expect("it gets a snapshot", seconds(3), |cluster| cluster.has_committed(laggard, &payment));
+        cluster.lift(starved);
+        cluster.set_load(None);
+        all_settle(cluster, &cluster.everyone());
+    });
+}
