@@ -204,6 +204,22 @@ fn a_leader_that_is_in_touch_and_proposes_nothing_goes_as_soon_as_a_frozen_one()
 }
 
 #[test]
+fn a_stall_costs_one_change_of_leader_although_the_heir_is_further_away() {
+    let move_heir_away = |cluster: &mut Cluster| {
+        let heir = cluster.epoch().succession()[1].index();
+        cluster.impose(Rule::one_way(&[heir], &cluster.everyone(), Effect::Delay(millis(20))));
+    };
+    evenly_spaced_but("pbft", 7, move_heir_away, |cluster| {
+        keep_paying(cluster, 1);
+        let changes = |cluster: &Cluster| cluster.status(1).unwrap().counters.leader_changes;
+        let before = changes(cluster);
+        lose_proposals(cluster, 0);
+        keep_paying(cluster, 6);
+        assert_eq!(changes(cluster), before + 1);
+    });
+}
+
+#[test]
 fn a_validator_that_has_never_echoed_a_heartbeat_is_not_chosen_to_lead() {
     let deafen_heir = |cluster: &mut Cluster| {
         lie_with(cluster, cluster.epoch().succession()[1].index(), |_, message| {
@@ -266,6 +282,21 @@ fn next_four(cluster: &mut Cluster) -> ValidatorSet {
 
 #[test]
 fn withholders_are_quarantined_although_nothing_commits() {
+    evenly_spaced_under("hotstuff", 13, |cluster| {
+        let row = next_four(cluster);
+        for liar in row.iter().map(ValidatorId::index) {
+            cluster.corrupt(liar, liars::withholder(Starved::Followers, row));
+            cluster.pay(liar);
+        }
+        keep_paying(cluster, 2);
+        let (round, certified) = (view(cluster, cluster.honest()[0]), cluster.newest().sequence);
+        // Two rounds are always under way.
+        assert!(round.0 - certified.0 - 2 <= 1, "more than one round was lost\n{cluster}");
+    });
+}
+
+#[test]
+fn a_payment_behind_four_withholders_settles_within_a_second() {
     evenly_spaced_under("hotstuff", 13, |cluster| {
         let row = next_four(cluster);
         for liar in row.iter().map(ValidatorId::index) {
