@@ -13,7 +13,9 @@ pub enum StoreError {
     InUse { path: PathBuf },
     #[error("the file {file} belongs to network {found}, but the genesis is that of {expected}")]
     OtherNetwork { file: String, found: NetworkId, expected: NetworkId },
-    #[error("the file {file} has format version {found}, and this release reads version {FORMAT_VERSION}")]
+    #[error(
+        "the file {file} has format version {found}, and this release reads versions 1 to {FORMAT_VERSION}"
+    )]
     UnknownVersion { file: String, found: u32 },
     #[error("this validator is set up already: it has the file {file}")]
     AlreadySetUp { file: String },

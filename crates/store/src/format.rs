@@ -52,6 +52,7 @@ pub(crate) enum Item {
     Bodies,
     Proposal(StoredProposal),
     Execution(Arc<Execution>),
+    /// Written by version 1 only.
     Checkpoint(StoredCheckpoint),
     Commit(Box<StoredCommit>),
     Evidence(Box<Equivocation>),
@@ -61,6 +62,11 @@ pub(crate) enum Item {
     Extent(Extent),
     /// These pending proposals can never be certified.
     Abandoned(Vec<ProposalId>),
+    /// A checkpoint whose state goes on with the last `kept` bytes of the one before.
+    Amendment {
+        start: StoredCheckpoint,
+        kept: u32,
+    },
 }
 
 impl Item {

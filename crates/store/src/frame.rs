@@ -5,7 +5,8 @@ use switchyard_types::{NetworkId, encode};
 
 use crate::StoreError;
 
-pub const FORMAT_VERSION: u32 = 1;
+/// That of new files. Each version reads those before it, whose frames it only adds to.
+pub const FORMAT_VERSION: u32 = 2;
 pub(crate) const FRAME_HEADER_BYTES: usize = 24;
 const MAGIC: [u8; 8] = *b"SWYDDISK";
 
@@ -26,13 +27,13 @@ impl Preamble {
         bytes
     }
 
-    /// Whether `bytes` start with a sound preamble. One of another version or network is an error.
+    /// Whether `bytes` start with a sound preamble. One of a later version or of another network is an error.
     pub fn check(bytes: &[u8], network: &NetworkId, file: &str) -> Result<bool, StoreError> {
         let Ok((preamble, checksum)) = <(Self, u32)>::deserialize(&mut &*bytes) else { return Ok(false) };
         let Self { magic, version, network: found } = preamble;
         if magic != MAGIC || checksum != crc32fast::hash(&encode(&preamble)) {
             Ok(false)
-        } else if version != FORMAT_VERSION {
+        } else if !(1..=FORMAT_VERSION).contains(&version) {
             Err(StoreError::UnknownVersion { file: file.into(), found: version })
         } else if found != *network {
             Err(StoreError::OtherNetwork { file: file.into(), found, expected: *network })

@@ -159,12 +159,7 @@ impl Log {
         match record {
             Record::Proposal { epoch, proposal, batches } => self.put_proposal(*epoch, proposal, batches),
             Record::Execution(execution) => self.put_execution(execution),
-            Record::Checkpoint(checkpoint) => {
-                self.put(Item::Checkpoint(StoredCheckpoint {
-                    lapses: self.lapses,
-                    checkpoint: checkpoint.clone(),
-                }));
-            }
+            Record::Checkpoint(checkpoint) => self.put_checkpoint(checkpoint),
             Record::Commit(commit) => self.put_commit(commit),
             Record::Evidence(evidence) if self.state.wants(evidence) => {
                 self.put(Item::Evidence(evidence.clone()));
@@ -178,6 +173,21 @@ impl Log {
     fn put(&mut self, item: Item) {
         let span = self.tail.put(&item, &[]);
         self.state.apply(item, span);
+    }
+
+    /// A state ends in the protocol's lock, a whole quorum, which is the same in both checkpoints of a proposal.
+    fn put_checkpoint(&mut self, Checkpoint { mark, state }: &Checkpoint) {
+        let kept = state
+            .iter()
+            .rev()
+            .zip(self.state.saved().iter().rev())
+            .take_while(|(new, old)| new == old)
+            .count();
+        let checkpoint = Checkpoint { mark: *mark, state: state[..state.len() - kept].to_vec() };
+        self.put(Item::Amendment {
+            start: StoredCheckpoint { lapses: self.lapses, checkpoint },
+            kept: kept as u32,
+        });
     }
 
     fn put_proposal(&mut self, epoch: EpochNumber, proposal: &Proposal, batches: &[Batch]) {

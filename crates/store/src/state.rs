@@ -33,6 +33,11 @@ impl State {
         self.carried.checkpoint.as_ref().map(|stored| stored.checkpoint.mark).unwrap_or_default()
     }
 
+    /// The newest checkpoint's state.
+    pub fn saved(&self) -> &[u8] {
+        self.carried.checkpoint.as_ref().map_or(&[], |stored| &stored.checkpoint.state)
+    }
+
     pub fn lapses(&self) -> u64 {
         self.carried.checkpoint.as_ref().map_or(0, |stored| stored.lapses)
     }
@@ -56,6 +61,11 @@ impl State {
                 }
             }
             Item::Checkpoint(checkpoint) => self.carried.checkpoint = Some(checkpoint),
+            Item::Amendment { mut start, kept } => {
+                let before = self.saved();
+                start.checkpoint.state.extend(&before[before.len().saturating_sub(kept as usize)..]);
+                self.carried.checkpoint = Some(start);
+            }
             Item::Commit(commit) => {
                 let StoredCommit { epoch, certificate, tip, keys, .. } = *commit;
                 self.index.push(IndexEntry { reach: Reach::of(&tip), keys, span });

@@ -60,8 +60,7 @@ fn goes_on_in_version_2(protocol: &str) {
     std::fs::remove_dir_all(processes.folder(ValidatorId(1)).join("data")).unwrap();
     std::fs::create_dir(processes.folder(ValidatorId(1)).join("data")).unwrap();
     net.start_all();
-    let other = if protocol == "pbft" { "raft" } else { "pbft" };
-    net.folder.run(&format!("switch now --to {other} --in-blocks 5")).done();
+    net.folder.run("switch now --to panel --in-blocks 5").done();
     net.folder.run("transfer --from 2 --to 3 --amount 1").done();
     assert_eq!(net.folder.run("audit").done()["valid"], true);
 }

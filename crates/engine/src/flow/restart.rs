@@ -14,6 +14,7 @@ struct Saved {
     amnesia: Option<String>,
     high_water: HighWater,
     sealed: Sealed,
+    /// Comes last, since the log does not write again an ending that has not changed.
     module: Option<WireNote>,
 }
 

@@ -151,7 +151,10 @@ impl Chain {
         // Only what is stored is kept, so that steps read back compare equal.
         let execution = borsh::from_slice(&encode(&self.ledger.execute(&proposal, &batches))).unwrap();
         let (epoch, serial) = (self.epochs.current().config.number, self.turns.len() as u64);
-        let checkpoint = Checkpoint { mark: Mark { epoch, serial }, state: proposal.id().0.to_vec() };
+        let checkpoint = Checkpoint {
+            mark: Mark { epoch, serial },
+            state: [proposal.id().0, [serial as u8 / 4; 32]].concat(),
+        };
         let step = Step { proposal, batches, execution };
         self.turns.push(Turn::Vote { epoch, step: step.clone(), checkpoint });
         step

@@ -161,3 +161,23 @@ fn a_real_folder_serves_one_process_at_a_time() {
     let recovered = Process::start(&disks().unwrap(), &chain, PRUNING).unwrap().replica.recovered;
     assert_eq!((recovered.amnesia, recovered.tip), (None, chain.tip.clone()));
 }
+
+#[test]
+fn the_unchanged_end_of_a_checkpoint_is_written_once_and_read_back_whole() {
+    let chain = Chain::new(1, 0);
+    let machine = Machine::new(&chain, Settings { segment_bytes: 1 << 20, ..SETTINGS });
+    let checkpoint = |serial: u64| {
+        let state = [vec![serial as u8; serial as usize], vec![7; 10_000]].concat();
+        Checkpoint { mark: Mark { epoch: EpochNumber(1), serial }, state }
+    };
+    for serials in [1..=20, 21..=21] {
+        let mut process = machine.start().unwrap();
+        let before = machine.data.used();
+        let records: Vec<_> = serials.clone().map(checkpoint).map(Record::Checkpoint).collect();
+        process.replica.writer.append(&records, Some(1)).unwrap();
+        process.replica.writer.finish().unwrap();
+        assert!(machine.data.used() - before < 15_000);
+        drop(process);
+        assert_eq!(machine.recover().checkpoint, Some(checkpoint(*serials.end())));
+    }
+}
