@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use switchyard_protocol::Protocol;
-use switchyard_types::{Committee, FaultModel};
+use switchyard_types::{Committee, FaultModel, FormatVersion};
 
 use super::fault::Fault;
 use crate::*;
@@ -14,6 +14,8 @@ const FULL_SIZE_EVERY: u64 = 499;
 const FULL_SIZE: usize = 49;
 /// Likewise for networks that are just large enough for relays and panels.
 const MIDDLING_EVERY: u64 = 11;
+/// Likewise for chains that begin in version 1, and upgrade amid the faults.
+const OLD_VERSION_EVERY: u64 = 13;
 const USUAL_SIZE_MAX: usize = 7;
 const GLUT_EVERY: usize = 200;
 const MINUTES_EVERY: usize = 50;
@@ -101,6 +103,11 @@ impl Plan {
             standstill: Duration::ZERO,
             siege: Duration::ZERO,
         };
+        // Version 1 keeps no promise across the end of a crash epoch, so those runs start in the newest.
+        let leaves_crash = protocol(first).model < plan.model();
+        if seed % OLD_VERSION_EVERY == 1 && FormatVersion::V1.admits(first) && !leaves_crash {
+            plan.setup.version = FormatVersion::V1;
+        }
         if dice.below(GLUT_EVERY) == 0 {
             plan.faults.push(Fault::Glut);
         }
