@@ -46,8 +46,8 @@ pub struct Replica {
     pub narrow: Narrow,
     pub chair: Chair,
 
-    /// When this validator last found that the view's leader had failed.
-    pub blamed_at: Option<Time>,
+    /// When this validator last had each [`Grievance`] in this view.
+    pub complained_at: [Option<Time>; 3],
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
@@ -88,7 +88,7 @@ impl Replica {
             new_view: None,
             narrow: Narrow::default(),
             chair: Chair::new(start.committee),
-            blamed_at: None,
+            complained_at: Default::default(),
             failures: 0,
             quiet_until: start.now,
             wait: None,

@@ -32,9 +32,7 @@ impl ViewChange {
 
 impl Replica {
     pub fn complain(&mut self, now: Time, grievance: Grievance, host: &mut dyn Host) {
-        if grievance == Grievance::LeaderFailed {
-            self.blamed_at = Some(now);
-        }
+        self.complained_at[grievance as usize] = Some(now);
         if grievance == Grievance::Misplaced && now < self.quiet_until {
             return;
         }
@@ -65,7 +63,9 @@ impl Replica {
         let rank = |leader: ValidatorId| {
             let merit = merits[leader.index()];
             let is_wanted = match grievance {
-                Grievance::PanelStalled if !self.is_blamed(now) => leader == current && merit != Merit::Unfit,
+                Grievance::PanelStalled if !self.complains_of(now, Grievance::LeaderFailed) => {
+                    leader == current && merit != Merit::Unfit
+                }
                 _ => leader != current,
             };
             (!is_wanted, merit == Merit::Unfit, merit != Merit::Unfit && self.is_absent(leader), merit)
@@ -74,8 +74,8 @@ impl Replica {
         views.min_by_key(|view| rank(self.leader_of(*view))).unwrap_or(first)
     }
 
-    fn is_blamed(&self, now: Time) -> bool {
-        self.blamed_at.is_some_and(|at| now - at < LIFETIME)
+    fn complains_of(&self, now: Time, grievance: Grievance) -> bool {
+        self.complained_at[grievance as usize].is_some_and(|at| now - at < LIFETIME)
     }
 
     /// Whether it has taken no part in the change to this view, which has certified nothing so far.
@@ -134,17 +134,23 @@ impl Replica {
 
     fn enter(&mut self, now: Time, view: Round) {
         let leader = self.leader();
-        if self.is_blamed(now) {
+        if self.complains_of(now, Grievance::LeaderFailed) {
             self.schedule.reputation.leader_failed(now, leader);
         }
-        if self.leader_of(view) != leader {
+        // A view that was left before it began says nothing of its leader's place.
+        if self.leader_of(view) != leader
+            && (self.tip.is_some() || self.complains_of(now, Grievance::LeaderFailed))
+        {
             self.schedule.reputation.leader_changed(now);
         }
-        if self.narrow.panel.is_some() {
-            self.schedule.reputation.panel_ended(now);
+        // Members can show their votes to some validators only, but only a stall keeps the same leader.
+        if self.narrow.panel.is_some()
+            && (self.leader_of(view) == leader || self.complains_of(now, Grievance::PanelStalled))
+        {
+            self.schedule.reputation.panel_stalled(now);
         }
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
-        self.blamed_at = None;
+        self.complained_at = Default::default();
         self.failures = self.failures.saturating_add(1);
         self.view = view;
         self.tip = None;

@@ -44,9 +44,9 @@ fn on_the_reference_map_chicago_leads_a_panel_of_chicago_new_york_and_a_spare() 
     let (leader, plan) = best(49, |_| true, wan5);
     assert_eq!((leader, seats(plan, NEW_YORK), seats(plan, CHICAGO)), (CHICAGO, 10, 10));
     assert_eq!(plan.panel.unwrap().len(), 21);
-    // By hand, the five regions wait for 96, 110, 94, 122 and 140.5 ms.
-    assert_eq!(plan.wait.as_millis(), 133);
-    assert_eq!(best(199, |_| true, wan5).1.wait.as_millis(), 133);
+    // With 199, the two regions have members to spare. By hand, the five regions wait for 96, 110, 94, 122 and 140.5 ms.
+    let (leader, plan) = best(199, |_| true, wan5);
+    assert_eq!((leader, plan.wait.as_millis()), (CHICAGO, 133));
 }
 
 #[test]

@@ -95,6 +95,33 @@ fn a_far_leader_gives_way_to_one_that_can_seat_a_panel_beside_it() {
 }
 
 #[test]
+fn a_settled_leader_outlasts_a_slow_spell_but_not_a_lasting_one() {
+    for (spell, stays) in [(3000, true), (8000, false)] {
+        let mut network = narrow();
+        network.run(20_000);
+        let usual = std::mem::replace(&mut network.world.round_trip_ms, Box::new(|_, _| None));
+        network.world.round_trip_ms =
+            Box::new(move |one, other| Some(usual(one, other)? + if one.min(other) == 0 { 40 } else { 0 }));
+        network.run(spell);
+        assert_eq!(network.leader(5) == Some(0), stays);
+    }
+}
+
+#[test]
+fn a_member_that_far_ones_keep_overtaking_is_replaced() {
+    let mut network = narrow();
+    network.lose(|packet| packet.is_vote() && [1, 2].contains(&packet.from));
+    let far = |packet: &Packet| packet.is_vote() && packet.from == 8;
+    for _ in 0..40 {
+        network.submit(1);
+        network.run(10);
+    }
+    assert!(network.sent.iter().any(far));
+    assert!(members(&network).is_none_or(|members| !members.contains(&1) && !members.contains(&2)));
+    assert_eq!(network.status(0).round, Round(0));
+}
+
+#[test]
 fn a_view_opens_wide_and_a_child_inherits_its_panel() {
     let mut network = Network::new(PROTOCOL, SIZE);
     offer(&mut network, None, set(0..9), None);

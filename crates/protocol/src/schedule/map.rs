@@ -3,12 +3,13 @@
 //! Validators that are close together count as one site, so the work depends on the number of sites and hardly
 //! on the number of validators. Only the network's delays are modelled.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use crate::*;
 
 /// A map with more places than this has its closest ones merged.
-const SITES_MAX: usize = 24;
+const SITES_MAX: usize = 20;
 /// Validators within this round trip of a site's first member belong to the site.
 const SITE_RADIUS: Duration = Duration::from_millis(6);
 /// Stands for the round trip between two validators that have not measured each other.
@@ -73,39 +74,63 @@ impl Map {
         self.sites.iter().position(|members| members.contains(&validator))
     }
 
-    /// The wait under a leader at site `leader`. A panel is judged as if it lacked one member.
+    /// The wait under a leader at site `leader`.
     pub fn wait(&self, leader: usize, panel: Panel) -> Duration {
-        match panel {
-            None => self.wait_with(leader, &self.sizes, self.quorum),
-            Some(panel) => {
-                self.wait_with(leader, &self.count(panel), self.committee.panel_quorum(panel.len()) + 1)
-            }
-        }
+        let wide = self.wait_with(leader, &self.sizes, self.quorum);
+        panel.map_or(wide, |panel| self.judge(leader, &self.count(panel), panel.len(), wide))
     }
 
     /// The best panel of `eligible` validators for a leader at site `leader`, or everyone if none gains much.
     pub fn plan(&self, leader: usize, eligible: ValidatorSet) -> Plan {
-        let wide = Plan { panel: None, wait: self.wait(leader, None) };
-        let available = self.count(eligible);
-        let directions = (0..self.sites.len().min(DIRECTIONS_MAX)).filter(|site| *site != leader);
-        let mut best = None;
-        for towards in directions.chain([leader]) {
-            let mut order: Vec<_> = (0..self.sites.len()).collect();
-            let from_leader = &self.delays[leader];
-            order.sort_by_key(|&site| (from_leader[site] + self.delays[towards][site], from_leader[site]));
-            for (step, size) in self.panel_sizes(available.iter().sum::<u32>() as usize).enumerate() {
-                let seats = fill(&order, &available, size);
-                let wait = self.wait_with(leader, &seats, self.committee.panel_quorum(size) + 1);
-                // Of two panels that are about as quick, the one with more spares is better.
-                let merit = wait - wait * step as u32 / 256;
-                if best.is_none_or(|(least, _, _)| merit < least) {
-                    best = Some((merit, wait, seats));
-                }
-            }
+        let (wide, available) = (self.wait(leader, None), self.count(eligible));
+        let directions = || (0..self.sites.len().min(DIRECTIONS_MAX)).filter(|site| *site != leader);
+        let orders: Vec<_> =
+            directions().chain([leader]).map(|towards| self.on_the_way(leader, towards)).collect();
+        let judged = |seats: BySite, size| (self.judge(leader, &seats, size, wide), seats, size);
+        let best_of_size = |size| {
+            let panels = orders.iter().map(|order| fill(order, &available, size));
+            panels
+                .min_by_key(|seats| self.wait_lacking(1, leader, seats, size))
+                .map(|seats| judged(seats, size))
+        };
+        let sizes = self.panel_sizes(available.iter().sum::<u32>() as usize);
+        // Of two panels that are as quick, the larger has more spares.
+        let best =
+            sizes.filter_map(best_of_size).min_by_key(|(wait, _, size)| (wait.as_millis(), Reverse(*size)));
+        let Some(best @ (_, seats, size)) = best else { return Plan { panel: None, wait: wide } };
+
+        // The members at the smallest site are spares, which may serve better elsewhere.
+        let spares = (0..self.sites.len()).filter(|site| seats[*site] > 0).min_by_key(|site| seats[*site]);
+        let moved = directions().filter_map(|to| {
+            let mut seats = seats;
+            seats[to] += std::mem::take(&mut seats[spares?]);
+            (seats[to] <= available[to]).then(|| judged(seats, size))
+        });
+        let (wait, seats, _) = moved.fold(best, |best, other| if other.0 < best.0 { other } else { best });
+        if wait + (wait / 32).max(Duration::from_millis(5)) < wide {
+            Plan { panel: Some(self.seat(&seats, eligible)), wait }
+        } else {
+            Plan { panel: None, wait: wide }
         }
-        let gains_much = |wait: Duration| wait + (wait / 32).max(Duration::from_millis(5)) < wide.wait;
-        best.filter(|(_, wait, _)| gains_much(*wait))
-            .map_or(wide, |(_, wait, seats)| Plan { panel: Some(self.seat(&seats, eligible)), wait })
+    }
+
+    /// All sites, by how small a detour they are between two.
+    fn on_the_way(&self, from: usize, towards: usize) -> Vec<usize> {
+        let mut order: Vec<_> = (0..self.sites.len()).collect();
+        order.sort_by_key(|&site| {
+            (self.delays[from][site] + self.delays[towards][site], self.delays[from][site])
+        });
+        order
+    }
+
+    /// Some member is always slow, and now and then two are. If those stall the panel, it ends up `wide`, and late.
+    fn judge(&self, leader: usize, seats: &BySite, size: usize, wide: Duration) -> Duration {
+        let [usual, rare] = [1, 2].map(|lacking| self.wait_lacking(lacking, leader, seats, size));
+        (usual * 7 + rare.min(wide * 5 / 4)) / 8
+    }
+
+    fn wait_lacking(&self, lacking: usize, leader: usize, seats: &BySite, size: usize) -> Duration {
+        self.wait_with(leader, seats, self.committee.panel_quorum(size) + lacking)
     }
 
     /// The least sizes of panels that can spare 1, 2, 3, 5, 8 and more members.

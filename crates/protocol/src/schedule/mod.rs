@@ -20,7 +20,9 @@ const MAP_INTERVAL: Duration = Duration::from_millis(250);
 /// A step surveys about this number of sites, divided by the square of all sites. That takes up to 0.3 ms.
 const STEP_EFFORT: usize = 500;
 /// How long a leader must look misplaced before it is asked to go. It includes the time to seat a panel.
-const PATIENCE: Duration = Duration::from_millis(900);
+const PATIENCE: Duration = Duration::from_millis(700);
+/// A leader that was well placed gets half that time on top, up to this. Machines are often slow for a moment.
+const PATIENCE_EARNED_MAX: Duration = Duration::from_secs(5);
 /// A network that must stay wide for longer than this looks for the leader that is best without a panel.
 const WIDE_FOR_LONG: Duration = Duration::from_secs(8);
 
@@ -72,8 +74,8 @@ impl Reputation {
         self.late[member.index()].strike(now, LATE_FIRST);
     }
 
-    /// A view has ended while it had a panel.
-    pub fn panel_ended(&mut self, now: Time) {
+    /// A panel has stalled its view.
+    pub fn panel_stalled(&mut self, now: Time) {
         self.wide.strike(now, WIDE_FIRST);
     }
 
@@ -109,8 +111,15 @@ pub struct Schedule {
     finished: Option<Survey>,
     next_step: Time,
     next_map: Time,
-    /// The leader that the surveys have found misplaced, and since when.
-    misplaced: Option<(ValidatorId, Time)>,
+    tenure: Option<Tenure>,
+}
+
+/// A steady leader's time in office, as far as this validator has seen it.
+struct Tenure {
+    leader: ValidatorId,
+    since: Time,
+    /// Present while the surveys find it misplaced.
+    ends_at: Option<Time>,
 }
 
 impl Schedule {
@@ -125,7 +134,7 @@ impl Schedule {
             finished: None,
             next_step: start.now,
             next_map: start.now,
-            misplaced: None,
+            tenure: None,
         }
     }
 
@@ -171,12 +180,17 @@ impl Schedule {
         panel: Panel,
         host: &dyn Host,
     ) -> bool {
-        self.misplaced.take_if(|(known, _)| Some(*known) != leader);
-        if self.survey(now, host) {
-            let misplaced = leader.filter(|leader| self.is_misplaced(now, *leader, panel, host));
-            self.misplaced = misplaced.map(|leader| self.misplaced.unwrap_or((leader, now)));
+        let is_finished = self.survey(now, host);
+        let Some(leader) = leader else { return false };
+        let known = self.tenure.take().filter(|tenure| tenure.leader == leader);
+        let mut tenure = known.unwrap_or(Tenure { leader, since: now, ends_at: None });
+        if is_finished {
+            let patience = PATIENCE + ((now - tenure.since) / 2).min(PATIENCE_EARNED_MAX);
+            let ends_at = tenure.ends_at.unwrap_or(now + patience);
+            tenure.ends_at = self.is_misplaced(now, leader, panel, host).then_some(ends_at);
         }
-        self.misplaced.is_some_and(|(_, since)| now - since >= PATIENCE) && !self.reputation.moves.holds(now)
+        let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
+        is_over && !self.reputation.moves.holds(now)
     }
 
     /// What clients would wait under `leader`, if another is better placed.
