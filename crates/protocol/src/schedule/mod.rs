@@ -56,12 +56,7 @@ impl Reputation {
         self.bench[leader.index()].strike(now, BENCH_FIRST);
     }
 
-    /// It has led well, although it may have failed before.
-    pub fn leader_served(&mut self, leader: ValidatorId) {
-        self.bench[leader.index()].end();
-    }
-
-    pub fn is_benched(&self, now: Time, leader: ValidatorId) -> bool {
+    fn is_benched(&self, now: Time, leader: ValidatorId) -> bool {
         self.bench[leader.index()].holds(now)
     }
 

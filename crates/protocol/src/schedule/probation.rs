@@ -27,11 +27,6 @@ impl Probation {
         *self = Self { since: now, until, strikes: STRIKES_MAX.min(strikes + 1) };
     }
 
-    /// Ends it early. Its strikes still count.
-    pub fn end(&mut self) {
-        self.until = self.until.min(self.since);
-    }
-
     pub fn holds(&self, now: Time) -> bool {
         now < self.until
     }
