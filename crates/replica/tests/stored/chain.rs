@@ -49,8 +49,17 @@ impl Chain {
     }
 
     pub fn with_accounts(seed: u64, commits: usize, count: u32) -> Self {
+        Self::in_version(FormatVersion::NEWEST, seed, commits, count)
+    }
+
+    pub fn in_version_1(seed: u64, commits: usize) -> Self {
+        Self::in_version(FormatVersion::V1, seed, commits, PAYERS)
+    }
+
+    fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
         let test = TestNetwork { seed, accounts: count, opening_balance: 1000 };
         let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
+        let genesis = Genesis { version: version as u32, ..genesis };
         let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();
         let accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
         let ledger = Ledger::new(&genesis, accounts.iter().copied(), PROTOCOLS);

@@ -14,17 +14,20 @@ use crate::machine::*;
 
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(7, 120));
 static PLAIN: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&CHAIN, SETTINGS).1.replica.reader);
+static COARSE: LazyLock<Reader> = LazyLock::new(|| coarse(&CHAIN));
+
 /// It kept only every third certificate, as after a catch-up.
-static COARSE: LazyLock<Reader> = LazyLock::new(|| {
-    let Replica { mut writer, reader, .. } = Machine::new(&CHAIN, NO_SNAPSHOTS).start().unwrap().replica;
-    for commits in CHAIN.commits.chunk_by(|one, next| one.epoch == next.epoch).flat_map(|all| all.chunks(3)) {
+fn coarse(chain: &Chain) -> Reader {
+    let Replica { mut writer, reader, .. } = Machine::new(chain, NO_SNAPSHOTS).start().unwrap().replica;
+    for commits in chain.commits.chunk_by(|one, next| one.epoch == next.epoch).flat_map(|all| all.chunks(3)) {
         let steps = commits.iter().flat_map(|commit| commit.steps.clone()).collect();
         let commit = Commit { steps, ..Commit::clone(commits.last().unwrap()) };
         writer.append(&[Record::Commit(Arc::new(commit))], None).unwrap();
     }
     writer.finish().unwrap();
     reader
-});
+}
+
 /// The first byte of a page of history.
 const REPLY_HISTORY: u8 = 5;
 
@@ -66,14 +69,17 @@ fn honest() -> [Peer; 3] {
 
 /// It has followed the chain for `turns`, jumped to a peer's snapshot, and followed the rest.
 fn jumper(turns: usize, settings: Settings) -> Machine<'static> {
-    let mut machine = Machine::new(&CHAIN, settings);
+    jump(Machine::new(&CHAIN, settings), turns, honest())
+}
+
+fn jump<'a>(mut machine: Machine<'a>, turns: usize, peers: [Peer; 3]) -> Machine<'a> {
     let mut process = machine.run_to(turns);
     process
         .replica
         .chores
         .download(process.now, DownloadInput::Wanted { peers: vec![ValidatorId(2)] })
         .unwrap();
-    run(&mut process, honest(), 2).unwrap();
+    run(&mut process, peers, 2).unwrap();
     assert!(machine.run_to(usize::MAX).history().oldest() > Height(100));
     machine
 }
@@ -170,10 +176,18 @@ fn pages_are_asked_for_back_to_back_within_the_rate() {
 /// Later releases must read this file, so a change of its checksum needs a new format version.
 #[test]
 fn a_patch_is_written_as_it_always_was() {
-    let machine = jumper(0, SETTINGS);
-    run(&mut machine.start().unwrap(), honest(), 10).unwrap();
-    let bytes = machine.data.open("2147483648.patch").unwrap().unwrap().read(0, 1 << 20).unwrap();
-    assert_eq!((bytes.len(), crc32fast::hash(&bytes)), (18_626, 2_913_911_043));
+    static OLD: LazyLock<Chain> = LazyLock::new(|| Chain::in_version_1(7, 120));
+    static OLD_PLAIN: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&OLD, SETTINGS).1.replica.reader);
+    static OLD_COARSE: LazyLock<Reader> = LazyLock::new(|| coarse(&OLD));
+    let patch = |chain, peers| {
+        let machine = jump(Machine::new(chain, SETTINGS), 0, peers);
+        run(&mut machine.start().unwrap(), peers, 10).unwrap();
+        let bytes = machine.data.open("2147483648.patch").unwrap().unwrap().read(0, 1 << 20).unwrap();
+        (bytes.len(), crc32fast::hash(&bytes))
+    };
+    let old_peers = [(&OLD_COARSE, TRUTH), (&OLD_PLAIN, TRUTH), (&OLD_COARSE, TRUTH)];
+    assert_eq!(patch(&OLD, old_peers), (18_474, 3_058_603_146));
+    assert_eq!(patch(&CHAIN, honest()), (18_626, 2_913_911_043));
 }
 
 #[test]
