@@ -7,6 +7,7 @@
 //!    child becomes your tip.
 //! 2. **Follow quorums.** A proposal with a prepare quorum in your view may replace a tip that is not beyond
 //!    it. One from a later view takes you into that view. A certificate proves such a quorum.
+//!    You may prepare the new tip too, which adds a signer to a quorum and makes no new one.
 //! 3. **Commit.** Commit a proposal only on its prepare quorum in your view, and raise your lock first.
 //! 4. **Leave together.** A complaint names a view to go to, and binds nobody. Leave your view only for one
 //!    that more validators than can lie have asked to reach or pass.
@@ -17,8 +18,8 @@
 //! # Safety
 //!
 //! *One view's prepare quorums lie on one chain.* Take the lowest quorum B that does not descend from some
-//! other, A, at or below it. An honest validator prepared both, A first. From A its tip moved only to
-//! children (1) and to quorums between the two (2), which descend from A. So B does too.
+//! other, A, at or below it. An honest validator prepared both before B had any quorum, A first. From A its
+//! tip moved only to children (1) and to quorums between the two (2), which descend from A. So B does too.
 //!
 //! *Later views keep what was committed.* Let a quorum commit P in view v. Any quorum of claims for a later
 //! view includes an honest validator that committed P, and so claims P or higher (3, 5). The first tip is
