@@ -3,7 +3,7 @@
 # what it leaves for crates/cli/tests/operating/upgrade.rs. Needs faketime, jq and xz; takes about a minute.
 #
 # usage: write-old-network.sh OLD_BINARY LAST_PROTOCOL ARCHIVE.tar.xz [TRANSFERS_PER_SECOND]
-# With LAPSE=1 it only pays, and lets nine days pass so that the release forgets the names.
+# With LAPSE=1 it only pays, kills a job, and lets nine days pass so that the release forgets the names.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
 folder=$(mktemp -d)
@@ -36,7 +36,10 @@ pay first
 if [ -n "${LAPSE:-}" ]; then
   printf 'from,to,amount\n5,7,10\n6,7,20\n' >wages.csv
   "$old" submit wages.csv --name wages >/dev/null
-  kill "${validators[@]}"
+  awk 'BEGIN { print "from,to,amount"; for (line = 0; line < 100000; line++) print "8,9,1" }' >cut.csv
+  "$old" submit cut.csv --name cut >/dev/null &
+  until [ "$("$old" balance 9 --json | jq .balance)" != 1000000000 ]; do :; done
+  kill -9 "${validators[@]}" $!
   wait
   FAKETIME=$((${FAKETIME%d} + 9))d
   for validator in 0 1 2 3; do start $validator; done

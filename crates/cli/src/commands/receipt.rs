@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 
 use clap::ArgGroup;
+use switchyard_client::Error;
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -43,6 +44,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let by_name = args.name.map(|label| Lookup::Name { label, part: args.part });
     let lookup = args.id.map(Lookup::Id).or(by_name).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
-    let confirmation = client.receipt(scope, &lookup).await?;
+    let confirmation = match (client.receipt(scope, &lookup).await, &lookup) {
+        (Err(pruned @ Error::Pruned { .. }), Lookup::Name { label, part }) => {
+            let first = client.first_uses(label, &[(scope, *part)]).await?.uses.remove(0).ok_or(pruned)?;
+            return Ok(Summary::recalled(label, first, None)?.saved(&client, None, destination));
+        }
+        (result, _) => result?,
+    };
     Ok(Summary::of(&confirmation).saved(&client, Some(&confirmation), destination))
 }

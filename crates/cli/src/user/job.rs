@@ -311,12 +311,16 @@ impl Job {
             Some(Error::Unknown { .. }) => Verdict::Unknown,
             _ => Verdict::NotSent,
         };
+        // A conflict after a payer's first part means that version 1 has forgotten the parts before.
+        let concerns_one_payer = match rest {
+            Verdict::Refused(Cause::Conflict) => !verdicts.is_empty(),
+            _ => matches!(rest, Verdict::Refused(Cause::UnknownPayer | Cause::Unauthorised)),
+        };
         for (line, verdict) in
             self.payers[payer].iter().zip(verdicts.into_iter().chain(std::iter::repeat(rest)))
         {
             results.verdicts[*line] = verdict;
         }
-        let concerns_one_payer = matches!(rest, Verdict::Refused(Cause::UnknownPayer | Cause::Unauthorised));
         if error.is_some() && !results.is_halted() && !concerns_one_payer {
             results.stopped_by = error;
         }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use switchyard_client::{Client, Confirmation};
 use switchyard_types::*;
 
-use crate::failure::Exit;
+use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::document::Document;
@@ -38,40 +38,68 @@ pub struct Summary {
 
 impl Summary {
     pub fn new(entry: &Entry, header: &Header, signatures: usize) -> Self {
+        let warrant = format!("under {signatures} signatures");
+        let place = (header.height, entry.index, header.time);
         let mut summary =
-            Self::vouched(entry, header.height, header.time, &format!("under {signatures} signatures"));
+            Self::vouched(Some(entry), entry.submission.content.id, &entry.outcomes, place, &warrant);
         (summary.json["epoch"], summary.json["signatures"]) = (json!(header.epoch), json!(signatures));
         summary
     }
 
-    /// For a result whose block is pruned.
-    pub fn unproved(entry: &Entry, height: Height, time: Timestamp) -> Self {
-        Self::vouched(entry, height, time, "on the validators' word")
+    /// The first use of the name `label`, whose block is pruned. Only a `rerun` can show what it held.
+    pub fn recalled(label: &str, first: FirstUse, rerun: Option<&Submission>) -> Result<Self, Failure> {
+        let FirstUse { height, time, result, .. } = first;
+        let Some(result) = result else {
+            let message = format!(
+                "an earlier run under the name {label:?} is final in block {height}, whose result is pruned. It may \
+                 well have settled, so do not pay it again"
+            );
+            return Err(Failure::refused("used", message).with("height", height));
+        };
+        let outcomes: Vec<_> = result.outcomes().collect();
+        let entry = rerun.map(|rerun| Entry {
+            submission: rerun.clone(),
+            index: result.index,
+            outcomes: outcomes.clone(),
+        });
+        let place = (height, result.index, time);
+        let mut summary =
+            Self::vouched(entry.as_ref(), result.id, &outcomes, place, "on the validators' word");
+        summary.json["name"] = label.into();
+        Ok(summary)
     }
 
-    fn vouched(entry: &Entry, height: Height, time: Timestamp, warrant: &str) -> Self {
-        let content = &entry.submission.content;
-        let refusal = entry.outcomes.iter().find(|outcome| !outcome.is_success());
+    fn vouched(
+        entry: Option<&Entry>,
+        id: SubmissionId,
+        outcomes: &[Outcome],
+        (height, index, time): (Height, u32, Timestamp),
+        warrant: &str,
+    ) -> Self {
+        let content = entry.map(|entry| &entry.submission.content);
+        let refusal = outcomes.iter().find(|outcome| !outcome.is_success());
+        let status = refusal.unwrap_or(&Outcome::Settled).name();
         let transfer = |(transfer, outcome): (&Transfer, &Outcome)| {
             let Transfer { from, to, amount, reference } = transfer;
             json!({"from": from, "to": to, "amount": amount, "reference": reference, "status": outcome.name()})
         };
         let mut json = json!({
-            "id": content.id.to_string(),
-            "name": content.name.as_ref().map(|name| &name.label),
-            "status": refusal.unwrap_or(&Outcome::Settled).name(),
+            "id": id.to_string(),
+            "name": content.and_then(|content| content.name.as_ref()).map(|name| &name.label),
+            "status": status,
             "height": height,
-            "index": entry.index,
+            "index": index,
             "time": show_time(time),
-            "transfers": content.transfers().iter().zip(&entry.outcomes).map(transfer).collect::<Vec<_>>(),
+            "transfers": content.map(|content| content.transfers().iter().zip(outcomes).map(transfer).collect::<Vec<_>>()),
         });
-        let mut text = describe(entry);
-        if let [Outcome::Opened(account)] = entry.outcomes[..] {
+        let mut text =
+            entry.map_or_else(|| format!("{status}: the receipt and its contents are pruned\n"), describe);
+        if let [Outcome::Opened(account)] = outcomes {
             json["account"] = json!(account);
             let _ = writeln!(text, "account {account}");
         }
-        let (index, time) = (entry.index, show_time(time));
-        let _ = writeln!(text, "id {}", content.id);
+        let time = show_time(time);
+        let _ = writeln!(text, "id {id}");
         let _ = writeln!(text, "final in block {height} at index {index}, {time}, {warrant}");
         Self { text, json, success: refusal.is_none() }
     }

@@ -132,19 +132,8 @@ async fn recall(client: &Client, rerun: &Submission, label: &str) -> Result<Summ
     let unread = |detail| explain(Error::Unknown { last: Some(Cause::Used), detail }, &rerun.content);
     let found = client.first_uses(label, &[(rerun.content.scope(), 0)]).await;
     let first = found.map_err(|error| unread(error.to_string()))?.uses.remove(0);
-    let FirstUse { height, time, result, .. } =
-        first.ok_or_else(|| unread("the name is not found".into()))?;
-    let Some(result) = result else {
-        let message = format!(
-            "an earlier run under the name {label:?} is final in block {height}, whose result is pruned. It may \
-             well have settled, so nothing was done again"
-        );
-        return Err(Failure::refused("used", message).with("height", height));
-    };
-    let mut entry =
-        Entry { submission: rerun.clone(), index: result.index, outcomes: result.outcomes().collect() };
-    entry.submission.content.id = result.id;
-    let mut summary = Summary::unproved(&entry, height, time);
+    let first = first.ok_or_else(|| unread("the name is not found".into()))?;
+    let mut summary = Summary::recalled(label, first, Some(rerun))?;
     summary.json["repeat"] = true.into();
     summary.text += "This is the result of an earlier run under this name, whose receipt is pruned. Nothing was done again.\n";
     Ok(summary)

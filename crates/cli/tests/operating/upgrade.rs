@@ -80,7 +80,7 @@ fn an_old_network_goes_on_under_raft() {
     goes_on_in_version_2("raft");
 }
 
-/// Nine days before it stopped, that network paid the transfer `first` and the file `wages`.
+/// Nine days before it stopped, that network paid the transfer `first` and the file `wages`, and part of `cut`.
 #[test]
 fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     let mut net = unpack("lapsed");
@@ -106,6 +106,12 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     };
     check(&net.folder, "");
     assert_keeps_its_receipts(&net.folder);
+
+    net.folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));
+    let cut = net.folder.run("submit cut.csv --name cut --results results.csv");
+    let paid = number(&net.folder.run("balance 9").done()["balance"]) - 1_000_000_000;
+    let counts = ["settled", "refused"].map(|count| number(&cut.json[count]));
+    assert_eq!((cut.exit, counts), (1, [paid, 100_000 - paid]));
 
     net.processes.kill_all();
     let data = |validator| net.processes.folder(ValidatorId(validator)).join("data");

@@ -69,9 +69,17 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
         calendar
             .run(&format!("transfer --from 1 --to 2 --amount 1051 --name invoice-17 {options}"))
             .fails(1, "other contents");
-        calendar
-            .run(&format!("receipt --from 1 --name invoice-17 {options}"))
-            .fails(1, "it is final in block");
+        for (name, first) in
+            ["--from 1 --name invoice-17", "--from 1 --name too-much", "--member 0 --name till"]
+                .iter()
+                .zip(&firsts)
+        {
+            let found = calendar.run(&format!("receipt {name} {options}"));
+            assert_eq!(found.exit, first.exit, "{found:?}");
+            for field in ["id", "status", "height", "index", "time", "account"] {
+                assert_eq!(found.json[field], first.json[field], "{name}");
+            }
+        }
         assert_eq!(
             calendar.run(&format!("receipt --from 1 --name unused {options}")).json["error"],
             "not_found"

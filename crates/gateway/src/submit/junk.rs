@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use switchyard_api::{Cause, Refusal};
+use switchyard_ledger::Unreadable;
 use switchyard_types::*;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -83,25 +84,44 @@ fn fate(
     }
     let (fate, by_id) = (ledger.junk_fate(submission), ledger.find_id(content.scope(), &content.id));
     drop(ledger);
-    let reader = &context.sources.reader;
+    if let Some(first) = by_id {
+        return Ok(Some((Fate::Duplicate { first }, height)));
+    }
+    let by_name = content.name.as_ref().map(|name| fate_by_name(context, submission, name)).transpose();
     let by_name =
-        content.name.as_ref().map(|name| reader.name_record(content.scope(), &name.label, name.part));
-    let by_name =
-        by_name.transpose().map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?;
-    let fate = match (by_id, by_name.flatten()) {
-        (Some(first), _) => Some(Fate::Duplicate { first }),
-        (_, Some(used)) if used.is_repeated_by(submission) => {
-            Some(Fate::Duplicate { first: used.first.height })
-        }
-        (_, used) => fate.or(used.map(|used| Fate::Conflict { first: used.first.height })),
-    };
-    Ok(fate.map(|fate| (fate, height)))
+        by_name.map_err(|error| context.refusal(Cause::OutcomeUnknown, error.to_string()))?.flatten();
+    let duplicate = by_name.filter(|fate| matches!(fate, Fate::Duplicate { .. }));
+    Ok(duplicate.or(fate).or(by_name).map(|fate| (fate, height)))
 }
 
-/// Whether it looks like junk, or has a name of version 1, which the ledger may have forgotten.
+/// A part can never be ordered once the ledger has forgotten the part before, so that is a conflict too.
+fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Result<Option<Fate>, Unreadable> {
+    let (reader, scope) = (&context.sources.reader, submission.content.scope());
+    if let Some(used) = reader.name_record(scope, &name.label, name.part)? {
+        let first = used.first.height;
+        return Ok(Some(if used.is_repeated_by(submission) {
+            Fate::Duplicate { first }
+        } else {
+            Fate::Conflict { first }
+        }));
+    }
+    let Some(before) = name.part.checked_sub(1) else { return Ok(None) };
+    let held = reader.ledger().read().recall(scope, &name.label, before);
+    Ok(match held.record()? {
+        Some(_) => None,
+        None => {
+            reader.old_name(scope, &name.label, before)?.map(|old| Fate::Conflict { first: old.first.height })
+        }
+    })
+}
+
+/// Whether it looks like junk, or rests on a name of version 1 that the ledger may have forgotten.
 pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
     let (reader, content) = (&context.sources.reader, &submission.content);
-    let is_old = |name: &Name| reader.old_name(content.scope(), &name.label, name.part) != Ok(None);
+    let is_old = |name: &Name| {
+        reader.old_name(content.scope(), &name.label, 0) != Ok(None)
+            && fate_by_name(context, submission, name) != Ok(None)
+    };
     let is_junk = reader.ledger().read().junk_fate(submission).is_some();
     is_junk || content.name.as_ref().is_some_and(is_old)
 }
