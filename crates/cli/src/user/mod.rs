@@ -8,6 +8,7 @@ pub mod motion_file;
 pub mod order_file;
 pub mod payment_file;
 pub mod receipts;
+pub mod sheet;
 pub mod signing;
 pub mod spool;
 pub mod table;

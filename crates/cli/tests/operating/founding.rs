@@ -43,9 +43,30 @@ fn a_bad_member_leaves_the_draft_as_it_was() {
     folder.write("fraction.csv", &format!("key,balance\n{},10.50\n", keygen(&folder, "account")));
     add(&folder, "birch", "--accounts weak.csv").fails(2, "weak");
     add(&folder, "cedar", "--accounts fraction.csv").fails(2, "whole minor units");
+    let key = keygen(&folder, "other");
+    folder.write("cut.csv", &format!("key,balance\n{key},1,000\n"));
+    add(&folder, "elm", "--accounts cut.csv").fails(2, "line 2");
     add(&folder, "damson", "--protocol paxos").fails(2, "choose one of");
     folder.run("genesis sign --net draft --key account").fails(2, "no member's operator key");
     folder.run("genesis check --net draft").done();
+}
+
+#[test]
+fn accounts_are_read_as_a_spreadsheet_saves_them() {
+    let folder = Folder::new();
+    let key = keygen(&folder, "account");
+    folder.write(
+        "saved.csv",
+        &format!("\u{feff}Accounts;;\r\n\r\nName;Balance;Key\r\nTill;1050;{key}\r\n;;\r\n"),
+    );
+    add(&folder, "alder", "--network-name example --accounts saved.csv").done();
+    let accounts = switchyard_client::read_genesis(&folder.path("draft/genesis.json")).unwrap().accounts;
+    assert_eq!(
+        accounts.iter().map(|account| (account.key.to_string(), account.balance)).collect::<Vec<_>>(),
+        [(key.clone(), 1050)]
+    );
+    folder.write("sorted.csv", &format!("{key},5\nkey,balance\n"));
+    add(&folder, "birch", "--accounts sorted.csv").fails(2, "above the header");
 }
 
 #[test]

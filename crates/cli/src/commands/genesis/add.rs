@@ -1,6 +1,5 @@
 use std::path::{Path, PathBuf};
 
-use serde::Deserialize;
 use serde_json::json;
 use switchyard_client::Network;
 use switchyard_harness::ports::Host;
@@ -9,6 +8,7 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::protocols;
 use crate::report::Report;
+use crate::user::sheet::{Row, Sheet};
 
 /// Add a member and its opening accounts, from their public keys. The first call starts the genesis
 #[derive(clap::Args)]
@@ -39,7 +39,6 @@ pub struct Args {
     protocol: Option<String>,
 }
 
-#[derive(Deserialize)]
 struct OpeningAccount {
     key: PublicKey,
     balance: u64,
@@ -111,9 +110,25 @@ fn draft(args: &Args) -> Result<Network, Failure> {
 }
 
 fn read_accounts(path: &Path) -> Result<Vec<OpeningAccount>, Failure> {
-    let parse = || -> csv::Result<_> {
-        csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path)?.deserialize().collect()
+    let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
+    let at_line = |line, cause| Failure::file(path, format!("line {line}: {cause}"));
+    let sheet =
+        Sheet::new(&bytes, &["key", "balance"]).map_err(|problem| at_line(problem.line, problem.cause))?;
+    let mut rows = sheet.rows();
+    let has_key = |title: &Row| title.cells.iter().any(|cell| cell.trim().parse::<PublicKey>().is_ok());
+    if let Some(title) = rows.by_ref().take(sheet.titles).find(has_key) {
+        return Err(at_line(title.line, "an account stands above the header".into()));
+    }
+    let header = rows.next().expect("the header has been found");
+    let [key, balance] =
+        ["key", "balance"].map(|name| header.places(name).next().expect("the header has it"));
+    let account = |row: &Row| {
+        row.check_quotations()?;
+        let balance = row.cell(balance).parse().ok().filter(|_| row.cells.len() == header.cells.len());
+        let hint =
+            "each row needs a cell for each column, with a public key and a balance in whole minor units";
+        let (key, balance) = row.cell(key).parse().ok().zip(balance).ok_or(hint)?;
+        Ok::<_, String>(OpeningAccount { key, balance })
     };
-    let hint = "each row needs a public key and a balance in whole minor units";
-    parse().map_err(|error| Failure::file(path, format!("{error}; {hint}")))
+    rows.map(|row| account(&row).map_err(|cause| at_line(row.line, cause))).collect()
 }

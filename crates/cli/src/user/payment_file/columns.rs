@@ -3,14 +3,11 @@
 use switchyard_types::Transfer;
 
 use super::Reading;
-use super::rows::{Row, rows};
+use crate::user::sheet::Row;
 use crate::user::table::undefused;
 use crate::user::values;
 
-const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
-/// How far down the header may be, below titles.
-const TITLE_ROWS_MAX: usize = 20;
-const REQUIRED: [&str; 3] = ["from", "to", "amount"];
+pub const REQUIRED: [&str; 3] = ["from", "to", "amount"];
 /// A column whose name has only these words describes a payment, and cannot be meant to alter it.
 const DESCRIPTIVE: &str = "account address beneficiary branch by category center centre city client code comment \
     company contact cost counterparty country created creditor customer debtor department dept desc description \
@@ -18,18 +15,6 @@ const DESCRIPTIVE: &str = "account address beneficiary branch by category center
     internal invoice item label last line location mail member memo name no note nr number office order owner \
     payee payer payment person phone project purpose reason recipient remark row sender staff supplier surname \
     tag team text title to vendor";
-
-/// The delimiter under which a row names the three columns, and that row's place.
-pub fn find_header(text: &str) -> Option<(u8, usize)> {
-    let is_header = |row: Row| REQUIRED.iter().all(|name| places(&row, name).next().is_some());
-    let under =
-        |delimiter| Some((delimiter, rows(text, delimiter).take(TITLE_ROWS_MAX).position(is_header)?));
-    DELIMITERS.into_iter().find_map(under)
-}
-
-fn places(header: &Row, name: &str) -> impl Iterator<Item = usize> {
-    (0..header.cells.len()).filter(move |place| header.cell(*place).eq_ignore_ascii_case(name))
-}
 
 fn is_descriptive(name: &str) -> bool {
     let name = name.to_lowercase();
@@ -58,14 +43,14 @@ pub struct Columns<'a> {
 impl<'a> Columns<'a> {
     pub fn of(header: Row<'a>, reading: &Reading) -> Result<Self, String> {
         header.check_quotations()?;
-        let place = |name| match places(&header, name).count() {
-            0 | 1 => Ok(places(&header, name).next()),
+        let place = |name| match header.places(name).count() {
+            0 | 1 => Ok(header.places(name).next()),
             _ => Err(format!("more than one column is named {name}")),
         };
         let required = |name| place(name).map(|place| place.expect("the header has been found by it"));
         let (from, to, amount) = (required("from")?, required("to")?, required("amount")?);
-        let (reference, height) = (place("reference")?, places(&header, "height").next());
-        let status = match (reading.only_refused, places(&header, "status").next()) {
+        let (reference, height) = (place("reference")?, header.places("height").next());
+        let status = match (reading.only_refused, header.places("status").next()) {
             (true, None) => return Err("--only-refused needs the results of a job, with their status".into()),
             (true, _) => place("status")?,
             (false, Some(_)) if height.is_some() => {

@@ -1,17 +1,15 @@
 //! Reads a payment file as a spreadsheet saves it, and refuses whatever could be read in two ways.
 
 mod columns;
-mod rows;
 mod split_amounts;
 #[cfg(test)]
 mod tests;
 
-use serde::Serialize;
 use switchyard_types::Transfer;
 
-use self::columns::{Columns, find_header};
-use self::rows::{Row, line_breaks, rows};
+use self::columns::{Columns, REQUIRED};
 use self::split_amounts::SplitAmounts;
+use crate::user::sheet::{Problem, Row, Sheet, at};
 
 /// No run of its job can pay a line with one of these results, so it is safe to send under a new name.
 const REFUSED_FOR_GOOD: [&str; 4] = ["insufficient_funds", "unknown_account", "frozen", "unknown_payer"];
@@ -46,29 +44,11 @@ impl Payments {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize)]
-pub struct Problem {
-    pub line: usize,
-    pub cause: String,
-}
-
-fn at(line: usize) -> impl Fn(String) -> Problem {
-    move |cause| Problem { line, cause }
-}
-
 /// Fails with every problem in the file.
 pub fn parse(bytes: &[u8], reading: &Reading) -> Result<Payments, Vec<Problem>> {
-    let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
-    if malformed {
-        let line = 1 + line_breaks(text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default());
-        return Err(vec![at(line)("this is not UTF-8: save the file as \"CSV UTF-8\"".into())]);
-    }
-    let unended_line = (!text.ends_with(['\r', '\n'])).then(|| 1 + line_breaks(&text));
-    let text = text.into_owned() + "\n";
-    let no_header = || vec![at(1)("no header names the columns from, to and amount".into())];
-    let (delimiter, header_place) = find_header(&text).ok_or_else(no_header)?;
-    let mut rows = rows(&text, delimiter);
-    let titles = rows.by_ref().take(header_place);
+    let sheet = Sheet::new(bytes, &REQUIRED).map_err(|problem| vec![problem])?;
+    let mut rows = sheet.rows();
+    let titles = rows.by_ref().take(sheet.titles);
     let problems = titles.filter_map(|row| row.check_title().map_err(at(row.line)).err()).collect();
     let header = rows.next().expect("the header has been found");
     let header_line = header.line;
@@ -81,7 +61,7 @@ pub fn parse(bytes: &[u8], reading: &Reading) -> Result<Payments, Vec<Problem>> 
         widest: None,
     };
     for row in rows {
-        if let Err(cause) = body.take(&row, unended_line == Some(row.line)) {
+        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line)) {
             body.problems.push(at(row.line)(cause));
         }
     }

@@ -5,9 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use super::Problem;
 use super::columns::Columns;
-use super::rows::Row;
+use crate::user::sheet::{Problem, Row};
 
 /// Among this many rows, cents or thousands are unlikely to rise all the way by chance.
 const RISING_ROWS_MIN: usize = 5;

@@ -1,6 +1,56 @@
-//! Cuts a file's text into rows, and finds the lines that a stray quotation mark would hide.
+//! A table as a spreadsheet saves it: its header, its rows, and the lines that a stray quotation mark would hide.
 
 use csv::StringRecord;
+use serde::Serialize;
+
+const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+/// How far down the header may be, below titles.
+const TITLE_ROWS_MAX: usize = 20;
+
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct Problem {
+    pub line: usize,
+    pub cause: String,
+}
+
+pub fn at(line: usize) -> impl Fn(String) -> Problem {
+    move |cause| Problem { line, cause }
+}
+
+pub struct Sheet {
+    /// It ends with a line break, so a quotation that is never closed holds one.
+    text: String,
+    delimiter: u8,
+    /// How many rows stand above the header.
+    pub titles: usize,
+    /// The last line, if it has no line break.
+    pub unended_line: Option<usize>,
+}
+
+impl Sheet {
+    /// Takes the delimiter under which a row names all the `required` columns.
+    pub fn new(bytes: &[u8], required: &[&str]) -> Result<Self, Problem> {
+        let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
+        if malformed {
+            let line = 1 + line_breaks(text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default());
+            return Err(at(line)("this is not UTF-8: save the file as \"CSV UTF-8\"".into()));
+        }
+        let unended_line = (!text.ends_with(['\r', '\n'])).then(|| 1 + line_breaks(&text));
+        let text = text.into_owned() + "\n";
+        let is_header = |row: Row| required.iter().all(|name| row.places(name).next().is_some());
+        let under =
+            |delimiter| Some((delimiter, rows(&text, delimiter).take(TITLE_ROWS_MAX).position(is_header)?));
+        let (last, others) = required.split_last().expect("some column is required");
+        let no_header = || at(1)(format!("no header names the columns {} and {last}", others.join(", ")));
+        let (delimiter, titles) = DELIMITERS.into_iter().find_map(under).ok_or_else(no_header)?;
+        Ok(Self { text, delimiter, titles, unended_line })
+    }
+
+    /// Those that are not blank: the titles, the header and the rest.
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        rows(&self.text, self.delimiter)
+    }
+}
 
 pub struct Row<'a> {
     /// Where it starts, from 1.
@@ -12,7 +62,7 @@ pub struct Row<'a> {
 }
 
 /// Counts LF, CRLF and a lone CR alike.
-pub fn line_breaks(text: &str) -> usize {
+fn line_breaks(text: &str) -> usize {
     let bytes = text.as_bytes();
     let ends_line = |place: &usize| {
         bytes[*place] == b'\n' || (bytes[*place] == b'\r' && bytes.get(place + 1) != Some(&b'\n'))
@@ -20,8 +70,7 @@ pub fn line_breaks(text: &str) -> usize {
     (0..bytes.len()).filter(ends_line).count()
 }
 
-/// The rows that are not blank. `text` ends with a line break, so a quotation that is never closed holds one.
-pub fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row<'_>> {
+fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row<'_>> {
     let mut reader = csv::ReaderBuilder::new()
         .delimiter(delimiter)
         .has_headers(false)
@@ -47,6 +96,11 @@ fn is_numeric(cell: &str) -> bool {
 }
 
 impl Row<'_> {
+    /// The columns that a header gives this name.
+    pub fn places(&self, name: &str) -> impl Iterator<Item = usize> {
+        (0..self.cells.len()).filter(move |place| self.cell(*place).eq_ignore_ascii_case(name))
+    }
+
     pub fn cell(&self, column: usize) -> &str {
         self.cells.get(column).unwrap_or_default().trim()
     }
