@@ -10,7 +10,7 @@ use std::time::Duration;
 pub use fault::Fault;
 use operators::Operators;
 pub use plan::{Lie, Plan};
-use switchyard_types::FaultModel;
+use switchyard_types::{FaultModel, FormatVersion};
 
 use crate::*;
 
@@ -32,6 +32,12 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     cluster.set_load(None);
     stand_still(&mut cluster, plan);
 
+    if cluster.epoch().version < FormatVersion::NEWEST {
+        heal_quorum(&mut cluster, plan);
+        cluster.expect("the chain upgrades", PATIENCE, |cluster| {
+            cluster.epoch().version == FormatVersion::NEWEST
+        });
+    }
     let sealers = cluster.epoch().sealers_needed(plan.model());
     if sealers > plan.quorum() && !operators.are_done(&cluster) {
         let sealers = heal_sealers(&mut cluster, sealers);

@@ -103,9 +103,7 @@ impl Plan {
             standstill: Duration::ZERO,
             siege: Duration::ZERO,
         };
-        // Version 1 keeps no promise across the end of a crash epoch, so those runs start in the newest.
-        let leaves_crash = protocol(first).model < plan.model();
-        if seed % OLD_VERSION_EVERY == 1 && FormatVersion::V1.admits(first) && !leaves_crash {
+        if seed % OLD_VERSION_EVERY == 1 && FormatVersion::V1.admits(first) {
             plan.setup.version = FormatVersion::V1;
         }
         if dice.below(GLUT_EVERY) == 0 {
