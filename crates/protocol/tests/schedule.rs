@@ -30,8 +30,7 @@ fn best(
     let plans = map
         .sites()
         .iter()
-        .enumerate()
-        .map(|(site, members)| (members[0].index() % 5, map.plan(site, eligible)));
+        .map(|members| (members[0].index() % 5, map.plan(map.position(members[0]).unwrap(), eligible)));
     plans.min_by_key(|(_, plan)| plan.wait).unwrap()
 }
 
@@ -79,6 +78,13 @@ fn one_member_cannot_move_its_site_by_lengthening_its_round_trips() {
         Some(wan5(one, other)? + Duration::from_millis(if is_lengthened { 200 } else { 0 }))
     };
     assert_eq!(best(49, |_| true, lengthened), best(49, |_| true, wan5));
+}
+
+#[test]
+fn a_member_that_seems_very_far_away_does_not_end_the_panel() {
+    let liar = ValidatorId(1);
+    let far = |one, other| if one == liar || other == liar { Some(seconds(6)) } else { wan5(one, other) };
+    assert!(best(49, |_| true, far).1.panel.is_some());
 }
 
 #[test]

@@ -23,7 +23,8 @@ fn main() {
     let validators: Vec<_> = committee.validators().collect();
     let (map, took) = timed(|| Map::draw(committee, FaultModel::Byzantine, &validators, distance).unwrap());
     println!("{} sites, drawn in {took:?}", map.sites().len());
-    for (site, members) in map.sites().iter().enumerate() {
+    for members in map.sites() {
+        let site = map.position(members[0]).unwrap();
         let (plan, took) = timed(|| map.plan(site, committee.validators().collect()));
         println!(
             "leader in {}: {:?} with everyone, {:?} with {} members, planned in {took:?}",

@@ -59,7 +59,8 @@ impl Replica {
         self.chair.next_review = now + REVIEW_INTERVAL;
         let (seated, eligible) = (self.chair.wanted, self.schedule.eligible(now, host));
         let is_whole = seated.is_none_or(|members| members.iter().all(|member| eligible.contains(member)));
-        let Some((map, site)) = self.schedule.map().and_then(|map| Some((map, map.site_of(self.me)?))) else {
+        let Some((map, position)) = self.schedule.map().and_then(|map| Some((map, map.position(self.me)?)))
+        else {
             self.chair.wanted = seated.filter(|_| is_whole);
             return;
         };
@@ -67,8 +68,10 @@ impl Replica {
             return;
         }
         self.chair.next_plan = now + PLAN_INTERVAL;
-        let best = map.plan(site, eligible);
-        if !is_whole || best.wait + (best.wait / 100).max(Duration::from_millis(2)) < map.wait(site, seated) {
+        let best = map.plan(position, eligible);
+        if !is_whole
+            || best.wait + (best.wait / 100).max(Duration::from_millis(2)) < map.wait(position, seated)
+        {
             self.chair.wanted = best.panel;
         }
     }

@@ -12,8 +12,9 @@ use crate::*;
 const SITES_MAX: usize = 20;
 /// Validators within this round trip of a site's first member belong to the site.
 const SITE_RADIUS: Duration = Duration::from_millis(6);
-/// Stands for the round trip between two validators that have not measured each other.
-const UNMEASURED: Duration = Duration::from_millis(400);
+/// A longer round trip counts as this, and so does an unknown one. A liar that seems very far away would otherwise
+/// make every gain look small.
+const DISTANCE_MAX: Duration = Duration::from_millis(400);
 /// The distance between two sites is the median among so many members of each, so no one member sets it.
 const WITNESSES_PER_SITE: usize = 3;
 /// Panels are tried on the way to so many sites. The first sites of a map are its outermost.
@@ -32,6 +33,14 @@ pub struct Plan {
     pub wait: Duration,
 }
 
+/// Where a leader is.
+#[derive(Clone, Copy)]
+pub struct Position {
+    site: usize,
+    /// One way, to each site.
+    delays: BySite,
+}
+
 pub struct Map {
     committee: Committee,
     quorum: usize,
@@ -39,6 +48,8 @@ pub struct Map {
     /// One way, from each site to each other.
     delays: Vec<BySite>,
     sizes: BySite,
+    /// By validator.
+    positions: Vec<Option<Position>>,
 }
 
 impl Map {
@@ -53,39 +64,53 @@ impl Map {
         if validators.len() < quorum {
             return None;
         }
-        let distance = |a, b| if a == b { Duration::ZERO } else { distance(a, b).unwrap_or(UNMEASURED) };
+        let distance = |a, b| {
+            if a == b { Duration::ZERO } else { distance(a, b).unwrap_or(DISTANCE_MAX).min(DISTANCE_MAX) }
+        };
         let sites = group(validators, distance);
         let (mut delays, mut sizes) = (vec![BySite::default(); sites.len()], BySite::default());
         for (here, members) in sites.iter().enumerate() {
             sizes[here] = members.len() as u32;
             for (there, others) in sites[..=here].iter().enumerate() {
-                let delay = median_distance(members, others, distance).min(UNMEASURED * 4).as_micros() / 2;
-                (delays[here][there], delays[there][here]) = (delay as u32, delay as u32);
+                let delay = median_delay(members, others, distance);
+                (delays[here][there], delays[there][here]) = (delay, delay);
             }
         }
-        Some(Self { committee, quorum, sites, delays, sizes })
+        let mut positions = vec![None; committee.size()];
+        for (site, members) in sites.iter().enumerate() {
+            for member in members {
+                let mut position = Position { site, delays: delays[site] };
+                // Merged sites are so wide that it matters which of their members leads.
+                if sites.len() == SITES_MAX {
+                    position.delays =
+                        std::array::from_fn(|to| median_delay(&[*member], &sites[to], distance));
+                }
+                positions[member.index()] = Some(position);
+            }
+        }
+        Some(Self { committee, quorum, sites, delays, sizes, positions })
     }
 
     pub fn sites(&self) -> &[Vec<ValidatorId>] {
         &self.sites
     }
 
-    pub fn site_of(&self, validator: ValidatorId) -> Option<usize> {
-        self.sites.iter().position(|members| members.contains(&validator))
+    pub fn position(&self, validator: ValidatorId) -> Option<&Position> {
+        self.positions[validator.index()].as_ref()
     }
 
-    /// The wait under a leader at site `leader`.
-    pub fn wait(&self, leader: usize, panel: Panel) -> Duration {
+    /// What clients would wait under `leader`, as in a [`Plan`].
+    pub fn wait(&self, leader: &Position, panel: Panel) -> Duration {
         let wide = self.wait_with(leader, &self.sizes, self.quorum);
         panel.map_or(wide, |panel| self.judge(leader, &self.count(panel), panel.len(), wide))
     }
 
-    /// The best panel of `eligible` validators for a leader at site `leader`, or everyone if none gains much.
-    pub fn plan(&self, leader: usize, eligible: ValidatorSet) -> Plan {
+    /// The best panel of `eligible` validators for `leader`, or everyone if none gains much.
+    pub fn plan(&self, leader: &Position, eligible: ValidatorSet) -> Plan {
         let (wide, available) = (self.wait(leader, None), self.count(eligible));
-        let directions = || (0..self.sites.len().min(DIRECTIONS_MAX)).filter(|site| *site != leader);
+        let directions = || (0..self.sites.len().min(DIRECTIONS_MAX)).filter(|site| *site != leader.site);
         let orders: Vec<_> =
-            directions().chain([leader]).map(|towards| self.on_the_way(leader, towards)).collect();
+            directions().chain([leader.site]).map(|towards| self.on_the_way(leader, towards)).collect();
         let judged = |seats: BySite, size| (self.judge(leader, &seats, size, wide), seats, size);
         let best_of_size = |size| {
             let panels = orders.iter().map(|order| fill(order, &available, size));
@@ -114,22 +139,20 @@ impl Map {
         }
     }
 
-    /// All sites, by how small a detour they are between two.
-    fn on_the_way(&self, from: usize, towards: usize) -> Vec<usize> {
+    /// All sites, by how small a detour they are on the way to one of them.
+    fn on_the_way(&self, from: &Position, towards: usize) -> Vec<usize> {
         let mut order: Vec<_> = (0..self.sites.len()).collect();
-        order.sort_by_key(|&site| {
-            (self.delays[from][site] + self.delays[towards][site], self.delays[from][site])
-        });
+        order.sort_by_key(|&site| (from.delays[site] + self.delays[towards][site], from.delays[site]));
         order
     }
 
     /// Some member is always slow, and now and then two are. If those stall the panel, it ends up `wide`, and late.
-    fn judge(&self, leader: usize, seats: &BySite, size: usize, wide: Duration) -> Duration {
+    fn judge(&self, leader: &Position, seats: &BySite, size: usize, wide: Duration) -> Duration {
         let [usual, rare] = [1, 2].map(|lacking| self.wait_lacking(lacking, leader, seats, size));
         (usual * 7 + rare.min(wide * 5 / 4)) / 8
     }
 
-    fn wait_lacking(&self, lacking: usize, leader: usize, seats: &BySite, size: usize) -> Duration {
+    fn wait_lacking(&self, lacking: usize, leader: &Position, seats: &BySite, size: usize) -> Duration {
         self.wait_with(leader, seats, self.committee.panel_quorum(size) + lacking)
     }
 
@@ -157,8 +180,8 @@ impl Map {
     }
 
     /// A transfer goes to the leader, its proposal to the `voters`, their votes to everyone, and the seals home.
-    fn wait_with(&self, leader: usize, voters: &BySite, needed: usize) -> Duration {
-        let proposed = &self.delays[leader];
+    fn wait_with(&self, leader: &Position, voters: &BySite, needed: usize) -> Duration {
+        let proposed = &leader.delays;
         let mut sealed = self.wave(proposed, voters, needed);
         sealed.iter_mut().zip(proposed).for_each(|(sealed, proposed)| *sealed = (*sealed).max(*proposed));
         let certified = self.wave(&sealed, &self.sizes, self.quorum);
@@ -187,7 +210,7 @@ impl Map {
                 votes += **arrival as u32 as usize;
                 votes >= needed
             });
-            *held = last.map_or(UNMEASURED.as_micros() as u32 * 8, |arrival| (arrival >> 32) as u32);
+            *held = last.map_or(DISTANCE_MAX.as_micros() as u32 * 8, |arrival| (arrival >> 32) as u32);
         }
         held
     }
@@ -214,11 +237,12 @@ fn group(
     sites
 }
 
-fn median_distance(
+/// One way, in microseconds.
+fn median_delay(
     these: &[ValidatorId],
     those: &[ValidatorId],
     distance: impl Fn(ValidatorId, ValidatorId) -> Duration,
-) -> Duration {
+) -> u32 {
     let mut distances = [Duration::ZERO; WITNESSES_PER_SITE * WITNESSES_PER_SITE];
     let mut count = 0;
     for a in these.iter().take(WITNESSES_PER_SITE) {
@@ -228,7 +252,7 @@ fn median_distance(
         }
     }
     distances[..count].sort_unstable();
-    distances[count / 2]
+    distances[count / 2].as_micros() as u32 / 2
 }
 
 /// Gives out `size` seats to the sites in `order`.

@@ -9,7 +9,7 @@ mod probation;
 
 use std::time::Duration;
 
-pub use map::{Map, Panel, Plan};
+pub use map::{Map, Panel, Plan, Position};
 pub use probation::Probation;
 
 use crate::*;
@@ -90,10 +90,11 @@ pub enum Merit {
     Unfit,
 }
 
-/// A map, with the least wait under a leader at each of its sites so far.
 struct Survey {
     map: Map,
-    waits: Vec<Duration>,
+    sites_done: usize,
+    /// For each validator at those sites, the least that clients would wait under it.
+    waits: Vec<Option<Duration>>,
 }
 
 pub struct Schedule {
@@ -156,7 +157,11 @@ impl Schedule {
         self.next_step = now + STEP_INTERVAL;
         if self.under_way.is_none() && now >= self.next_map {
             self.next_map = now + MAP_INTERVAL;
-            self.under_way = self.draw_map(host).map(|map| Survey { map, waits: Vec::new() });
+            self.under_way = self.draw_map(host).map(|map| Survey {
+                map,
+                sites_done: 0,
+                waits: vec![None; self.committee.size()],
+            });
             return false;
         }
         let is_finished = self.survey_sites(now, host);
@@ -182,7 +187,7 @@ impl Schedule {
         if is_finished {
             let patience = PATIENCE + ((now - tenure.since) / 2).min(PATIENCE_EARNED_MAX);
             let ends_at = tenure.ends_at.unwrap_or(now + patience);
-            tenure.ends_at = self.is_misplaced(now, leader, panel, host).then_some(ends_at);
+            tenure.ends_at = self.misplacement(now, leader, panel, host).map(|_| ends_at);
         }
         let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
         is_over && !self.reputation.moves.holds(now)
@@ -190,8 +195,11 @@ impl Schedule {
 
     /// What clients would wait under `leader`, if another is better placed.
     pub fn remoteness(&self, now: Time, leader: ValidatorId, host: &dyn Host) -> Option<Duration> {
-        let Survey { map, waits } = self.finished.as_ref()?;
-        Some(waits[map.site_of(leader)?]).filter(|wait| Some(*wait) > self.wait_of_well_placed(now, host))
+        self.wait_under(leader).filter(|wait| Some(*wait) > self.wait_of_well_placed(now, host))
+    }
+
+    fn wait_under(&self, leader: ValidatorId) -> Option<Duration> {
+        self.finished.as_ref()?.waits[leader.index()]
     }
 
     fn draw_map(&self, host: &dyn Host) -> Option<Map> {
@@ -209,34 +217,41 @@ impl Schedule {
         }
         let may_narrow = self.has_panels && self.reputation.wide.remaining(now) < WIDE_FOR_LONG;
         let eligible = if may_narrow { self.eligible(now, host) } else { ValidatorSet::default() };
-        let Some(Survey { map, waits }) = &mut self.under_way else { return false };
-        let sites = map.sites().len();
-        let step = (waits.len()..sites).take((STEP_EFFORT / sites.pow(2)).max(1));
-        waits.extend(step.map(|site| map.plan(site, eligible).wait));
-        waits.len() == sites
+        let Some(Survey { map, sites_done, waits }) = &mut self.under_way else { return false };
+        let sites = map.sites();
+        for members in sites[*sites_done..].iter().take((STEP_EFFORT / sites.len().pow(2)).max(1)) {
+            let positions = || members.iter().filter_map(|member| Some((member, map.position(*member)?)));
+            let panel = positions().next().and_then(|(_, first)| map.plan(first, eligible).panel);
+            positions()
+                .for_each(|(member, position)| waits[member.index()] = Some(map.wait(position, panel)));
+            *sites_done += 1;
+        }
+        *sites_done == sites.len()
     }
 
-    fn is_misplaced(&self, now: Time, leader: ValidatorId, panel: Panel, host: &dyn Host) -> bool {
-        let Some(Survey { map, waits }) = &self.finished else { return false };
-        let (Some(site), Some(least)) = (map.site_of(leader), self.least_wait(now, host)) else {
-            return false;
+    /// By how much `leader`, with this panel, is worse than the best, beyond what is put up with.
+    fn misplacement(
+        &self,
+        now: Time,
+        leader: ValidatorId,
+        panel: Panel,
+        host: &dyn Host,
+    ) -> Option<Duration> {
+        let (map, least) = (&self.finished.as_ref()?.map, self.least_wait(now, host)?);
+        let wait = if self.reputation.wide.holds(now) {
+            self.wait_under(leader)?
+        } else {
+            map.wait(map.position(leader)?, panel)
         };
-        let wait = if self.reputation.wide.holds(now) { waits[site] } else { map.wait(site, panel) };
-        wait > least + (least / 40).max(Duration::from_millis(5))
+        wait.checked_sub(least + (least / 40).max(Duration::from_millis(5)))
     }
 
     /// Under any leader that is fit and not benched.
     fn least_wait(&self, now: Time, host: &dyn Host) -> Option<Duration> {
-        let Survey { map, waits } = self.finished.as_ref()?;
         let is_free = |leader: &ValidatorId| {
             host.standing(*leader) == Standing::Fit && !self.reputation.is_benched(now, *leader)
         };
-        map.sites()
-            .iter()
-            .zip(waits)
-            .filter(|(members, _)| members.iter().any(is_free))
-            .map(|(_, wait)| *wait)
-            .min()
+        self.committee.validators().filter(is_free).filter_map(|leader| self.wait_under(leader)).min()
     }
 
     /// It is a little more than the least, so that validators whose maps differ still prefer the same leader.
@@ -246,22 +261,17 @@ impl Schedule {
 
     /// Each validator's merit, by its index.
     pub fn merits(&self, now: Time, host: &dyn Host) -> Vec<Merit> {
-        let mut merits = vec![Merit::Fit; self.committee.size()];
         let near_enough = self.wait_of_well_placed(now, host).filter(|_| !self.reputation.moves.holds(now));
-        if let Some((near_enough, Survey { map, waits })) = near_enough.zip(self.finished.as_ref()) {
-            let best = map.sites().iter().zip(waits).filter(|(_, wait)| **wait <= near_enough);
-            best.flat_map(|(members, _)| members)
-                .for_each(|member| merits[member.index()] = Merit::WellPlaced);
-        }
-        for (validator, merit) in self.committee.validators().zip(&mut merits) {
-            *merit = match host.standing(validator) {
-                Standing::Unfit => Merit::Unfit,
-                _ if self.reputation.is_benched(now, validator) => Merit::Benched,
-                Standing::Doubtful => Merit::Doubtful,
-                Standing::Fit => *merit,
-            };
-        }
-        merits
+        let merit = |validator| match host.standing(validator) {
+            Standing::Unfit => Merit::Unfit,
+            _ if self.reputation.is_benched(now, validator) => Merit::Benched,
+            Standing::Doubtful => Merit::Doubtful,
+            Standing::Fit if self.wait_under(validator).is_some_and(|wait| Some(wait) <= near_enough) => {
+                Merit::WellPlaced
+            }
+            Standing::Fit => Merit::Fit,
+        };
+        self.committee.validators().map(merit).collect()
     }
 
     /// Those that may sit on a panel.
