@@ -43,8 +43,12 @@ Nothing was found in eras and receipts, the end of a crash epoch, the replacemen
 book of names with its undo and snapshots. Relays that surrounded one validator could not make it doubt its leader, in a
 trial with dead relays and one with fickle ones.
 
-## What remains, by reading
+## What remains
 
+The first was simulated, and the others are by reading.
+
+- With no liar, and syncs and checks of up to 250 ms, the panel changed its leader 14 times in 15 s at 19 validators. PBFT
+  never did, and made 566 blocks against 403.
 - A leader that keeps its followers busy slows their deadline eightfold, until fair turns are used up. It can so add up
   to about 2 s to every payment. With f accomplices it can stay just inside the limit of break 6, about 3 s on `wan5.toml`.
 - A batch is owed only once every honest validator reports it, if f liars keep quiet. So whatever keeps one of them from
@@ -75,4 +79,5 @@ trial with dead relays and one with fickle ones.
 ## Not checked
 
 Nothing was run on real processes, and the model was not run again. The transport, the gateway, the archive of names, the
-Python checker and HotStuff's new order of turns were not read. The limits of breaks 5 and 6 were not tried under overload.
+Python checker and HotStuff's new order of turns were not read. The limits of breaks 5 and 6 changed nothing in simulated runs
+whose syncs and checks took up to 600 ms, and were not tried under a real overload.
