@@ -41,6 +41,10 @@ impl Network {
     }
 
     fn start(&mut self, index: usize, saved: Option<Note>) -> Validator {
+        self.start_with(index, saved, Reputation::new(self.world.epoch.committee()))
+    }
+
+    fn start_with(&mut self, index: usize, saved: Option<Note>, reputation: Reputation) -> Validator {
         let core = &mut self.world.cores[index];
         core.events = [Event::Timer].into();
         let module = (self.protocol.start)(Start {
@@ -52,10 +56,22 @@ impl Network {
             origin: self.world.epoch.id,
             anchor: core.anchor.clone(),
             saved: saved.clone(),
-            reputation: Reputation::new(self.world.epoch.committee()),
+            reputation,
             seed: index as u64,
         });
         Validator { module, saved, tally: HashMap::new() }
+    }
+
+    /// A fresh chain, whose modules get the old ones' reputations.
+    pub fn next_epoch(self) -> Self {
+        let reputations = self.validators.iter().map(|validator| validator.module.reputation());
+        let mut next = Self::new(self.protocol, self.validators.len());
+        (next.now, next.world.round_trip_ms) = (self.now, self.world.round_trip_ms);
+        next.validators = reputations
+            .enumerate()
+            .map(|(index, reputation)| next.start_with(index, None, reputation))
+            .collect();
+        next
     }
 
     pub fn restart(&mut self, index: usize) {

@@ -220,6 +220,20 @@ fn each_stall_of_a_panel_keeps_the_network_wide_for_longer() {
 }
 
 #[test]
+fn the_time_to_stay_wide_outlasts_the_epoch() {
+    let mut network = narrow();
+    wide_spells(&mut network, 2);
+    network.submit(1);
+    network.run(200);
+    let mut network = network.next_epoch();
+    network.submit(1);
+    network.run(3000);
+    assert_eq!(members(&network), None);
+    network.run(1500);
+    assert!(members(&network).is_some());
+}
+
+#[test]
 fn a_leader_that_narrows_too_soon_after_a_relapse_is_replaced() {
     let mut network = narrow();
     wide_spells(&mut network, 2);

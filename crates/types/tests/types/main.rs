@@ -5,3 +5,4 @@ mod certificates;
 mod decoders;
 mod merkle;
 mod network;
+mod succession;
