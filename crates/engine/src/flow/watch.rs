@@ -101,7 +101,7 @@ impl Core {
         self.review_mempool();
         let (now, outlook) = (self.now, self.outlook());
         let can_judge = !self.is_behind() && self.peers.voters(now) >= outlook.quorum;
-        if !can_judge || self.leader.is_none() {
+        if !can_judge || self.leader.is_none_or(|leader| leader == self.me()) {
             self.mempool.deadline.excuse(now);
         }
         let Some(leader) = self.leader else { return };

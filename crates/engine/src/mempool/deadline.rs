@@ -21,6 +21,8 @@ const BUSY_SLOWDOWN: u32 = 8;
 const UPLINK_BYTES_PER_SECOND: f64 = 64e6;
 /// What even an empty proposal counts for, since a run of them can keep the pipeline full.
 const PROPOSAL_COST_BYTES_MIN: usize = 32 << 10;
+/// How many times a batch waits for a thread, from its origin to a ready proposal.
+const THREAD_HOPS: u32 = 6;
 const TAKEOVERS_COUNTED_MAX: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +87,8 @@ pub struct Deadline {
     waits: Map<Work, Wait>,
     mean_lateness: Duration,
     checked: Time,
+    /// The longest that a tick has lately been delayed. Where all machines are starved, a new leader is no cure.
+    own_pause: Duration,
     /// When the leader will miss the deadline, if it is late and proposes nothing.
     pub due: Option<Time>,
     proposed_bytes: u64,
@@ -103,6 +107,7 @@ impl Deadline {
             waits: Map::default(),
             mean_lateness: Duration::ZERO,
             checked: Time(0),
+            own_pause: Duration::ZERO,
             due: None,
             proposed_bytes: 0,
             receiving_until: Time(0),
@@ -121,7 +126,7 @@ impl Deadline {
 
     /// For a time in which no leader could have made progress, or this validator could not have seen it.
     pub fn excuse(&mut self, now: Time) {
-        (self.began, self.mean_lateness) = (now, Duration::ZERO);
+        (self.began, self.checked, self.mean_lateness) = (now, now, Duration::ZERO);
         self.waits.clear();
     }
 
@@ -150,7 +155,10 @@ impl Deadline {
         excuse: Excuse,
         pending: impl IntoIterator<Item = Pending>,
     ) -> Missed {
-        let elapsed = (now - std::mem::replace(&mut self.checked, now)).min(TICK * 3 / 2);
+        let gap = now - std::mem::replace(&mut self.checked, now);
+        let elapsed = gap.min(TICK * 3 / 2);
+        let weight = elapsed.div_duration_f64(LATENESS_MEMORY);
+        self.own_pause = self.own_pause.mul_f64(1.0 - weight).max(gap.saturating_sub(TICK).min(LEADER_SLACK));
         let slowdown = if excuse == Excuse::Busy || now < self.receiving_until { BUSY_SLOWDOWN } else { 1 };
         let (mut own, mut shown, mut before) =
             (Duration::ZERO, Duration::ZERO, std::mem::take(&mut self.waits));
@@ -165,7 +173,11 @@ impl Deadline {
                 let waited =
                     if self.proposed_bytes > wait.turn_bytes { now - wait.began } else { wait.waited };
                 let worst = if matches!(work, Work::Own(_)) { &mut own } else { &mut shown };
-                *worst = waited.saturating_sub(trip + self.time_to_send(wait.backlog_bytes)).max(*worst);
+                *worst = waited
+                    .saturating_sub(
+                        trip + self.own_pause * THREAD_HOPS + self.time_to_send(wait.backlog_bytes),
+                    )
+                    .max(*worst);
             }
             self.waits.insert(work, wait);
         }
@@ -177,7 +189,6 @@ impl Deadline {
         let fetch =
             if excuse == Excuse::Fetch { WITHHELD_SLACK + round_trip * 5 / 4 } else { Duration::ZERO };
         // Liars can make any leader late with what it must fetch, so only own batches count as a habit.
-        let weight = elapsed.div_duration_f64(LATENESS_MEMORY).min(1.0);
         self.mean_lateness = self.mean_lateness.mul_f64(1.0 - weight) + own.mul_f64(weight);
         let own_left = (slack + fetch).saturating_sub(own + self.mean_lateness / 2);
         self.due = (!own.is_zero() && !own_left.is_zero()).then(|| now + own_left.max(ms(1)));

@@ -250,6 +250,16 @@ fn only_a_view_change_starts_the_clock_again_and_a_pause_of_ones_own_does_not_ru
 }
 
 #[test]
+fn a_validator_whose_own_ticks_are_late_allows_its_leader_more() {
+    let missed_after = |delay: Duration| {
+        let mut deadline = Deadline::new(committee());
+        let mut spans = (1..100).map(|tick| (TICK + delay) * tick);
+        spans.find(|&span| deadline.check(Time(0) + span, TRIP, Excuse::Pause, own_since(Time(0))).own)
+    };
+    assert_eq!((missed_after(ms(0)), missed_after(ms(20))), (Some(ms(300)), Some(ms(420))));
+}
+
+#[test]
 fn a_window_holds_a_burst_until_batches_queue_and_an_outage_does_not_close_it() {
     let (mut window, mut now) = (Window::new(1000), Time(0));
     let mut commit_at_a_megabyte_a_second = |span_ms: u32, wait| {
