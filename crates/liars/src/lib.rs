@@ -4,7 +4,7 @@
 //! misuse the connections themselves, and `front` stands between a validator and its clients.
 
 mod front;
-mod relay;
+mod interposer;
 mod sockets;
 
 use std::path::PathBuf;
@@ -14,7 +14,7 @@ use switchyard_lies::{Cast, Dice, Liar};
 use switchyard_node::{Config, NodeError};
 use switchyard_types::*;
 
-use crate::relay::Lying;
+use crate::interposer::Lying;
 use crate::sockets::{Deaf, Hoard};
 
 #[derive(clap::Args)]

@@ -11,9 +11,9 @@ use switchyard_types::*;
 
 use crate::NodeError;
 use crate::clock::{Clock, wall_clock};
+use crate::interposer::Interposer;
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::Recorder;
-use crate::relay::Relay;
 use crate::workers::Workers;
 
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ pub enum Ending {
 pub struct Consensus<'a, R> {
     pub clock: Clock,
     pub engine: Engine,
-    pub relay: &'a mut R,
+    pub interposer: &'a mut R,
     pub transport: Transport,
     pub gateway: Gateway,
     pub workers: &'a Workers,
@@ -36,7 +36,7 @@ pub struct Consensus<'a, R> {
     pub recorder: Recorder,
 }
 
-impl<R: Relay> Consensus<'_, R> {
+impl<R: Interposer> Consensus<'_, R> {
     /// It wakes at least for each snapshot of the monitor's, and so notices `signalled`.
     pub fn run(mut self, signalled: &AtomicBool) -> Result<Ending, NodeError> {
         let (mut letters, mut outputs) = (Vec::new(), Vec::new());
@@ -64,7 +64,7 @@ impl<R: Relay> Consensus<'_, R> {
             }
             self.engine.flush(now, &mut outputs);
             outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
-            self.relay.turn(now, &self.engine, &mut self.transport);
+            self.interposer.turn(now, &self.engine, &mut self.transport);
             self.transport.flush();
             self.gateway.set_intake(self.engine.intake());
             self.gateway.set_batch_interval(self.engine.batch_interval());
@@ -79,11 +79,11 @@ impl<R: Relay> Consensus<'_, R> {
             std::thread::sleep(DISK_RETRY_INTERVAL);
             return Ok(());
         }
-        let latest = self.clock.time(self.recorder.deadline()).min(self.relay.deadline());
+        let latest = self.clock.time(self.recorder.deadline()).min(self.interposer.deadline());
         let deadline = self.clock.instant(self.engine.deadline().min(latest));
         Ok(self.transport.poll(deadline, |event| match event {
             Event::Frame { from, frame } => {
-                if let Some(frame) = self.relay.receive(from, frame) {
+                if let Some(frame) = self.interposer.receive(from, frame) {
                     self.engine.receive(self.clock.now(), from, &frame);
                 }
             }
@@ -100,7 +100,7 @@ impl<R: Relay> Consensus<'_, R> {
 
     fn carry_out(&mut self, output: Output) -> Result<(), NodeError> {
         match output {
-            Output::Send { to, lane, frame } => self.relay.send(&mut self.transport, to, lane, &frame),
+            Output::Send { to, lane, frame } => self.interposer.send(&mut self.transport, to, lane, &frame),
             Output::Check { job, batches } => self.workers.check(job, batches),
             Output::Ledger(job) => self.workers.run(job),
             Output::Write { records, ticket } => {

@@ -17,9 +17,9 @@ use switchyard_types::*;
 use crate::clock::{Clock, wall_clock};
 use crate::consensus::{Consensus, Ending};
 use crate::folder::{self, Tenancy};
+use crate::interposer::{Direct, Interposer};
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{self, Monitor, Recorder};
-use crate::relay::{Direct, Relay};
 use crate::watcher::Live;
 use crate::workers::{Storage, Workers};
 use crate::{Config, NodeError, fork, signals};
@@ -33,15 +33,16 @@ pub fn run(config_path: &Path, vouched: bool) -> Result<(), NodeError> {
     run_with(Config::load(config_path)?, vouched, &mut Direct)
 }
 
-/// As [`run`], with `relay` between the engine and the links.
-pub fn run_with(config: Config, vouched: bool, relay: &mut impl Relay) -> Result<(), NodeError> {
+/// As [`run`], with `interposer` between the engine and the links.
+pub fn run_with(config: Config, vouched: bool, interposer: &mut impl Interposer) -> Result<(), NodeError> {
     let signalled = signals::catch()?;
     let validator = Validator::load(config, vouched)?;
     let tenancy = Tenancy::claim(&validator.config)?;
     let _log = monitor::start_logging(validator.config.log_level);
     let result = std::thread::scope(|scope| {
         let consensus = std::thread::Builder::new().name("consensus".into());
-        let thread = consensus.spawn_scoped(scope, || validator.run(&tenancy.disks, signalled, relay))?;
+        let thread =
+            consensus.spawn_scoped(scope, || validator.run(&tenancy.disks, signalled, interposer))?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     });
     result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!(%error, "stopped"))
@@ -89,7 +90,7 @@ impl Validator {
         &self,
         disks: &Disks,
         signalled: Arc<AtomicBool>,
-        relay: &mut impl Relay,
+        interposer: &mut impl Interposer,
     ) -> Result<(), NodeError> {
         let Self { config, genesis, .. } = self;
         let (network, version) = (genesis.id(), env!("CARGO_PKG_VERSION"));
@@ -106,7 +107,9 @@ impl Validator {
         let _server = monitor::serve(http_listener, premises.monitor.clone())?;
         let _watcher = self.live.clone().watch(config.clone(), genesis.clone(), premises.monitor.clone())?;
         let mut vouched = self.vouched;
-        while let Ending::SnapshotInstalled { was_voting } = self.run_engine(&premises, vouched, relay)? {
+        while let Ending::SnapshotInstalled { was_voting } =
+            self.run_engine(&premises, vouched, interposer)?
+        {
             // A process that was voting a moment ago knows that its disk is current.
             vouched |= was_voting;
             tracing::info!("starting again from a snapshot of its peers'");
@@ -119,7 +122,7 @@ impl Validator {
         &self,
         premises: &Premises,
         vouched: bool,
-        relay: &mut impl Relay,
+        interposer: &mut impl Interposer,
     ) -> Result<Ending, NodeError> {
         let Premises { disks, peer_listener, api_listener, monitor, signalled } = premises;
         let Replica { recovered, executor, writer, reader, chores } = self.open_replica(disks)?;
@@ -133,7 +136,7 @@ impl Validator {
         let (clock, recorder) = (Clock::start(), Recorder::new(monitor.clone(), &recovered.tip.header));
         let engine = Engine::new(clock.now(), self.engine_config(vouched), recovered);
         let ending =
-            Consensus { clock, engine, relay, transport, gateway, workers: &workers, mailbox, recorder }
+            Consensus { clock, engine, interposer, transport, gateway, workers: &workers, mailbox, recorder }
                 .run(signalled);
         if let Err(NodeError::Halted(Halt::Fork { epoch, certificates })) = &ending {
             fork::record(&self.config, *epoch, certificates);

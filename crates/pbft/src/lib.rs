@@ -34,7 +34,8 @@
 //! - Proposals are chained by hash, so one lock stands for every open slot. A new view carries one quorum
 //!   and prepares nothing again: its first proposal, empty if need be, settles all its ancestors.
 //! - The commit vote is the seal, so a commit quorum is already a certificate.
-//! - Pre-prepares are not signed. Links are authenticated, and nobody passes one on.
+//! - Pre-prepares are not votes, so two rivals are no evidence. The core signs one only so that relays can
+//!   pass it on.
 //! - The core's certificates take the place of checkpoints and water marks.
 //! - Views may be skipped, to reach the leader that the schedule prefers.
 //!

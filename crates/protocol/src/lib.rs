@@ -170,7 +170,7 @@ pub trait Host {
     /// Whether there is work for a child of `parent`, and the pace and the pipeline allow one now.
     fn is_due(&self, parent: ProposalId) -> bool;
 
-    /// Builds a child of `parent`, empty if there is no work or no room or several leaders have failed, and
+    /// Builds a child of `parent`, empty if there is no work or a follower may have no room, and
     /// accepts it. [`Event::Ready`] follows. None unless `parent` is ready.
     fn propose(&mut self, parent: ProposalId, round: Round, memo: Vec<u8>) -> Option<Proposal>;
 

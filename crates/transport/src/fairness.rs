@@ -1,8 +1,9 @@
 //! Whose turn it is, and how much of the processor each peer's frames may take.
 //!
-//! On each lane, every peer has an equal share, and as many as can lie have a quarter of a core between them. One that has used up its share is served after all
-//! the others, from a reserve that such peers have in common. So a flood costs a bounded part of a core
-//! and is never ahead of an honest vote, while a busy honest peer is rarely held up.
+//! On each lane, every peer has an equal share, and as many as can lie have a quarter of a core between them.
+//! One that has used up its share is served after all the others, from a reserve that such peers have in common.
+//! So a flood costs a bounded part of a core and is never ahead of an honest vote, while a busy honest peer is
+//! rarely held up.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

@@ -30,7 +30,7 @@ use crate::stream::Stream;
 use crate::wan::Path;
 use crate::{Connection, Counters, LinkError};
 
-/// Bytes are mirrored only this long after an answer, so none go to a firewall or to an older release.
+/// Bytes are mirrored only this long after an answer, so that none go to a firewall.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(3);
 /// Fits a packet on any IPv4 path.
 const DATAGRAM_BYTES_MIN: usize = 512;

@@ -6,7 +6,7 @@ use std::time::Instant;
 use crate::gauge::Reading;
 use crate::wan::{Path, packets};
 
-struct Held {
+struct Stalled {
     write: Vec<u8>,
     due: Instant,
 }
@@ -14,7 +14,7 @@ struct Held {
 /// Writes come here after their delay, at the time at which they would arrive.
 pub(crate) struct Stalls {
     path: Path,
-    held: VecDeque<Held>,
+    held: VecDeque<Stalled>,
     bytes: usize,
     reading: Reading,
 }
@@ -40,7 +40,7 @@ impl Stalls {
         }
         let due = if lost { now + self.path.timeout_recovery() } else { now };
         self.bytes += write.len();
-        self.held.push_back(Held { write: write.to_vec(), due });
+        self.held.push_back(Stalled { write: write.to_vec(), due });
         false
     }
 

@@ -10,7 +10,7 @@ use switchyard_types::link::Lane;
 
 use crate::inbox::Inbox;
 use crate::mirror::{Copier, Mirror};
-use crate::outbox::Outbox;
+use crate::send_queue::SendQueue;
 use crate::stalls::Stalls;
 use crate::wan::Path;
 use crate::{Connection, LinkError};
@@ -31,7 +31,7 @@ pub(crate) struct Stream {
     pub inbox: Inbox,
     /// The plaintext that TCP has brought. The mirror may have taken the inbox further.
     decrypted_bytes: u64,
-    pub outbox: Outbox,
+    pub send_queue: SendQueue,
     copier: Copier,
     pub stalls: Stalls,
     /// Encrypted, and not yet taken by the socket.
@@ -54,7 +54,7 @@ impl Stream {
             tls,
             inbox: Inbox::new(lane.frame_bytes_max()),
             decrypted_bytes: 0,
-            outbox: Outbox::new(path),
+            send_queue: SendQueue::new(path),
             copier: Copier::new(now, lane, committee),
             stalls: Stalls::new(path),
             unwritten_bytes: 0,
@@ -147,9 +147,9 @@ impl Stream {
         // Loss slows TCP down, which must not hold back the mirror.
         let mirrored = mirror.is_some();
         scratch.clear();
-        if (mirrored || !self.tls.wants_write()) && self.outbox.is_pressing(by) {
+        if (mirrored || !self.tls.wants_write()) && self.send_queue.is_due(by) {
             while scratch.len() < TURN_BYTES
-                && let Some(frame) = self.outbox.pop_due(by)
+                && let Some(frame) = self.send_queue.pop_due(by)
             {
                 scratch.extend_from_slice(&(frame.len() as u32).to_le_bytes());
                 scratch.extend_from_slice(&frame);
@@ -169,7 +169,7 @@ impl Stream {
             }
             None => self.copier.skip(now, scratch),
         }
-        Ok((mirrored || !self.is_blocked()) && self.outbox.is_pressing(by))
+        Ok((mirrored || !self.is_blocked()) && self.send_queue.is_due(by))
     }
 
     fn encrypt(&mut self, plaintext: &[u8]) -> io::Result<()> {
@@ -198,11 +198,11 @@ impl Stream {
 
     /// When it must next be written.
     pub fn deadline(&self) -> Option<Instant> {
-        self.outbox.deadline().into_iter().chain(self.stalls.deadline()).min()
+        self.send_queue.deadline().into_iter().chain(self.stalls.deadline()).min()
     }
 
     pub fn outbound_bytes(&self) -> usize {
-        self.outbox.bytes() + self.copier.kept_bytes() + self.stalls.bytes() + self.unwritten_bytes
+        self.send_queue.bytes() + self.copier.kept_bytes() + self.stalls.bytes() + self.unwritten_bytes
     }
 
     pub fn needs_keepalive(&self, now: Instant) -> bool {

@@ -59,7 +59,7 @@ fn either_record_of_a_fork_keeps_it_down_even_if_empty() {
 /// Puts rival certificates in the place of a peer's frames, once the flag is set.
 struct Rivals(Arc<AtomicBool>, std::iter::Cycle<std::vec::IntoIter<Vec<u8>>>);
 
-impl Relay for Rivals {
+impl Interposer for Rivals {
     fn receive<'a>(&mut self, _: ValidatorId, frame: &'a [u8]) -> Option<Cow<'a, [u8]>> {
         if self.0.load(Relaxed) { self.1.next().map(Cow::from) } else { Some(frame.into()) }
     }

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use switchyard_harness::testnet::{Spec, validator_folder};
-use switchyard_node::{Config, Listen, LogLevel, NodeError, Relay};
+use switchyard_node::{Config, Interposer, Listen, LogLevel, NodeError};
 use switchyard_types::{FaultModel, Genesis, ValidatorId};
 use tempfile::TempDir;
 
@@ -96,11 +96,11 @@ impl Validator {
         )
     }
 
-    /// Runs it on a thread of this process, with `relay` before its links.
-    fn embed(&self, mut relay: impl Relay + 'static) -> JoinHandle<Result<(), NodeError>> {
+    /// Runs it on a thread of this process, with `interposer` before its links.
+    fn embed(&self, mut interposer: impl Interposer + 'static) -> JoinHandle<Result<(), NodeError>> {
         let config =
             Config { log_level: LogLevel::Warn, ..Config::load(&self.home.join("config.toml")).unwrap() };
-        std::thread::spawn(move || switchyard_node::run_with(config, false, &mut relay))
+        std::thread::spawn(move || switchyard_node::run_with(config, false, &mut interposer))
     }
 
     #[track_caller]

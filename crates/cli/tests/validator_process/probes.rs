@@ -33,7 +33,7 @@ fn grpc_health_follows_the_quorum() {
 
 struct Trap(Arc<AtomicBool>);
 
-impl Relay for Trap {
+impl Interposer for Trap {
     fn deadline(&self) -> Time {
         while self.0.load(Relaxed) {
             std::thread::park();

@@ -27,7 +27,7 @@ pub struct Chain {
     pub tip: Header,
     pub tree: Tree,
     pub last_commit: Time,
-    /// Something may have become ready or committable.
+    /// Set when a proposal may have become ready or committable, and cleared when the core has looked.
     pub stirred: bool,
     certificates: Certificates,
     seals: Seals,

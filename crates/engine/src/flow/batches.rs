@@ -15,7 +15,7 @@ impl Core {
         self.peers.network_height().0.saturating_sub(self.chain.tip.height.0) > BEHIND_BLOCKS
     }
 
-    /// Whether this validator takes a batch of its own at all. Keeping to the window is left to the door.
+    /// Whether this validator takes a batch of its own at all. The gateway keeps to the window.
     pub(super) fn may_submit(&self) -> Result<(), DropReason> {
         if !self.may_sign() || self.is_behind() {
             Err(DropReason::Behind)
@@ -97,7 +97,8 @@ impl Core {
         fetched.into_iter().for_each(|batch| self.name_withholder(batch));
     }
 
-    /// Names the senders that a proposal has long been waiting for. One that waits for ever never commits.
+    /// Names as withholders the origins of batches that a proposal has long been waiting for. A commit names them
+    /// too, but a proposal that waits for ever has no commit.
     pub(super) fn watch_senders(&mut self) {
         let (tree, patience) = (&self.chain.tree, WITHHELD_SLACK + self.peers.round_trip());
         let stuck = tree.gathering().filter(|node| !node.is_final() && self.now - node.since > patience);

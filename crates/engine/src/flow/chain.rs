@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::chain::tree::Backing;
-use crate::tuning::CLOCK_LEAP_MAX;
-use crate::tuning::{FETCH_POLL, FETCH_POLL_HURRIED};
+use crate::tuning::{CLOCK_LEAP_MAX, FETCH_POLL, FETCH_POLL_HURRIED};
 
 const HURRIED_PROPOSALS_MAX: u64 = 32;
 
@@ -21,7 +20,7 @@ impl Core {
         }
     }
 
-    /// Takes the certificate, and those of the proposals that it or something earlier has named.
+    /// Takes a peer's answer: the certificate, and only those proposals whose ids this validator is looking for.
     pub(super) fn on_proposals(
         &mut self,
         from: ValidatorId,

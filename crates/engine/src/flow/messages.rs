@@ -1,4 +1,4 @@
-//! Sorts what peers send.
+//! Decodes what peers send, and hands each message to the part that it is for.
 
 use switchyard_protocol::Recipient;
 
@@ -74,7 +74,7 @@ impl Core {
             }
             Message::Report(report) => self.on_report(from, *report),
             Message::Probe { nonce } => self.on_probe(from, nonce),
-            Message::Sealed { nonce, height } => self.reads.take_claim(from, nonce, height),
+            Message::Sealed { nonce, height } => self.reads.take_answer(from, nonce, height),
             Message::Stored(bytes) => self.outbox.push(Output::Stored { peer: from, bytes }),
         }
     }

@@ -13,7 +13,8 @@ impl Core {
         self.outbox.want_checkpoint();
     }
 
-    /// Asks those that have not reported. Once voting, the answers serve only to show peers' versions.
+    /// Asks each peer that has yet to report to do so. Once this validator votes, a report serves only to
+    /// show operators the peer's version.
     pub(super) fn greet(&mut self) {
         for peer in self.peers.others() {
             let unanswered = self.recovery.awaits_report_of(peer);
@@ -59,7 +60,8 @@ impl Core {
         self.recovery.take_report(from, report.intact, report.position);
     }
 
-    /// Peers forget marks when they restart, but not certificates.
+    /// Stops this validator from voting if `certificate` shows that its disk has lost a seal. Peers forget marks
+    /// when they restart, but not certificates.
     pub(super) fn look_for_own_seal(&mut self, certificate: &Verified<Certificate>) {
         if self.recovery.is_asking() && self.guard.has_forgotten(certificate) {
             self.follow("a certificate holds its seal from beyond the end of its log".into());
@@ -100,8 +102,9 @@ impl Core {
         }
     }
 
-    /// The last block of a crash epoch may need more seals than validators with disks can give, and rejoins
-    /// wait behind it. A majority's seals show that it is committed, which no forgotten vote can change.
+    /// Has a validator without its disk add its seal to the last block of a crash epoch. That block may need
+    /// more seals than validators with disks can give, and rejoins wait behind it.
+    /// A majority's seals show that it is committed, which no forgotten vote can change.
     pub(super) fn second_last_seals(&mut self) {
         let epoch = self.chain.epochs.current();
         if self.recovery.amnesia().is_none()

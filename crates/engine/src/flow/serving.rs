@@ -72,7 +72,7 @@ impl Core {
         if let Some(nonce) = self.reads.start_probe(self.now) {
             self.outbox.send(Recipient::Others, &Message::Probe { nonce });
             if self.may_sign() {
-                self.reads.take_claim(self.me(), nonce, self.chain.sealed_height());
+                self.reads.take_answer(self.me(), nonce, self.chain.sealed_height());
             }
         }
         if let Some(token) =

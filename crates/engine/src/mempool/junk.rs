@@ -1,18 +1,20 @@
-//! Rations validators that have submissions ordered which their doors should have refused.
+//! Limits *junk*: submissions that no block can include, and that their validator's gateway should have refused.
+//! A validator that has had too much of it ordered gets no batches taken for a while.
 
 use std::time::Duration;
 
 use switchyard_types::*;
 
 use crate::Set;
+use crate::peers::debt::Debt;
 
 /// An honest door lets junk through only by a race, or when an outage makes a whole share of batches late.
 const BURST_BYTES: usize = 2 << 20;
 const BYTES_PER_SECOND: f64 = 32e3;
 
 pub struct Rations {
-    /// When each validator's junk will have been made up for.
-    repaid: Vec<Time>,
+    /// For each validator's junk.
+    debts: Vec<Debt>,
 }
 
 fn price(bytes: usize) -> Duration {
@@ -25,7 +27,7 @@ fn is_junk(fate: &Fate) -> bool {
 
 impl Rations {
     pub fn new(committee: Committee) -> Self {
-        Self { repaid: vec![Time(0); committee.size()] }
+        Self { debts: vec![Debt::default(); committee.size()] }
     }
 
     /// Charges the junk in `step` to its origins. The proposer's word on an origin counts only if it `is_true`.
@@ -39,13 +41,12 @@ impl Rations {
             let junk = batch.submissions().zip(&mut fates).filter(|(_, fate)| is_junk(fate));
             let bytes = junk.map(|((_, encoding), _)| encoding.len()).sum();
             if is_true(named) && charged.insert(named.id) {
-                let repaid = &mut self.repaid[named.source.index()];
-                *repaid = now.max(*repaid) + price(bytes);
+                self.debts[named.source.index()].charge(now, price(bytes));
             }
         }
     }
 
     pub fn is_used_up(&self, now: Time, origin: ValidatorId) -> bool {
-        self.repaid[origin.index()] - now > price(BURST_BYTES)
+        self.debts[origin.index()].owed(now) > price(BURST_BYTES)
     }
 }

@@ -32,7 +32,8 @@ use crate::{Room, Set};
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
 /// Small, since every validator takes this much at once when a flood begins.
 const OWN_BYTES_MIN: usize = 64 << 10;
-/// Eight full batches are an origin's whole share, so a leader that serves only those cannot throttle it.
+/// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
+/// batches cannot throttle the origin.
 const REPORTS_PER_ORIGIN_MAX: usize = 8;
 /// A proposed batch is reported after this many times as long, since few others may have seen that proposal.
 const PROPOSED_PATIENCE: u32 = 4;
@@ -42,7 +43,7 @@ const SLOW_BODY_BYTES: u32 = 16 << 10;
 /// What the mempool needs to know of the network.
 pub struct Outlook {
     pub now: Time,
-    /// Within which a quorum answers.
+    /// The round trip within which a quorum answers.
     pub round_trip: Duration,
     /// From sending a batch until a prompt leader's proposal of it is back.
     pub trip: Duration,

@@ -19,7 +19,7 @@ const PINNED_ORIGINS_MAX: usize = 2;
 /// It also joins any queue this short, or liars could take those places and keep it from being reported.
 const SHORT_QUEUE_MAX: usize = 64;
 
-pub struct Held {
+pub struct Pooled {
     pub batch: Batch,
     pub checked: bool,
     /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
@@ -62,7 +62,7 @@ pub enum Arrival {
 pub struct Pool {
     me: ValidatorId,
     share_bytes: usize,
-    held: Map<BatchId, Held>,
+    held: Map<BatchId, Pooled>,
     pins: Map<BatchId, u32>,
     shares: Vec<Share>,
     committed: Map<BatchId, Committed>,
@@ -89,11 +89,11 @@ impl Pool {
         }
     }
 
-    pub fn get(&self, id: BatchId) -> Option<&Held> {
+    pub fn get(&self, id: BatchId) -> Option<&Pooled> {
         self.held.get(&id)
     }
 
-    pub fn get_mut(&mut self, id: BatchId) -> Option<&mut Held> {
+    pub fn get_mut(&mut self, id: BatchId) -> Option<&mut Pooled> {
         self.held.get_mut(&id)
     }
 
@@ -153,7 +153,7 @@ impl Pool {
             false if pinned || origin.is_some() => Arrival::New,
             false => return Arrival::NoRoom,
         };
-        let new = Held { batch, checked: false, origins: ValidatorSet::default(), refreshed: now };
+        let new = Pooled { batch, checked: false, origins: ValidatorSet::default(), refreshed: now };
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;
         if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
@@ -305,7 +305,7 @@ impl Pool {
     }
 
     pub fn expire(&mut self, now: Time) {
-        let is_stale = |id, held: &Held| now - held.refreshed > LOOSE_LIFETIME && !self.is_pinned(id);
+        let is_stale = |id, held: &Pooled| now - held.refreshed > LOOSE_LIFETIME && !self.is_pinned(id);
         let stale: Vec<_> =
             self.held.iter().filter(|(id, held)| is_stale(**id, held)).map(|(id, _)| *id).collect();
         stale.into_iter().for_each(|id| self.remove(id));

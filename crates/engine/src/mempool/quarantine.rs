@@ -23,7 +23,7 @@ struct Sender {
     /// Until when this validator names it, and for how long it last did.
     named_until: Time,
     named_for: Duration,
-    /// It applies to what the sender sent before then.
+    /// The quarantine applies to the sender's batches that arrived before then.
     quarantined_until: Time,
 }
 
@@ -38,7 +38,7 @@ impl Quarantine {
         Self { committee, senders: vec![Sender::default(); committee.size()], anybody_until: Time(0) }
     }
 
-    /// True if that is news.
+    /// Names `origin` as a withholder. True unless this validator was naming it already.
     pub fn name(&mut self, now: Time, origin: ValidatorId) -> bool {
         let sender = &mut self.senders[origin.index()];
         let is_news = now >= sender.named_until;

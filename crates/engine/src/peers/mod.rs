@@ -1,6 +1,7 @@
 //! What is known of each peer: whether it lives, how far away it is, its clock and its record.
 
 mod clock;
+pub mod debt;
 mod distances;
 
 use std::time::Duration;
@@ -9,6 +10,7 @@ use switchyard_protocol::Standing;
 use switchyard_types::*;
 
 use self::clock::{Clock, offset_us, time_at};
+use self::debt::Debt;
 use self::distances::Distances;
 use crate::wire::{Heartbeat, Position, SignedMark};
 use crate::{PeerStatus, ms};
@@ -41,10 +43,9 @@ pub struct Peer {
     pub cramped: bool,
     pub carries: bool,
     pub position: Position,
-    /// Since when this validator has not once reached the position in its previous heartbeat.
+    /// Since when the peer has stayed ahead: each of its heartbeats has found this validator short of the last.
     pub ahead_since: Option<Time>,
     pub mark: Option<SignedMark>,
-    pub withholders: ValidatorSet,
     pub version: String,
     pub protocols: Vec<String>,
     /// Its last heartbeat's `sent`, and when that arrived.
@@ -59,8 +60,8 @@ pub struct Peer {
     barred_until: Time,
     distrusted_until: Time,
     shunned_until: Time,
-    /// When its allowance of signature checks is whole again.
-    checks_repaid: Time,
+    /// For the signature checks that it has cost outside the tally.
+    checks: Debt,
 }
 
 impl Peer {
@@ -79,7 +80,7 @@ pub struct Peers {
     committee: Committee,
     peers: Vec<Peer>,
     pub distances: Distances,
-    /// These three are refreshed with each heartbeat sent.
+    /// This, `round_trip` and `clock` are refreshed with each heartbeat sent.
     network_height: Height,
     round_trip: Duration,
     pub clock: Clock,
@@ -90,7 +91,7 @@ pub struct Peers {
     next_near: usize,
 }
 
-/// It grows with the network, or heartbeats would be most of a large one's packets.
+/// The time between heartbeats. It grows with the network, or heartbeats would be most of a large one's packets.
 pub fn heartbeat_interval(committee: Committee) -> Duration {
     HEARTBEAT_STEP * committee.size().div_ceil(HEARTBEATS_PER_STEP_MAX) as u32
 }
@@ -171,7 +172,6 @@ impl Peers {
         peer.ahead_since = (heartbeat.position > own).then(|| still_ahead.unwrap_or(now));
         (peer.voting, peer.cramped, peer.position) =
             (heartbeat.voting, heartbeat.cramped, heartbeat.position);
-        peer.withholders = heartbeat.withholders;
         peer.carries = heartbeat.carries;
         peer.echo = Some((heartbeat.sent, now));
         // An echo from before this process started is on another clock.
@@ -272,7 +272,7 @@ impl Peers {
         self.committee.validators().filter(|&v| self.is_voter(now, v)).count()
     }
 
-    /// One that has never echoed a heartbeat may hear nothing.
+    /// Whether the validator could lead. One that has never echoed a heartbeat may be unable to hear its peers.
     fn is_fit(&self, now: Time, validator: ValidatorId) -> bool {
         let peer = &self[validator];
         self.is_voter(now, validator) && peer.round_trip.is_some() && now >= peer.distrusted_until
@@ -288,12 +288,13 @@ impl Peers {
         }
     }
 
-    /// For what an honest validator might also do on a bad day.
+    /// Makes the peer unfit to lead for a while. It is for what an honest validator might also do, such as be late.
     pub fn distrust(&mut self, now: Time, peer: ValidatorId) {
         self[peer].distrusted_until = now + DISTRUST;
     }
 
-    /// For what no honest validator does.
+    /// Distrusts the peer, deposes it if it leads, and charges more for its checks. It is for what no honest
+    /// validator does.
     pub fn convict(&mut self, now: Time, peer: ValidatorId, offence: &dyn std::fmt::Display) {
         if !self.is_convicted(now, peer) {
             tracing::warn!(%peer, %offence, "a peer broke the rules");
@@ -317,12 +318,14 @@ impl Peers {
         is_news
     }
 
-    /// It lapses before the conviction does, so that fresh evidence renews that everywhere.
+    /// Whether evidence against the peer has lately gone round. That lapses before the conviction does, so that
+    /// fresh evidence is passed on in time to renew the conviction everywhere.
     pub fn is_exposed(&self, now: Time, peer: ValidatorId) -> bool {
         now < self[peer].exposed_until
     }
 
-    /// Convicts it of a bad batch. Other offences cost its clients nothing.
+    /// Convicts the peer of a bad batch, and takes no more of its batches for a while. Other offences cost its
+    /// clients nothing.
     pub fn bar(&mut self, now: Time, peer: ValidatorId) {
         self.convict(now, peer, &"it sent a batch with a malformed or forged submission");
         self[peer].barred_until = now + DISTRUST;
@@ -332,6 +335,7 @@ impl Peers {
         now < self[peer].barred_until
     }
 
+    /// For a peer that left a request unanswered: others are asked first for a while.
     pub fn shun(&mut self, now: Time, peer: ValidatorId) {
         self[peer].shunned_until = now + SHUN;
     }
@@ -371,12 +375,7 @@ impl Peers {
         let validators = self.peers.len() as u32;
         let each = Duration::from_micros(1_000_000 / CHECKS_PER_SECOND) * validators;
         let surcharge = if self.is_convicted(now, peer) { CONVICT_SURCHARGE } else { 1 };
-        let repaid = self[peer].checks_repaid.max(now) + each * checks as u32 * surcharge;
-        let affordable = repaid - now <= each * (12 * validators + 256);
-        if affordable {
-            self[peer].checks_repaid = repaid;
-        }
-        affordable
+        self[peer].checks.try_charge(now, each * checks as u32 * surcharge, each * (12 * validators + 256))
     }
 
     /// The height that enough live peers claim for one of them to be honest.

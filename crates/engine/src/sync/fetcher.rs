@@ -32,7 +32,7 @@ pub struct Fetching<'a> {
     pub peers: &'a mut Peers,
     pub outbox: &'a mut Outbox,
     pub is_behind: bool,
-    /// Then it is sure to have missed whatever its peers hold beyond it.
+    /// A validator that has just started is sure to have missed whatever its peers hold beyond it.
     pub has_just_started: bool,
 }
 

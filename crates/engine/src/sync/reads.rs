@@ -17,7 +17,7 @@ struct Probe {
     token: u64,
     sent: Time,
     answered: ValidatorSet,
-    claims: Vec<Height>,
+    heights: Vec<Height>,
 }
 
 pub struct Reads {
@@ -50,23 +50,23 @@ impl Reads {
         let token = self.unprobed.take().or(self.probes.back().map(|probe| probe.token))?;
         self.next_nonce = self.next_nonce.wrapping_add(1);
         let (nonce, answered) = (self.next_nonce, ValidatorSet::default());
-        self.probes.push_back(Probe { nonce, token, sent: now, answered, claims: Vec::new() });
+        self.probes.push_back(Probe { nonce, token, sent: now, answered, heights: Vec::new() });
         self.last_sent = Some(now);
         Some(nonce)
     }
 
-    pub fn take_claim(&mut self, from: ValidatorId, nonce: u128, height: Height) {
+    pub fn take_answer(&mut self, from: ValidatorId, nonce: u128, height: Height) {
         if let Some(probe) = self.probes.iter_mut().rfind(|probe| probe.nonce == nonce)
             && probe.answered.insert(from)
         {
-            probe.claims.push(height);
+            probe.heights.push(height);
         }
     }
 
     /// The newest read for which `certified` is fresh.
     pub fn take_fresh(&mut self, certified: Height, quorum: usize) -> Option<u64> {
         let is_covered =
-            |probe: &&Probe| probe.claims.iter().filter(|&&claim| claim <= certified).count() >= quorum;
+            |probe: &&Probe| probe.heights.iter().filter(|&&height| height <= certified).count() >= quorum;
         let token = self.probes.iter().rfind(is_covered)?.token;
         Some(self.settle(token))
     }

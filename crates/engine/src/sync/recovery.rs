@@ -81,7 +81,7 @@ impl Recovery {
         self.state = State::Voting { since: now };
     }
 
-    /// Whether a follower should ask for a new epoch now. It asks again until it has one.
+    /// Whether a validator that is `Following` should ask for a new epoch now. It asks again until it has one.
     pub fn take_turn_to_rejoin(&mut self, now: Time) -> bool {
         let is_due = self.amnesia().is_some() && now >= self.next_rejoin;
         if is_due {
@@ -97,8 +97,8 @@ impl Recovery {
         }
     }
 
-    /// Whether a follower may vote in the epoch that `commit` opens. If what ended the last one names this
-    /// start, the new epoch is younger than this start, so the validator cannot have voted in it before.
+    /// Whether a validator that is `Following` may vote in the epoch that `commit` opens. If what ended the last
+    /// one names this start, the new epoch is younger than this start, so the validator cannot have voted in it.
     pub fn is_readmitted(&self, commit: &Commit, opened: &Epoch) -> bool {
         let is_decided = |step: &Step| {
             self.readmitting.contains(&step.proposal.id()) && !step.execution.headers.is_empty()

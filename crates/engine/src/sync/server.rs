@@ -8,6 +8,7 @@ use switchyard_types::*;
 use crate::budget::SERVING_BYTES_MAX;
 use crate::chain::Chain;
 use crate::mempool::pool::Pool;
+use crate::peers::debt::Debt;
 use crate::tuning::SERVING_BURST;
 use crate::wire::{Lane, Message, Position, Request, take_newest};
 
@@ -54,15 +55,15 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, pool: &Pool) -> Opti
 }
 
 #[derive(Clone, Default)]
-struct Client {
+struct Asker {
     queue: VecDeque<Request>,
     queue_bytes: usize,
     in_service: bool,
-    repaid: Time,
+    debt: Debt,
 }
 
 pub struct Server {
-    clients: Vec<Client>,
+    askers: Vec<Asker>,
     /// Those with a queue, in turn.
     turns: VecDeque<ValidatorId>,
     in_service: usize,
@@ -70,28 +71,27 @@ pub struct Server {
 
 impl Server {
     pub fn new(committee: Committee) -> Self {
-        Self { clients: vec![Client::default(); committee.size()], turns: VecDeque::new(), in_service: 0 }
+        Self { askers: vec![Asker::default(); committee.size()], turns: VecDeque::new(), in_service: 0 }
     }
 
     /// False if the peer's queue is full.
     pub fn enqueue(&mut self, peer: ValidatorId, request: Request) -> bool {
-        let client = &mut self.clients[peer.index()];
-        if client.queue_bytes + bytes_of(&request) > QUEUE_BYTES_PER_PEER_MAX {
+        let asker = &mut self.askers[peer.index()];
+        if asker.queue_bytes + bytes_of(&request) > QUEUE_BYTES_PER_PEER_MAX {
             return false;
         }
-        if client.queue.is_empty() {
+        if asker.queue.is_empty() {
             self.turns.push_back(peer);
         }
-        client.queue_bytes += bytes_of(&request);
-        client.queue.push_back(request);
+        asker.queue_bytes += bytes_of(&request);
+        asker.queue.push_back(request);
         true
     }
 
     fn turn_of(&self, peer: ValidatorId) -> Option<Time> {
-        let client = &self.clients[peer.index()];
+        let asker = &self.askers[peer.index()];
         let has_room = (self.in_service + 1) * Lane::Bulk.frame_bytes_max() <= SERVING_BYTES_MAX;
-        (has_room && !client.in_service)
-            .then(|| Time(client.repaid.0.saturating_sub(SERVING_BURST.as_micros() as u64)))
+        (has_room && !asker.in_service).then(|| asker.debt.falls_to(SERVING_BURST))
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -102,12 +102,12 @@ impl Server {
     pub fn start(&mut self, now: Time) -> Option<(ValidatorId, Request)> {
         let index = self.turns.iter().position(|&peer| self.turn_of(peer).is_some_and(|turn| turn <= now))?;
         let peer = self.turns.remove(index)?;
-        let client = &mut self.clients[peer.index()];
-        let request = client.queue.pop_front()?;
-        client.queue_bytes -= bytes_of(&request);
-        client.in_service = true;
+        let asker = &mut self.askers[peer.index()];
+        let request = asker.queue.pop_front()?;
+        asker.queue_bytes -= bytes_of(&request);
+        asker.in_service = true;
         self.in_service += 1;
-        if !client.queue.is_empty() {
+        if !asker.queue.is_empty() {
             self.turns.push_back(peer);
         }
         Some((peer, request))
@@ -115,15 +115,15 @@ impl Server {
 
     /// `cost_bytes` is what was sent, or what was read from disk if that is more.
     pub fn finish(&mut self, now: Time, peer: ValidatorId, cost_bytes: usize) {
-        let share = BYTES_PER_SECOND / self.clients.len() as u64;
+        let share = BYTES_PER_SECOND / self.askers.len() as u64;
         let cost = Duration::from_micros(cost_bytes.max(ANSWER_BYTES_MIN) as u64 * 1_000_000 / share);
-        let client = &mut self.clients[peer.index()];
-        self.in_service -= usize::from(std::mem::take(&mut client.in_service));
-        client.repaid = client.repaid.max(now) + cost;
+        let asker = &mut self.askers[peer.index()];
+        self.in_service -= usize::from(std::mem::take(&mut asker.in_service));
+        asker.debt.charge(now, cost);
     }
 
     pub fn bytes(&self) -> usize {
-        let queued: usize = self.clients.iter().map(|client| client.queue_bytes).sum();
+        let queued: usize = self.askers.iter().map(|asker| asker.queue_bytes).sum();
         queued + self.in_service * Lane::Bulk.frame_bytes_max()
     }
 }

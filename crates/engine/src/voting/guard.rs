@@ -1,4 +1,4 @@
-//! The only holder of the validator's key. It signs one statement for each slot, also across restarts.
+//! The engine's only holder of the validator's key. It signs one statement for each slot, also across restarts.
 
 use std::collections::BTreeMap;
 

@@ -10,7 +10,7 @@ use switchyard_types::*;
 use crate::wire::{Lane, Message, SignedMark};
 use crate::{Output, ms};
 
-/// A validator that signs nothing still syncs this often, so that it notices a hung disk.
+/// A validator that signs nothing still syncs after so many bytes, so that it notices a hung disk.
 const UNSYNCED_BYTES_MAX: usize = 4 << 20;
 /// A disk that has not answered for this long is hung.
 const WRITE_PATIENCE: Duration = ms(1000);
@@ -105,7 +105,8 @@ impl Outbox {
         self.checkpoint_wanted || (self.proposal_unsynced && !self.held.is_empty())
     }
 
-    /// Where no checkpoint is needed, what is held waits for the last write, or for nothing and is returned.
+    /// Returns the messages that need wait for no write. If a checkpoint is needed they wait for that, and if a
+    /// write is under way they join it.
     pub fn take_unblocked(&mut self, epoch: EpochNumber) -> Vec<Held> {
         if self.needs_checkpoint() {
             return Vec::new();

@@ -13,7 +13,7 @@ impl Side {
     }
 
     fn write(&mut self, now: Instant, frame: &[u8]) {
-        self.lanes[0].outbox.push(now, Bytes::copy_from_slice(frame));
+        self.lanes[0].send_queue.push(now, Bytes::copy_from_slice(frame));
         self.lanes[0].write(now, now, &mut Vec::new(), Some(&mut self.mirror)).unwrap();
     }
 }

@@ -8,7 +8,7 @@ use switchyard_types::{Committee, ValidatorId};
 
 use super::{BULK_SLICE, LANES, Links};
 use crate::fairness::Line;
-use crate::outbox::Outbox;
+use crate::send_queue::SendQueue;
 use crate::stream::Stream;
 
 /// Delayed frames leave up to this much early, which offsets a wake-up's lateness and lets them share it.
@@ -37,7 +37,7 @@ impl Sending {
     pub fn queue(&mut self, now: Instant, links: &mut Links, peer: ValidatorId, lane: Lane, frame: &Bytes) {
         let Some(Some(link)) = links.open.get_mut(peer.index()) else { return };
         let queued: usize = link.lanes.iter().map(Stream::outbound_bytes).sum();
-        if queued + Outbox::charge(frame) > self.bytes_max[lane as usize] {
+        if queued + SendQueue::charge(frame) > self.bytes_max[lane as usize] {
             links.counters.frames_dropped += 1;
             return;
         }
@@ -45,7 +45,7 @@ impl Sending {
         links.counters.bytes_sent += frame.len() as u64;
         let stream = &mut link.lanes[lane as usize];
         stream.spoke = now;
-        stream.outbox.push(now, frame.clone());
+        stream.send_queue.push(now, frame.clone());
         self.delayed[lane as usize][peer.index()] = stream.deadline();
     }
 

@@ -13,13 +13,13 @@ struct Waiting {
 }
 
 /// Frames leave in order, as TCP would deliver them: a late one holds up those behind it.
-pub(crate) struct Outbox {
+pub(crate) struct SendQueue {
     waiting: VecDeque<Waiting>,
     bytes: usize,
     path: Path,
 }
 
-impl Outbox {
+impl SendQueue {
     pub fn new(path: Path) -> Self {
         Self { waiting: VecDeque::new(), bytes: 0, path }
     }
@@ -43,7 +43,7 @@ impl Outbox {
         self.waiting.front().map(|first| first.due)
     }
 
-    pub fn is_pressing(&self, by: Instant) -> bool {
+    pub fn is_due(&self, by: Instant) -> bool {
         self.deadline().is_some_and(|deadline| deadline <= by)
     }
 
@@ -66,14 +66,14 @@ mod tests {
     /// Sends a frame every `gap_ms` over an 80 ms round trip, and returns each one's delay in milliseconds.
     fn delays(settings: &str, gap_ms: u64) -> Vec<u64> {
         let wan = Wan::parse(&format!("regions = ['a']\nround_trip_ms = [[80]]\n{settings}")).unwrap();
-        let mut outbox = Outbox::new(wan.path(ValidatorId(0), ValidatorId(1)));
+        let mut send_queue = SendQueue::new(wan.path(ValidatorId(0), ValidatorId(1)));
         let (start, mut delays) = (Instant::now(), Vec::new());
         for ms in 0..500 * gap_ms {
             let now = start + Duration::from_millis(ms);
             if ms % gap_ms == 0 {
-                outbox.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()));
+                send_queue.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()));
             }
-            while let Some(frame) = outbox.pop_due(now) {
+            while let Some(frame) = send_queue.pop_due(now) {
                 let sent = u64::from_le_bytes(frame[..].try_into().unwrap());
                 assert_eq!(sent, delays.len() as u64 * gap_ms, "frames keep their order");
                 delays.push(ms - sent);

@@ -9,7 +9,7 @@ use switchyard_transport::Transport;
 use switchyard_types::{Time, ValidatorId};
 
 /// Runs on the consensus thread. By default it passes every frame on unchanged.
-pub trait Relay: Send {
+pub trait Interposer: Send {
     /// What the engine gets of a peer's frame.
     fn receive<'a>(&mut self, _from: ValidatorId, frame: &'a [u8]) -> Option<Cow<'a, [u8]>> {
         Some(frame.into())
@@ -30,4 +30,4 @@ pub trait Relay: Send {
 
 pub(crate) struct Direct;
 
-impl Relay for Direct {}
+impl Interposer for Direct {}

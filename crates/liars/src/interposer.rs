@@ -6,7 +6,7 @@ use bytes::Bytes;
 use switchyard_engine::wire::Lane;
 use switchyard_engine::{Engine, Recipient};
 use switchyard_lies::{Letter, Liar};
-use switchyard_node::Relay;
+use switchyard_node::Interposer;
 use switchyard_transport::Transport;
 use switchyard_types::*;
 
@@ -15,7 +15,7 @@ pub struct Lying {
     pub from_height: Height,
 }
 
-impl Relay for Lying {
+impl Interposer for Lying {
     fn receive<'a>(&mut self, from: ValidatorId, frame: &'a [u8]) -> Option<Cow<'a, [u8]>> {
         self.liar.receive(from, frame).map(|heeded| Vec::from(heeded).into())
     }
