@@ -43,7 +43,7 @@ impl Core {
         let proposals = newest.map_or(tree.anchor.sequence, |newest| newest.sequence);
         let awaited = tree.gathering().map(|node| &node.proposal).flat_map(|proposal| {
             // A new leader has a backlog to send, so only one that has a certificate is held to that.
-            let is_settled = proposal.round == tree.anchor.round;
+            let is_settled = proposal.round == tree.anchor.round && Some(proposal.proposer) == self.leader;
             let is_leaders =
                 |batch: &BatchRef| batch.source == proposal.proposer || self.is_carried(batch.id);
             let unchecked =
