@@ -33,7 +33,7 @@ The model checker had found a fork for each of five flaws. A real fork needs the
 the right moments, which random runs would rarely meet. So the witness checks the lemma on which the proof rests instead: all
 honest seals of one round lie on one chain. A lying leader may seat any panel, even among four validators, so `gerrymander`
 attacks in runs of a few milliseconds each. Two hundred of them catch four of the flaws. The fifth, a certificate from a panel's
-seals, breaks the witness's own count of signers at seed 32.
+seals, breaks the witness's own count of signers within the first hundred seeds.
 
 ## Wrong guesses
 
