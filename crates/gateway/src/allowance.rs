@@ -13,7 +13,7 @@ pub struct Allowance {
 }
 
 /// Gives its bytes back when dropped.
-pub struct Held {
+pub struct Charge {
     allowance: Arc<Allowance>,
     bytes: usize,
 }
@@ -28,13 +28,13 @@ impl Allowance {
         Arc::new(Self { bytes_max: usize::MAX, held: AtomicUsize::new(0), whole: Some(self.clone()) })
     }
 
-    pub fn take(self: &Arc<Self>, bytes: usize) -> Option<Held> {
+    pub fn take(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
         Some(self.charge(bytes)).filter(|_| self.held_bytes() <= self.bytes_max)
     }
 
     /// Counts bytes that exist already, even past the limit.
-    pub fn charge(self: &Arc<Self>, bytes: usize) -> Held {
-        let mut held = Held { allowance: self.clone(), bytes: 0 };
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        let mut held = Charge { allowance: self.clone(), bytes: 0 };
         held.set(bytes);
         held
     }
@@ -52,7 +52,7 @@ impl Allowance {
     }
 }
 
-impl Held {
+impl Charge {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -73,7 +73,7 @@ impl Held {
     }
 }
 
-impl Drop for Held {
+impl Drop for Charge {
     fn drop(&mut self) {
         self.set(0);
     }

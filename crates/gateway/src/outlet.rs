@@ -9,7 +9,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 use tonic::codegen::BoxStream;
 
-use crate::allowance::Held;
+use crate::allowance::Charge;
 use crate::limits::UNREAD_TIME_MAX;
 use crate::room::Caller;
 
@@ -17,7 +17,7 @@ pub type Replies<T> = BoxStream<T>;
 
 /// The sending end of a stream of replies, which holds one message.
 pub struct Outlet<T> {
-    sender: mpsc::Sender<Result<(T, Held), Status>>,
+    sender: mpsc::Sender<Result<(T, Charge), Status>>,
     pub caller: Arc<Caller>,
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use crate::allowance::{Allowance, Held};
+use crate::allowance::{Allowance, Charge};
 use crate::limits::*;
 
 pub struct Room {
@@ -45,7 +45,7 @@ pub struct Caller {
     pub calls: Arc<Allowance>,
     standing: Arc<Mutex<Standing>>,
     pub hidden: Mutex<Hidden>,
-    _buffers: Held,
+    _buffers: Charge,
 }
 
 /// What lies inside the HTTP/2 library, as far as it can be told from outside.
@@ -53,12 +53,12 @@ pub struct Hidden {
     /// Calls that have been sent data and have not read it all.
     pub unread_calls: usize,
     /// What came from the socket while there were any, less what they have read.
-    pub unread: Held,
+    pub unread: Charge,
     /// Calls that are open, and those that have ended since the socket last took all that there was to write.
     pub open_calls: usize,
     pub ended_calls: usize,
     /// The library's tables of calls, which never shrink.
-    pub tables: Held,
+    pub tables: Charge,
 }
 
 impl Room {
@@ -168,7 +168,7 @@ impl Caller {
 
     /// Waits until rule 2 leaves room for a reply of `bytes`, and sets it aside for the reply's making. None if
     /// the connection's earlier replies do not leave in time.
-    pub async fn reserve_reply(&self, bytes: usize) -> Option<Held> {
+    pub async fn reserve_reply(&self, bytes: usize) -> Option<Charge> {
         // The encoder makes a copy.
         let (bytes, deadline) = (2 * bytes, Instant::now() + UNREAD_TIME_MAX);
         loop {
@@ -190,7 +190,7 @@ impl Caller {
     }
 
     /// Counts bytes that exist already.
-    pub fn charge(&self, bytes: usize) -> Held {
+    pub fn charge(&self, bytes: usize) -> Charge {
         let held = self.all.charge(bytes);
         self.enforce();
         held

@@ -9,7 +9,7 @@ use switchyard_api::{Cause, ReceiptReply, Refusal};
 use switchyard_replica::ReadError;
 use switchyard_types::*;
 
-use crate::allowance::Held;
+use crate::allowance::Charge;
 use crate::context::Context;
 use crate::room::Caller;
 use crate::view::{EncodedFinality, View};
@@ -23,7 +23,7 @@ pub struct Proof {
 }
 
 /// An encoded [`Receipt`], which counts against its connection until the encoder has copied it.
-struct ChargedReceipt(Vec<u8>, #[expect(dead_code, reason = "it is held to be dropped")] Held);
+struct ChargedReceipt(Vec<u8>, #[expect(dead_code, reason = "it is held to be dropped")] Charge);
 
 impl AsRef<[u8]> for ChargedReceipt {
     fn as_ref(&self) -> &[u8] {

@@ -10,7 +10,7 @@ use switchyard_types::{Time, ValidatorId};
 
 use crate::Settings;
 use crate::archive::{Keeper, OldNames, Repair};
-use crate::download::{Download, DownloadInput, Outbox, Reply};
+use crate::download::{Download, DownloadInput, Reply, Requests};
 use crate::mend::{Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
 
@@ -52,8 +52,8 @@ impl Chores {
         }
         self.download.step(now)?;
         self.scrub.step(now);
-        self.repair.step(now, &mut self.download.outbox);
-        self.mender.step(now, &mut self.download.outbox)?;
+        self.repair.step(now, &mut self.download.requests);
+        self.mender.step(now, &mut self.download.requests)?;
         Ok(now + STEP_INTERVAL)
     }
 
@@ -67,13 +67,13 @@ impl Chores {
             && let Ok(Reply::History(page)) = borsh::from_slice(bytes)
         {
             self.mender.take(now, page)?;
-            return self.mender.step(now, &mut self.download.outbox);
+            return self.mender.step(now, &mut self.download.requests);
         }
         if let DownloadInput::Reply { peer, bytes } = &input
             && self.repair.awaited() == Some(*peer)
             && let Ok(Reply::Names { bytes: Some(page), .. }) = borsh::from_slice(bytes)
         {
-            self.repair.take(now, &page, &mut self.download.outbox)?;
+            self.repair.take(now, &page, &mut self.download.requests)?;
         }
         self.download.take(now, input)
     }
@@ -84,8 +84,8 @@ impl Chores {
     }
 
     /// What to send after [`Self::run`] or [`Self::download`].
-    pub fn take_frames(&mut self) -> Outbox {
-        std::mem::take(&mut self.download.outbox)
+    pub fn take_frames(&mut self) -> Requests {
+        std::mem::take(&mut self.download.requests)
     }
 
     /// Whether a download has gained a piece since the last call. If so, give the engine `Input::Downloading`.

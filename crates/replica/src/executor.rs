@@ -9,12 +9,12 @@ use switchyard_types::*;
 
 use crate::ReplicaError;
 use crate::archive::Archive;
-use crate::snapshot::Schedule;
+use crate::snapshot::Trigger;
 
 pub struct Executor {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) archive: Arc<Archive>,
-    pub(crate) schedule: Schedule,
+    pub(crate) trigger: Trigger,
 }
 
 impl Executor {
@@ -34,8 +34,8 @@ impl Executor {
     /// A replay takes the snapshot that a crash cut short, so that the next start has less to replay.
     fn commit(&mut self, commit: &Commit) {
         self.ledger.write().commit(commit);
-        if self.schedule.count(commit) {
-            self.schedule.take(commit, &self.ledger);
+        if self.trigger.count(commit) {
+            self.trigger.take(commit, &self.ledger);
         }
     }
 

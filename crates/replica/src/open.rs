@@ -11,7 +11,7 @@ use crate::archive::{Keeper, OldNames, PAGES_FILE, Repair};
 use crate::download::Download;
 use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
-use crate::snapshot::{Catalog, Listed, Schedule, SnapshotFile, take_expired};
+use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
 use crate::{Activity, Chores, Executor, Reader, Settings, Writer};
 
 pub struct Replica {
@@ -78,8 +78,8 @@ fn start<Accounts: Iterator<Item = Account>>(
     remove_unlisted(disks, &listed)?;
 
     let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
-    let schedule = Schedule::new(settings, handoffs, start.time, start.transfers);
-    let mut executor = Executor { ledger: ledger.clone(), archive: archive.clone(), schedule };
+    let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
+    let mut executor = Executor { ledger: ledger.clone(), archive: archive.clone(), trigger };
     for commit in history.commits_after(start.point) {
         if let Err(error) = executor.replay(commit?) {
             archive.let_go_of_damaged()?;
@@ -92,7 +92,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let old_names = OldNames::open(disks, genesis, history.clone(), settings.name_pages_per_run)?;
     let listed = Arc::new(Mutex::new(listed));
     let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
-    let taker = executor.schedule.taker(catalog.clone());
+    let taker = executor.trigger.taker(catalog.clone());
     let reader = Reader {
         genesis: Arc::new(genesis.clone()),
         ledger: ledger.clone(),

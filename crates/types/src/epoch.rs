@@ -70,7 +70,7 @@ impl Committee {
 
     /// The seals that end a crash epoch before a Byzantine one. The honest validators that are not among them
     /// are too few to make a majority with the liars, so nobody can later certify a rival in the crash epoch.
-    pub fn handover_quorum(self) -> usize {
+    pub fn exit_quorum(self) -> usize {
         let sealers = self.size + self.liars_max() - self.quorum(FaultModel::Crash) + 1;
         sealers.max(self.quorum(FaultModel::Byzantine))
     }

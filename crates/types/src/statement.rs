@@ -156,7 +156,7 @@ impl Signers {
     /// How many must seal a block after which the fault model is `next`.
     pub fn sealers_needed(&self, next: FaultModel) -> usize {
         if next > self.model && self.version >= FormatVersion::V2 {
-            self.committee().handover_quorum()
+            self.committee().exit_quorum()
         } else {
             self.committee().quorum(next.max(self.model))
         }

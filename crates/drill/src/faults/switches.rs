@@ -49,7 +49,7 @@ impl Stage {
         let victims = self.victims(self.failures_max(FaultModel::Byzantine));
         self.kill(&victims);
         let committee = self.scene.committee();
-        let needed = &victims[(committee.size() - committee.handover_quorum()).min(victims.len())..];
+        let needed = &victims[(committee.size() - committee.exit_quorum()).min(victims.len())..];
         // Samples show a new protocol only a moment after the switch.
         let mut running = self.model();
         for protocol in self.itinerary() {
@@ -74,7 +74,7 @@ impl Stage {
             "leave-pilot needs a network that runs a crash-only protocol"
         );
         let committee = self.scene.committee();
-        let laggards = self.victims(committee.size() - committee.handover_quorum());
+        let laggards = self.victims(committee.size() - committee.exit_quorum());
         self.pause(&laggards);
         self.wait(STAY)?;
         let switch = self.order_switch("panel", 0)?;

@@ -17,7 +17,7 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use self::request::RequestBody;
-use crate::allowance::Held;
+use crate::allowance::Charge;
 use crate::limits::*;
 use crate::room::Caller;
 
@@ -65,9 +65,9 @@ fn crowded(places: usize) -> Status {
 struct Call {
     caller: Arc<Caller>,
     is_stream: bool,
-    _overhead: Held,
+    _overhead: Charge,
     /// The bytes that wait for the socket, and the most that ever did, for which the encoder keeps its buffer.
-    reply: Mutex<(usize, Held)>,
+    reply: Mutex<(usize, Charge)>,
 }
 
 impl Call {

@@ -11,7 +11,7 @@ use switchyard_api::REQUEST_BYTES_MAX;
 use tonic::Status;
 
 use super::{Call, busy};
-use crate::allowance::Held;
+use crate::allowance::Charge;
 use crate::limits::CODEC_BUFFER_BYTES;
 use crate::room::Caller;
 
@@ -24,7 +24,7 @@ pub struct RequestBody {
     is_stream: bool,
     lengths: Lengths,
     /// The decoder's, which grows to the longest message as soon as that is announced.
-    buffer: Held,
+    buffer: Charge,
 }
 
 /// Stands in for the reader's waker, to learn of data that arrives while the reader does something else.

@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::answers::answer_excluded;
 use super::ticket::Ticket;
 use super::{BUSY, Retries};
-use crate::allowance::{Allowance, Held};
+use crate::allowance::{Allowance, Charge};
 use crate::context::Context;
 use crate::limits::ANSWER_OVERHEAD_BYTES;
 use crate::read::Source;
@@ -23,7 +23,7 @@ use crate::stored::behind;
 const WAITING_BYTES_MAX: usize = switchyard_engine::budget::CLIENT_BYTES_MAX / 8;
 
 pub struct Junk {
-    suspects: UnboundedSender<(Ticket, Held)>,
+    suspects: UnboundedSender<(Ticket, Charge)>,
     allowance: Arc<Allowance>,
 }
 
@@ -43,7 +43,7 @@ impl Junk {
     }
 }
 
-async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedReceiver<(Ticket, Held)>) {
+async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedReceiver<(Ticket, Charge)>) {
     let mut suspects = Vec::new();
     while received.recv_many(&mut suspects, usize::MAX).await > 0 {
         let submissions: Vec<_> = suspects.iter().map(|(ticket, _)| ticket.decode()).collect();

@@ -10,7 +10,7 @@ use switchyard_replica::Search;
 use switchyard_types::*;
 
 use super::ticket::{Ticket, conflict};
-use crate::allowance::{Allowance, Held};
+use crate::allowance::{Allowance, Charge};
 use crate::context::Context;
 use crate::limits::*;
 use crate::stored::{self, Proof, StoredBlock};
@@ -31,7 +31,7 @@ struct Job {
     ticket: Ticket,
     /// The history must reach it before the job can be done.
     height: Height,
-    _held: Held,
+    _held: Charge,
 }
 
 type Resolve = fn(&mut Finder, &Content, Height) -> Result<Proof, Refusal>;

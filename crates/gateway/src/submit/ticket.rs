@@ -5,14 +5,14 @@ use switchyard_api::{Cause, Refusal};
 use switchyard_types::{Height, Submission};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::allowance::Held;
+use crate::allowance::Charge;
 use crate::stored::Proof;
 
 pub struct Ticket {
     /// Its number on its stream.
     pub number: u64,
     pub submission: Bytes,
-    pub held: Held,
+    pub held: Charge,
     /// Bounded by `held`.
     pub replies: UnboundedSender<Reply>,
 }
@@ -20,7 +20,7 @@ pub struct Ticket {
 pub struct Reply {
     pub number: u64,
     pub result: Result<Proof, Refusal>,
-    pub _held: Held,
+    pub _held: Charge,
 }
 
 impl Ticket {

@@ -9,7 +9,7 @@ use switchyard_store::StoreError;
 use switchyard_types::*;
 
 use super::Archive;
-use crate::download::Outbox;
+use crate::download::Requests;
 
 /// About 2.5 MiB a second.
 const PAGES_SCRUBBED_PER_STEP: u64 = 2;
@@ -37,12 +37,12 @@ impl Repair {
         self.asked.and(self.peers.first().copied())
     }
 
-    pub fn step(&mut self, now: Time, outbox: &mut Outbox) {
+    pub fn step(&mut self, now: Time, requests: &mut Requests) {
         self.scrub(now);
         if self.asked.take_if(|asked| now - *asked >= PATIENCE).is_some() {
             self.peers.rotate_left(1);
         }
-        self.ask(now, outbox);
+        self.ask(now, requests);
     }
 
     fn scrub(&mut self, now: Time) {
@@ -54,13 +54,13 @@ impl Repair {
         }
     }
 
-    fn ask(&mut self, now: Time, outbox: &mut Outbox) {
+    fn ask(&mut self, now: Time, requests: &mut Requests) {
         if self.asked.is_none()
             && let Some((number, _)) = self.wanted()
             && let Some(&peer) = self.peers.first()
         {
             self.asked = Some(now);
-            outbox.push((peer, Request::Names { number }.frame()));
+            requests.push((peer, Request::Names { number }.frame()));
         }
     }
 
@@ -73,7 +73,7 @@ impl Repair {
     }
 
     /// A peer that sends the right page keeps its turn.
-    pub fn take(&mut self, now: Time, page: &[u8], outbox: &mut Outbox) -> Result<(), StoreError> {
+    pub fn take(&mut self, now: Time, page: &[u8], requests: &mut Requests) -> Result<(), StoreError> {
         if let Some((number, digest)) = self.wanted()
             && let Some(page) =
                 borsh::from_slice::<NamePage>(page).ok().filter(|page| page.digest() == digest)
@@ -82,7 +82,7 @@ impl Repair {
             self.archive.sync()?;
             tracing::info!(number, "mended a page of names");
             self.asked = None;
-            self.ask(now, outbox);
+            self.ask(now, requests);
         }
         Ok(())
     }

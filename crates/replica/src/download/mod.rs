@@ -35,7 +35,7 @@ const PATIENCE_MIN: Duration = Duration::from_secs(2);
 const PATIENCE_DOUBLINGS_MAX: u32 = 4;
 
 /// Frames for the votes lane, each with its recipient.
-pub type Outbox = Vec<(ValidatorId, Bytes)>;
+pub type Requests = Vec<(ValidatorId, Bytes)>;
 
 /// What the engine outputs for a download, or for mending.
 #[derive(Debug)]
@@ -66,7 +66,7 @@ pub(crate) struct Download {
     /// Those whose offer came to nothing.
     failed: ValidatorSet,
     phase: Phase,
-    pub outbox: Outbox,
+    pub requests: Requests,
     /// Set by each piece that passes its check.
     pub has_gained: bool,
 }
@@ -83,7 +83,7 @@ impl Download {
             failures: 0,
             failed: ValidatorSet::default(),
             phase: Phase::Idle,
-            outbox: Vec::new(),
+            requests: Vec::new(),
             has_gained: false,
         }
     }
@@ -101,12 +101,12 @@ impl Download {
             (DownloadInput::Wanted { peers }, Phase::Idle) => {
                 self.peers = peers.into_iter().collect();
                 let survey =
-                    Survey::begin(now, self.patience() / 2, self.peers, &self.epochs, &mut self.outbox);
+                    Survey::begin(now, self.patience() / 2, self.peers, &self.epochs, &mut self.requests);
                 self.phase = Phase::Survey(survey);
             }
             (DownloadInput::Reply { peer, bytes }, Phase::Survey(survey)) => {
                 let Ok(reply) = borsh::from_slice(&bytes) else { return Ok(()) };
-                survey.take(now, peer, reply, &mut self.epochs, &mut self.outbox);
+                survey.take(now, peer, reply, &mut self.epochs, &mut self.requests);
             }
             (DownloadInput::Reply { peer, bytes }, Phase::Transfer(transfer)) => {
                 let Ok(reply) = borsh::from_slice(&bytes) else { return Ok(()) };
@@ -136,7 +136,7 @@ impl Download {
             phase => phase,
         };
         if let Phase::Transfer(transfer) = &mut self.phase {
-            transfer.ask(now, &mut self.outbox)?;
+            transfer.ask(now, &mut self.requests)?;
         }
         Ok(())
     }

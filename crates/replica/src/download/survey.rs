@@ -6,7 +6,7 @@ use std::time::Duration;
 use switchyard_engine::wire::Request;
 use switchyard_types::*;
 
-use super::Outbox;
+use super::Requests;
 use super::wire::Reply;
 use crate::snapshot::TipProof;
 
@@ -25,18 +25,18 @@ impl Survey {
         patience: Duration,
         peers: ValidatorSet,
         epochs: &EpochChain,
-        outbox: &mut Outbox,
+        requests: &mut Requests,
     ) -> Self {
         let mut survey =
             Self { asked: BTreeMap::new(), offers: BTreeMap::new(), patience, until: now + patience };
-        peers.iter().for_each(|peer| survey.ask(peer, epochs, outbox));
+        peers.iter().for_each(|peer| survey.ask(peer, epochs, requests));
         survey
     }
 
-    fn ask(&mut self, peer: ValidatorId, epochs: &EpochChain, outbox: &mut Outbox) {
+    fn ask(&mut self, peer: ValidatorId, epochs: &EpochChain, requests: &mut Requests) {
         let epoch = epochs.current().config.number;
         self.asked.insert(peer, epoch);
-        outbox.push((peer, Request::NewestSnapshot { epoch }.frame()));
+        requests.push((peer, Request::NewestSnapshot { epoch }.frame()));
     }
 
     /// A peer is asked again only while it proves epochs that it was not told of, so the work is bounded.
@@ -46,7 +46,7 @@ impl Survey {
         peer: ValidatorId,
         reply: Reply,
         epochs: &mut EpochChain,
-        outbox: &mut Outbox,
+        requests: &mut Requests,
     ) {
         if matches!(
             reply,
@@ -64,7 +64,7 @@ impl Survey {
                     self.until = now + self.patience;
                 }
                 if is_sound && epochs.current().config.number > told {
-                    self.ask(peer, epochs, outbox);
+                    self.ask(peer, epochs, requests);
                 }
             }
             Reply::Offer(opening, proof) => {

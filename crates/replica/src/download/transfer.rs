@@ -7,7 +7,7 @@ use switchyard_ledger::PIECE_BYTES_MAX;
 use switchyard_store::StoreError;
 use switchyard_types::*;
 
-use super::Outbox;
+use super::Requests;
 use super::landing::Landing;
 use super::wire::Reply;
 use crate::snapshot::TipProof;
@@ -171,7 +171,7 @@ impl Transfer {
     }
 
     /// Asks for each piece of the window that is neither here nor on its way in good time.
-    pub fn ask(&mut self, now: Time, outbox: &mut Outbox) -> Result<(), StoreError> {
+    pub fn ask(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         let stored = self.window().take_while(|_| self.landing.take_stored()).count();
         self.waiting = self.waiting.split_off(&self.landing.next_piece());
         self.check_waiting(now)?;
@@ -197,7 +197,7 @@ impl Transfer {
             };
             let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { break };
             self.asked.push(Asked { peer, number, at: now });
-            outbox.push((peer, ask.frame()));
+            requests.push((peer, ask.frame()));
         }
         Ok(())
     }

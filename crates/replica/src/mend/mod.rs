@@ -20,7 +20,7 @@ use switchyard_types::*;
 
 use crate::Settings;
 use crate::chores::STEP_INTERVAL;
-use crate::download::Outbox;
+use crate::download::Requests;
 
 /// A validator that has just started, or has just been behind, has catching up to do first.
 const QUIET_START: Duration = Duration::from_secs(3);
@@ -114,7 +114,7 @@ impl Mender {
         self.job.as_ref().map_or(0, |job| job.turn.page.len())
     }
 
-    pub fn step(&mut self, now: Time, outbox: &mut Outbox) -> Result<(), StoreError> {
+    pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now)) {
             self.fail(now, job)?;
         }
@@ -132,7 +132,7 @@ impl Mender {
                 turn.began = now;
             }
             let PageAsk { after: Point { epoch, sequence: after }, offset } = turn.ask();
-            outbox.push((turn.peer, Request::History { epoch, after, offset }.frame()));
+            requests.push((turn.peer, Request::History { epoch, after, offset }.frame()));
         }
         Ok(())
     }

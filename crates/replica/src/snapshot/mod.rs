@@ -9,4 +9,4 @@ mod taker;
 pub(crate) use catalog::{Catalog, Listed, take_expired};
 pub(crate) use file::{SnapshotFile, SnapshotWriter};
 pub(crate) use manifest::{Manifest, TipProof};
-pub(crate) use taker::{Schedule, Taker};
+pub(crate) use taker::{Taker, Trigger};

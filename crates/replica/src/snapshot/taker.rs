@@ -22,7 +22,7 @@ const DRAFT: &str = "snapshot.draft";
 
 /// Passes a snapshot from the executor's thread to that of the chores, one at a time.
 #[derive(Default)]
-enum Handover {
+enum Baton {
     #[default]
     Free,
     Taken(Box<(Snapshot, Manifest)>),
@@ -30,20 +30,20 @@ enum Handover {
 }
 
 /// The executor's half.
-pub(crate) struct Schedule {
+pub(crate) struct Trigger {
     settings: Settings,
-    handover: Arc<Mutex<Handover>>,
+    baton: Arc<Mutex<Baton>>,
     handoffs: Handoffs,
     turn: u64,
     transfers: u64,
     transfers_at_last: u64,
 }
 
-impl Schedule {
+impl Trigger {
     /// At the genesis or a snapshot, whose block has `time`.
     pub fn new(settings: Settings, handoffs: Handoffs, time: Timestamp, transfers: u64) -> Self {
-        let (handover, turn) = (Arc::default(), turn_at(&settings, time));
-        Self { settings, handover, handoffs, turn, transfers, transfers_at_last: transfers }
+        let (baton, turn) = (Arc::default(), turn_at(&settings, time));
+        Self { settings, baton, handoffs, turn, transfers, transfers_at_last: transfers }
     }
 
     /// Follows every commit, replayed or new. True if a snapshot is due after this one.
@@ -58,25 +58,20 @@ impl Schedule {
 
     /// Does nothing while the last one is still being written.
     pub fn take(&mut self, commit: &Commit, ledger: &RwLock<Ledger>) {
-        let mut handover = self.handover.lock();
-        if let Handover::Free = *handover
+        let mut baton = self.baton.lock();
+        if let Baton::Free = *baton
             && let Some(proof) = TipProof::of(commit)
             && let Some(snapshot) = ledger.read().snapshot()
         {
             let (handoffs, transfers) = (self.handoffs.clone(), self.transfers);
             let manifest = Manifest { proof, handoffs, transfers, downloaded: false };
-            *handover = Handover::Taken(Box::new((snapshot, manifest)));
+            *baton = Baton::Taken(Box::new((snapshot, manifest)));
             self.transfers_at_last = transfers;
         }
     }
 
     pub fn taker(&self, catalog: Arc<Catalog>) -> Taker {
-        Taker {
-            span: self.settings.snapshot_period / GROUPS,
-            handover: self.handover.clone(),
-            catalog,
-            job: None,
-        }
+        Taker { span: self.settings.snapshot_period / GROUPS, baton: self.baton.clone(), catalog, job: None }
     }
 }
 
@@ -96,7 +91,7 @@ fn turn_at(settings: &Settings, time: Timestamp) -> u64 {
 pub(crate) struct Taker {
     /// How long a group's turn lasts.
     span: Duration,
-    handover: Arc<Mutex<Handover>>,
+    baton: Arc<Mutex<Baton>>,
     catalog: Arc<Catalog>,
     job: Option<Job>,
 }
@@ -132,15 +127,15 @@ impl Taker {
         };
         let Some(Job { writer, manifest, .. }) = self.job.take_if(is_done) else { return Ok(None) };
         writer.finish(&manifest)?;
-        *self.handover.lock() = Handover::Free;
+        *self.baton.lock() = Baton::Free;
         Ok(Some(Listed::of(&manifest)))
     }
 
     fn begin(&mut self) -> Result<(), StoreError> {
-        let mut handover = self.handover.lock();
-        let Handover::Taken(taken) = std::mem::take(&mut *handover) else { return Ok(()) };
-        *handover = Handover::Writing;
-        drop(handover);
+        let mut baton = self.baton.lock();
+        let Baton::Taken(taken) = std::mem::take(&mut *baton) else { return Ok(()) };
+        *baton = Baton::Writing;
+        drop(baton);
         let (snapshot, manifest) = *taken;
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
         let (piece_count, name_pages) = (snapshot.piece_count(), snapshot.name_pages());

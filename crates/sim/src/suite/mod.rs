@@ -98,7 +98,7 @@ fn sealers_awaited(cluster: &Cluster, quorum: &[MachineId]) -> Option<usize> {
     let is_in_pilot =
         |&machine: &MachineId| cluster.status(machine).is_some_and(|its| its.model == FaultModel::Crash);
     (cluster.tolerates_lies() && quorum.iter().all(is_in_pilot))
-        .then(|| cluster.genesis.committee().handover_quorum())
+        .then(|| cluster.genesis.committee().exit_quorum())
 }
 
 /// Heals as many as it takes to leave a crash epoch, sound ones first.

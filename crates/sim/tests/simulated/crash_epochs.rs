@@ -51,7 +51,7 @@ fn liars_offer_laggards_a_rival(validators: usize, sealer_restarts: bool) {
     cluster.run_for(seconds(1));
     let (committee, everyone, before) =
         (cluster.genesis.committee(), cluster.everyone(), last_seal(&cluster));
-    let (rest, laggards) = everyone.split_at(committee.handover_quorum() - 1);
+    let (rest, laggards) = everyone.split_at(committee.exit_quorum() - 1);
     let ((liars, bystanders), (sealer, absent)) =
         (rest.split_at(committee.liars_max()), laggards.split_at(1));
     assert_eq!(liars.len() + laggards.len(), committee.quorum(FaultModel::Crash));

@@ -69,7 +69,7 @@ fn votes_of_an_old_epoch_count_for_nothing_under_the_new_ones_number() {
 }
 
 #[test]
-fn a_switch_out_of_a_crash_epoch_waits_for_a_handover_quorum() {
+fn a_switch_out_of_a_crash_epoch_waits_for_an_exit_quorum() {
     run(Setup::new("raft", 7), |cluster| {
         cluster.isolate(&[5, 6]);
         let (order, last) = (cluster.switch_order("pbft", 4), Height(cluster.newest().height.0 + 3));

@@ -57,9 +57,9 @@ fn a_handoff_needs_the_larger_quorum_and_from_version_2_more_to_leave_a_crash_ep
 }
 
 #[test]
-fn those_who_miss_a_handover_make_no_majority_with_the_liars() {
+fn those_who_miss_the_exit_make_no_majority_with_the_liars() {
     for committee in (1..=limits::VALIDATORS_MAX).map(Committee::new) {
-        let misled = committee.size() - committee.handover_quorum();
+        let misled = committee.size() - committee.exit_quorum();
         assert!(misled + committee.liars_max() < committee.quorum(Crash), "{committee:?}");
     }
 }

@@ -69,7 +69,7 @@ impl Network {
         let (path, sealed) = (block.tree().path(1), child_of(&block.header, &epoch));
         Receipt {
             handoffs: vec![Handoff {
-                certificate: seal(&self.epoch, &closing, epoch.committee().handover_quorum()),
+                certificate: seal(&self.epoch, &closing, epoch.committee().exit_quorum()),
                 header: closing,
             }],
             finality: Finality {
