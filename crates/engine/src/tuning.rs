@@ -37,8 +37,12 @@ pub const RELAY_DROP_FIRST: Duration = ms(5000);
 pub const RELAY_DROP_MAX: Duration = ms(320_000);
 /// How long a second relay waits to see whether the first passes a parcel on. Both get it at about the same time.
 pub const SECOND_RELAY_WAIT: Duration = ms(3);
-/// How long a proposal may be overtaken before it is asked for. A busy relay is often a few milliseconds late.
+/// How long a proposal may be overtaken before it is asked for, beside the round trip to the leader. That is what a
+/// connection needs to open its window, and asking sooner would only load such connections further.
 pub const PARCEL_GAP_GRACE: Duration = ms(15);
+/// How long a new leader waits before it offers to carry small batches. Its connections must first open their
+/// windows, and the backlog of its predecessor would take them several round trips.
+pub const CARRYING_DELAY: Duration = ms(700);
 /// How long a leader goes on carrying small batches after it has withdrawn its offer to.
 pub const CARRYING_NOTICE: Duration = ms(1000);
 /// How long the leader has to propose a batch that only it was sent, beside the round trip. Then everyone is sent it.

@@ -164,7 +164,7 @@ pub struct Heartbeat {
     pub ping: Option<Ping>,
     /// The neighbours through which the sender is willing to be served.
     pub circle: ValidatorSet,
-    /// Whether the sender, if it leads, sends small batches on with its proposals.
+    /// Whether the sender leads, and sends small batches on with its proposals.
     pub carries: bool,
     /// All that the sender now reports.
     pub overdue: Vec<Overdue>,

@@ -78,6 +78,8 @@ struct Schedule {
     vote_repeat: Time,
     /// Until when this validator carries small batches with its proposals.
     carrying: Time,
+    /// From when it offers to, if it goes on leading.
+    may_carry: Time,
 }
 
 pub struct Core {

@@ -111,7 +111,9 @@ impl Core {
                 continue;
             }
             let message = || Message::Batch(own.batch.clone());
-            let Some(leader) = carrier else {
+            // A new leader that does not carry yet is all that a spread batch can lack.
+            let spread_leader = self.leader.filter(|_| matches!(own.reach, Reach::Spread(_)));
+            let Some(leader) = carrier.or(spread_leader) else {
                 self.outbox.send(Recipient::Others, &message());
                 own.reach = Reach::Everybody;
                 continue;

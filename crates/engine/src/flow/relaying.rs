@@ -4,8 +4,9 @@ use bytes::Bytes;
 use switchyard_protocol::Recipient;
 
 use super::*;
+use crate::relay::circles::PARCEL_RELAYS;
 use crate::relay::neighbours::Candidate;
-use crate::tuning::{CARRYING_NOTICE, RELAY_SLACK};
+use crate::tuning::{CARRYING_DELAY, CARRYING_NOTICE, RELAY_SLACK};
 use crate::wire::{CARRIED_BYTES_MAX, Label, Lane, Parcel};
 
 /// What a parcel may hold, beside its label, its signature and the lengths of its parts.
@@ -33,10 +34,13 @@ impl Core {
         round <= self.chain.tree.anchor.round
     }
 
-    /// Whether to tell the peers that, as leader, this validator carries their small batches.
+    /// Whether to tell the peers that this validator leads, and carries their small batches.
     pub(super) fn offers_to_carry(&mut self) -> bool {
         let saves = self.circles.fan_out() * CARRYING_SAVING_MIN <= self.peers.linked().len();
-        let offers = self.uses_relays() && saves;
+        if self.leader != Some(self.me()) {
+            self.schedule.may_carry = self.now + CARRYING_DELAY;
+        }
+        let offers = self.uses_relays() && saves && self.now >= self.schedule.may_carry;
         if offers {
             self.schedule.carrying = self.now + CARRYING_NOTICE;
         }
@@ -44,6 +48,14 @@ impl Core {
     }
 
     pub(super) fn tend_circle(&mut self) {
+        let is_dry = self.parcels.take_drought(self.epoch_number(), self.chain.tree.anchor.sequence);
+        if let Some(leader) =
+            self.leader.filter(|&leader| is_dry && leader != self.me() && self.uses_relays())
+        {
+            for turn in 0..PARCEL_RELAYS as u64 {
+                self.neighbours.note_miss(self.now, self.circles.parcel_duty(leader, turn).own_relays()[0]);
+            }
+        }
         let (now, peers) = (self.now, &self.peers);
         self.neighbours.review(now, &self.chain.tree.anchor, peers.round_trip() * 2 + RELAY_SLACK);
         let sound =
@@ -78,27 +90,29 @@ impl Core {
         let carried =
             proposal.batches.iter().filter(|batch| is_carrying && batch.id.bytes <= CARRIED_BYTES_MAX);
         let mut batches = carried.filter_map(|batch| self.mempool.pool.checked(batch.id).cloned()).collect();
-        let frame = self.send_parcel(Some((proposal.sequence, note)), &mut batches, None);
+        let frame = self.send_parcel(Some(proposal.sequence), Some(note), &mut batches, None);
         self.parcels.keep(place(&proposal), frame);
-        self.spread_batches(batches, None);
+        while !batches.is_empty() {
+            self.send_parcel(Some(proposal.sequence), None, &mut batches, None);
+        }
     }
 
     /// `has_them` is a validator that they have been sent to directly, and that must take them in that order.
     pub(super) fn spread_batches(&mut self, mut batches: VecDeque<Batch>, has_them: Option<ValidatorId>) {
         while !batches.is_empty() {
-            self.send_parcel(None, &mut batches, has_them);
+            self.send_parcel(None, None, &mut batches, has_them);
         }
     }
 
     /// Takes as many batches as fit.
     fn send_parcel(
         &mut self,
-        note: Option<(Sequence, Message)>,
+        sequence: Option<Sequence>,
+        note: Option<Message>,
         batches: &mut VecDeque<Batch>,
         has_them: Option<ValidatorId>,
     ) -> Bytes {
         let (author, serial) = (self.me(), self.parcels.next_serial());
-        let (sequence, note) = note.unzip();
         let (start, signer, height) = (self.config.nonce, self.guard.public_key(), self.chain.tip.height);
         let label = Label { author, start, serial, signer, height, sequence, has_them };
         let mut contents = note.as_ref().map_or_else(Vec::new, encode);
@@ -109,13 +123,17 @@ impl Core {
             borsh::to_writer(&mut contents, &Message::Batch(batch)).expect("writing to memory cannot fail");
         }
         let frame = Message::Parcel(Box::new(self.guard.sign_parcel(label, contents.into()))).encode();
-        self.outbox.send_frame(self.circles.duty(label.key()).onward(author, author), label.lane(), &frame);
+        self.outbox.send_frame(
+            self.circles.parcel_duty(author, label.turn()).onward(author, author),
+            label.lane(),
+            &frame,
+        );
         frame
     }
 
     pub(super) fn on_parcel(&mut self, from: ValidatorId, parcel: &Parcel, frame: &[u8]) {
         let label @ Label { author, .. } = parcel.label;
-        let duty = self.circles.duty(label.key());
+        let duty = self.circles.parcel_duty(author, label.turn());
         let is_from_first = duty.own_relays()[0] == from;
         if is_from_first {
             self.parcels.cancel(&label);
@@ -137,7 +155,8 @@ impl Core {
             Ok(contents) => contents,
             Err(error) => return self.peers.convict(self.now, author, &error),
         };
-        let (mut idle_bytes, is_leaders) = (frame.len(), note.is_some() && self.leader == Some(author));
+        let (mut idle_bytes, is_leaders) =
+            (frame.len(), label.sequence.is_some() && self.leader == Some(author));
         for batch in batches {
             let id = batch.id();
             let was_held = self.mempool.pool.get(id).is_some();
@@ -146,14 +165,16 @@ impl Core {
                 self.on_batch(author, batch, Some(author));
             }
             // New batches are rationed by the author's share of the pool instead.
-            let is_work = is_leaders || (!was_held && self.mempool.pool.get(id).is_some());
+            let is_work = !was_held && self.mempool.pool.get(id).is_some();
             idle_bytes -= if is_work { id.bytes as usize } else { 0 };
         }
         let (onward, mut later) = (duty.onward(author, from), ValidatorSet::default());
         if !is_from_first {
             later = duty.backed_up().iter().filter(|&peer| peer != author && peer != from).collect();
         }
-        if !(onward.is_empty() && later.is_empty()) && self.afford_parcel(author, idle_bytes) {
+        if !(onward.is_empty() && later.is_empty())
+            && self.afford_parcel(author, if is_leaders { 0 } else { idle_bytes })
+        {
             let frame = Bytes::copy_from_slice(frame);
             self.outbox.send_frame(onward, label.lane(), &frame);
             if !later.is_empty() {
@@ -164,7 +185,9 @@ impl Core {
         if let Message::Note { note, .. } = &note
             && let Some(proposal) = note.proposals.first().filter(|_| is_leaders)
         {
-            self.neighbours.await_quorum(self.now, proposal, duty.own_relays()[0]);
+            self.parcels.note_relayed(self.epoch_number(), proposal.sequence);
+            let [relay, _] = self.circles.vote_duty(proposal.sequence).own_relays();
+            self.neighbours.await_quorum(self.now, proposal, relay);
         }
         self.on_decoded(author, note, bytes);
     }
@@ -182,7 +205,7 @@ impl Core {
             if let Some(leader) = self.leader.filter(|_| sequence > self.chain.tree.anchor.sequence) {
                 self.counters.parcels_missed += 1;
                 self.outbox.send_to(leader, &Message::Missed { sequence });
-                for relay in self.circles.duty(sequence.0).own_relays() {
+                for relay in self.circles.parcel_duty(leader, sequence.0).own_relays() {
                     self.neighbours.note_miss(self.now, relay);
                 }
             }

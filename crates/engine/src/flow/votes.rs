@@ -125,7 +125,7 @@ impl Core {
 
     fn on_quorum(&mut self, quorum: Verified<Quorum>) {
         self.counters.narrow_quorums += u64::from(matches!(quorum.statement.claim, Claim::Panel(_)));
-        let served = self.circles.duty(quorum.statement.slot.sequence.0).served();
+        let served = self.circles.vote_duty(quorum.statement.slot.sequence).served();
         if self.uses_relays() && !served.is_empty() {
             let message = Message::Quorum { epoch: self.epoch_number(), quorum: (*quorum).clone() };
             self.outbox.send_frame(served, message.lane(), &message.encode());
@@ -214,7 +214,8 @@ impl Core {
         if let Some(proposal) =
             note.proposals.first().filter(|_| self.leader == Some(from) && self.uses_relays())
         {
-            self.parcels.hear(self.now, (self.epoch_number(), proposal.round, proposal.sequence));
+            let due = self.now + self.peers.distance(from) + crate::tuning::PARCEL_GAP_GRACE;
+            self.parcels.hear(due, (self.epoch_number(), proposal.round, proposal.sequence));
         }
         if !self.may_sign() {
             return self.on_proposals(from, note.proposals, None);
@@ -298,7 +299,8 @@ impl Core {
             && self.is_settled(round)
             && last.is_some_and(|(_, sent, _)| self.now - sent < self.pace.quiet)
         {
-            let (message, relays) = (self.vote_message(vote), self.circles.duty(sequence.0).first_relays());
+            let (message, relays) =
+                (self.vote_message(vote), self.circles.vote_duty(sequence).first_relays());
             self.outbox.send_frame(relays, message.lane(), &message.encode());
             left_out = self.peers.others().filter(|&peer| !relays.contains(peer)).collect();
         } else {

@@ -2,6 +2,10 @@
 
 use switchyard_types::*;
 
+/// How many of a circle take turns with one author's parcels. TCP opens its window only on a connection that is
+/// in steady use, so they must be few. But one alone could withhold parcels without leaving a gap.
+pub const PARCEL_RELAYS: usize = 3;
+
 /// One validator's first and second relay.
 #[derive(Clone, Copy)]
 struct Pair {
@@ -58,14 +62,29 @@ impl Circles {
         shares.sum::<f64>().round() as usize
     }
 
-    pub fn duty(&self, key: u64) -> Duty {
+    /// For the votes on one proposal. The whole circle takes turns.
+    pub fn vote_duty(&self, sequence: Sequence) -> Duty {
+        self.duty(sequence.0, 0)
+    }
+
+    pub fn parcel_duty(&self, author: ValidatorId, turn: u64) -> Duty {
+        self.duty(!u64::from(author.0), turn)
+    }
+
+    /// The `key` ranks each circle, and the best few serve in `turn`.
+    fn duty(&self, key: u64, turn: u64) -> Duty {
         let ranks: Vec<_> = (0..self.circles.len() as u16).map(|v| rank(key, ValidatorId(v))).collect();
-        let best = |circle: &[ValidatorId], except: Option<ValidatorId>| {
-            circle.iter().copied().filter(|&v| Some(v) != except).max_by_key(|v| ranks[v.index()])
-        };
         let pair = |(owner, circle): (usize, &Vec<ValidatorId>)| {
-            let first = best(circle, None).unwrap_or(ValidatorId(owner as u16));
-            Pair { first, second: best(circle, Some(first)).unwrap_or(first) }
+            let mut best = [(0, ValidatorId(owner as u16)); PARCEL_RELAYS];
+            for &member in circle {
+                if (ranks[member.index()], member) > best[PARCEL_RELAYS - 1] {
+                    best[PARCEL_RELAYS - 1] = (ranks[member.index()], member);
+                    best.sort_unstable_by(|a, b| b.cmp(a));
+                }
+            }
+            let count = circle.len().clamp(1, PARCEL_RELAYS);
+            let first = (turn % count as u64) as usize;
+            Pair { first: best[first].1, second: best[(first + 1) % count].1 }
         };
         Duty { me: self.me, pairs: self.circles.iter().enumerate().map(pair).collect() }
     }
@@ -133,7 +152,7 @@ mod tests {
             for owner in committee.validators() {
                 circles.set(owner, committee.validators().filter(|v| v.0 % 5 == owner.0 % 5).collect());
             }
-            circles.duty(key)
+            circles.duty(key, key)
         };
         let (mut reached, mut packets) = (ValidatorSet::default(), 0);
         let mut under_way = VecDeque::from([(AUTHOR, AUTHOR)]);
@@ -173,11 +192,20 @@ mod tests {
     }
 
     #[test]
+    fn an_authors_parcels_keep_to_three_relays_in_turn() {
+        let mut circles = Circles::new(ValidatorId(0), Committee::new(49));
+        circles.set(ValidatorId(0), (0..10).map(ValidatorId).collect());
+        let relays: Vec<_> = (0..30).map(|turn| circles.parcel_duty(AUTHOR, turn).own_relays()).collect();
+        assert_eq!(relays.iter().map(|[first, _]| *first).collect::<ValidatorSet>().len(), 3);
+        assert!(relays.windows(2).all(|pair| pair[0][1] == pair[1][0]));
+    }
+
+    #[test]
     fn the_duty_falls_evenly_on_a_circle() {
         let mut circles = Circles::new(ValidatorId(0), Committee::new(49));
         circles.set(ValidatorId(0), (0..10).map(ValidatorId).collect());
         let mut turns = [0; 10];
-        (0..10_000).for_each(|key| turns[circles.duty(key).own_relays()[0].index()] += 1);
+        (0..10_000).for_each(|key| turns[circles.vote_duty(Sequence(key)).own_relays()[0].index()] += 1);
         assert!(turns.iter().all(|turns| (900..1100).contains(turns)), "{turns:?}");
     }
 }

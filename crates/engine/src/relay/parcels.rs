@@ -6,7 +6,7 @@ use bytes::Bytes;
 use switchyard_types::*;
 
 use crate::budget::{PARCELS_DEFERRED_MAX, PARCELS_KEPT_BYTES_MAX};
-use crate::tuning::{PARCEL_GAP_GRACE, SECOND_RELAY_WAIT};
+use crate::tuning::SECOND_RELAY_WAIT;
 use crate::wire::{Label, Lane};
 
 /// An author's older parcels are taken for repeats.
@@ -42,12 +42,23 @@ pub struct Parcels {
     /// The leader's proposal that came last, and those before it that have yet to.
     heard: Place,
     gaps: VecDeque<(Time, Sequence)>,
+    /// How far the leader's parcels have come.
+    relayed: (EpochNumber, Sequence),
 }
 
 impl Parcels {
     pub fn new(committee: Committee) -> Self {
         let (authors, (kept, heard, gaps)) = (vec![Author::default(); committee.size()], Default::default());
-        Self { deferred: VecDeque::new(), authors, last_serial: 0, kept, kept_bytes: 0, heard, gaps }
+        Self {
+            relayed: Default::default(),
+            deferred: VecDeque::new(),
+            authors,
+            last_serial: 0,
+            kept,
+            kept_bytes: 0,
+            heard,
+            gaps,
+        }
     }
 
     pub fn next_serial(&mut self) -> u64 {
@@ -93,17 +104,31 @@ impl Parcels {
         self.kept.iter().rfind(|((_, _, its), _)| *its == sequence).map(|(_, frame)| frame)
     }
 
-    /// Takes a proposal of the leader's, however it came.
-    pub fn hear(&mut self, now: Time, place @ (epoch, round, sequence): Place) {
+    /// Takes a proposal of the leader's, however it came. Those that it has overtaken are `due` by then.
+    pub fn hear(&mut self, due: Time, place @ (epoch, round, sequence): Place) {
         let (last_epoch, last_round, last) = self.heard;
         self.gaps.retain(|(_, missing)| *missing != sequence && (epoch, round) == (last_epoch, last_round));
         if (epoch, round) != (last_epoch, last_round) {
             self.heard = place;
         } else if sequence > last {
             let skipped = (last.0 + 1..sequence.0).take(GAPS_MAX - self.gaps.len());
-            self.gaps.extend(skipped.map(|missing| (now + PARCEL_GAP_GRACE, Sequence(missing))));
+            self.gaps.extend(skipped.map(|missing| (due, Sequence(missing))));
             self.heard = place;
         }
+    }
+
+    pub fn note_relayed(&mut self, epoch: EpochNumber, sequence: Sequence) {
+        self.relayed = (epoch, sequence);
+    }
+
+    /// Whether the chain has gone on for a while without parcels, which no gap would show. It then starts afresh.
+    pub fn take_drought(&mut self, epoch: EpochNumber, certified: Sequence) -> bool {
+        let is_dry =
+            self.relayed.0 == epoch && certified.0 > self.relayed.1.0.saturating_add(GAPS_MAX as u64);
+        if is_dry || self.relayed.0 != epoch {
+            self.relayed = (epoch, certified);
+        }
+        is_dry
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -164,9 +189,9 @@ mod tests {
     fn an_overtaken_proposal_is_missed_only_if_it_stays_away() {
         let mut parcels = Parcels::new(Committee::new(4));
         for sequence in [1, 4, 2] {
-            parcels.hear(Time(0), (EpochNumber(1), Round(0), Sequence(sequence)));
+            parcels.hear(Time(9), (EpochNumber(1), Round(0), Sequence(sequence)));
         }
-        let due = Time(0) + PARCEL_GAP_GRACE;
+        let due = Time(9);
         assert_eq!([Time(1), due, due].map(|now| parcels.take_missed(now)), [None, Some(Sequence(3)), None]);
     }
 }

@@ -26,7 +26,7 @@ pub struct Label {
     pub signer: PublicKey,
     /// The author's certified height, by which a late copy of a batch is told from a new one.
     pub height: Height,
-    /// That of the proposal inside, if there is one.
+    /// That of the proposal that it holds, or whose batches it holds.
     pub sequence: Option<Sequence>,
     /// A leader that has been sent the batches directly, and must take them in that order.
     pub has_them: Option<ValidatorId>,
@@ -44,9 +44,9 @@ pub struct Parcel {
 pub type EnclosedNote = Option<(Message, usize)>;
 
 impl Label {
-    /// Picks the relays. A proposal has the same ones as the votes on it.
-    pub fn key(&self) -> u64 {
-        self.sequence.map_or(self.serial ^ (u64::from(self.author.0) << 32), |sequence| sequence.0)
+    /// Picks the relays, among those that serve its author.
+    pub fn turn(&self) -> u64 {
+        self.sequence.map_or(self.serial, |sequence| sequence.0)
     }
 
     pub fn lane(&self) -> Lane {
