@@ -6,14 +6,11 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
-/// Together these keep a proposal's fixed cost under a third of a core. On busy machines a quicker pace costs more
-/// in queueing than it saves in waiting (journal/relays.md).
-const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(190);
-const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(90);
-/// Beyond so many relays their part grows with the square, since each peer's packets cost more among many.
+use crate::tuning::{PROPOSAL_PER_RELAY, PROPOSAL_PER_VALIDATOR, QUEUEING_IGNORED};
+
+/// Beyond so many relays their part of the interval grows with the square, since
+/// each peer's packets cost more among many.
 const RELAYS_LINEAR_MAX: u32 = 72;
-/// Queueing up to this much is noise.
-const QUEUEING_IGNORED: Duration = crate::ms(3);
 const QUEUEING_WEIGHT: u32 = 8;
 const SLOWDOWN_MAX: u32 = 4;
 

@@ -1,4 +1,4 @@
-//! The engine's durations, each with its reason. None of them bears on safety.
+//! The engine's durations, each with its reason. None of them can make two validators commit different blocks.
 
 use std::time::Duration;
 
@@ -19,6 +19,43 @@ pub const CLOCK_PROBATION: Duration = ms(5000);
 pub const CLOCK_DISSENT_MIN: Duration = ms(45_000);
 /// How long after a start one slow clock holds the time back. A liar can use it, so it must end.
 pub const CLOCK_DISSENT_SPAN: Duration = ms(15_000);
+
+/// Between two heartbeats, for each 64 validators. It bounds how soon a frozen leader is noticed.
+pub const HEARTBEAT_STEP: Duration = ms(100);
+
+/// How late a heartbeat may be, beside a round trip. That outlasts the repair of one lost packet.
+pub const SILENCE_SLACK: Duration = ms(150);
+
+/// The most that a distant peer's round trip adds to the wait for its heartbeat, since a liar can seem far away.
+pub const DISTANCE_ALLOWED: Duration = ms(250);
+
+/// A round trip counts as this at most. A longer one is a pause, and says nothing of the network.
+pub const ROUND_TRIP_MAX: Duration = ms(2000);
+
+/// The round trip to a quorum until one has been measured. It is about that across an ocean.
+pub const ROUND_TRIP_ASSUMED: Duration = ms(100);
+
+/// How long an offence counts against a peer. It lapses, since a faulty peer may have been mended.
+pub const DISTRUST: Duration = ms(60_000);
+
+/// How long a peer that left a request unanswered is asked only as a last resort.
+pub const SHUN: Duration = ms(10_000);
+
+/// Two samples of a peer's clock that differ by less, in microseconds, differ only by their delays.
+pub const CLOCK_JITTER_US: i64 = 100_000;
+
+/// How long a sample of a peer's clock outranks slower ones, which may only have been delayed.
+pub const CLOCK_SAMPLE_LIFETIME: Duration = ms(1000);
+
+/// How far a proposal's time may be ahead of the wall clocks for a Byzantine vote.
+/// Validators that keep their clocks set differ by less.
+pub const TIME_AHEAD_MAX: Duration = ms(1000);
+
+/// How far it may be behind. An id may be early by more, so a leader's slow clock cannot keep fresh submissions out.
+pub const TIME_BEHIND_MAX: Duration = ms(4000);
+
+/// How long after a commit a peer's vote may still come, beside a round trip and the wait for a heartbeat.
+pub const ATTENDANCE_SLACK: Duration = ms(50);
 
 // Sending
 
@@ -47,6 +84,26 @@ pub const CARRYING_DELAY: Duration = ms(700);
 pub const CARRYING_NOTICE: Duration = ms(1000);
 /// How long the leader has to propose a batch that only it was sent, beside the round trip. Then everyone is sent it.
 pub const ENTRUSTED_SLACK: Duration = ms(60);
+
+/// What each validator, and each relay, adds to the time between two proposals. Together they keep a proposal's fixed
+/// cost under a third of a core. On busy machines a quicker pace costs more in queueing than it saves in waiting
+/// (journal/relays.md).
+pub const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(190);
+pub const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(90);
+
+/// Queueing up to this much is noise, and does not slow the pace.
+pub const QUEUEING_IGNORED: Duration = ms(3);
+
+/// How long an origin waits before it sends an unproposed batch again, in case it was lost. The wait doubles up to a
+/// limit that keeps the batch from expiring in its peers' pools.
+pub const RESEND_FIRST: Duration = ms(1000);
+pub const RESEND_MAX: Duration = ms(4000);
+
+/// How long votes go without a certificate before they are sent again, beside two round trips.
+pub const VOTE_REPEAT_SLACK: Duration = ms(200);
+
+/// A quarter of a stall is added to that wait, so that an outage costs few packets. A stall counts up to this.
+pub const VOTE_REPEAT_STALL_MAX: Duration = ms(8000);
 
 // Mempool
 
@@ -129,3 +186,9 @@ pub const SERVING_BURST: Duration = ms(50);
 pub const PROBE_REPEAT: Duration = ms(300);
 /// After this a read is answered that the validator is behind, and its client tries another.
 pub const READ_PATIENCE: Duration = ms(2000);
+
+/// Between two passes over all that expires or must be asked for again. None of it is urgent.
+pub const SWEEP: Duration = ms(250);
+
+/// A disk that has not answered for this long is hung, and the validator tells its peers that it cannot vote.
+pub const WRITE_PATIENCE: Duration = ms(1000);

@@ -123,7 +123,7 @@ impl Core {
             && self.mempool.quarantine.name(self.now, source)
         {
             // The next leader should hear of it before it proposes.
-            self.schedule.heartbeat = self.now;
+            self.timers.heartbeat = self.now;
         }
     }
 }

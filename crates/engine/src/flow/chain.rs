@@ -152,7 +152,7 @@ impl Core {
         self.outbox.start_epoch();
         self.fetcher.committed(self.now, true);
         self.leader = None;
-        self.schedule.heartbeat = self.now;
+        self.timers.heartbeat = self.now;
         self.rejoin_if_named(last);
     }
 }

@@ -6,11 +6,8 @@ use switchyard_protocol::{Host, Note, PIPELINE_DEPTH_MAX, Recipient, Release, St
 use switchyard_types::limits::MEMO_BYTES_MAX;
 
 use super::*;
-use crate::voting::outbox::Held;
-
-pub(super) const TIME_AHEAD_MAX: Duration = ms(1000);
-/// Less than an id may be early by, so that a slow clock cannot keep fresh submissions out.
-const TIME_BEHIND_MAX: Duration = ms(4000);
+use crate::tuning::{TIME_AHEAD_MAX, TIME_BEHIND_MAX};
+use crate::voting::outbox::Outgoing;
 
 impl Host for Core {
     fn sign(&mut self, statement: Statement) -> Option<Verified<Vote>> {
@@ -38,9 +35,9 @@ impl Host for Core {
         }
         let has_own_vote = note.votes.iter().any(|vote| vote.signer == self.me());
         if release == Release::WhenDurable || (has_own_vote && !self.outbox.is_durable()) {
-            self.outbox.hold(Held::Note(to, note));
+            self.outbox.hold(Outgoing::Note(to, note));
         } else {
-            self.release(Held::Note(to, note));
+            self.release(Outgoing::Note(to, note));
         }
     }
 
@@ -48,7 +45,7 @@ impl Host for Core {
         let tree = &self.chain.tree;
         let has_depth =
             |(_, sequence): (_, Sequence)| sequence.0 - tree.anchor.sequence.0 < PIPELINE_DEPTH_MAX;
-        self.now >= self.schedule.proposal
+        self.now >= self.timers.proposal
             && tree.is_ready(parent)
             && tree.place(parent).is_some_and(has_depth)
             && (self.wants_empty_block(parent) || !self.select_batches(parent).is_empty())
@@ -68,7 +65,7 @@ impl Host for Core {
             batches: if self.may_be_jammed(round) { Vec::new() } else { self.select_batches(parent) },
         });
         // The second term keeps a long round trip from filling the pipeline's depth.
-        self.schedule.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 24);
+        self.timers.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 24);
         self.counters.proposals_made += 1;
         self.work_stirred = true;
         self.accept_proposal(proposal.clone());

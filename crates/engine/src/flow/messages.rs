@@ -123,7 +123,7 @@ impl Core {
         } else {
             // It may have been the leader, or a relay.
             self.circles.forget(peer);
-            self.schedule.tick = self.now;
+            self.timers.tick = self.now;
         }
     }
 }

@@ -67,9 +67,9 @@ impl EpochState {
     }
 }
 
-/// When periodic work is next due.
+/// When each of the core's own tasks is next due. The parts keep their own timers, and `deadline` gathers them all.
 #[derive(Default)]
-struct Schedule {
+struct Timers {
     tick: Time,
     heartbeat: Time,
     upgrade: Time,
@@ -96,7 +96,7 @@ pub struct Core {
     neighbours: Neighbours,
     parcels: Parcels,
     guard: Guard,
-    /// That of the newest checkpoint, durable or not.
+    /// The mark of the newest checkpoint, durable or not.
     mark: Mark,
     pub mempool: Mempool,
     fetcher: Fetcher,
@@ -107,10 +107,10 @@ pub struct Core {
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,
     evidence: Vec<Equivocation>,
-    schedule: Schedule,
+    timers: Timers,
     /// The module's leader, as of its last step.
     pub leader: Option<ValidatorId>,
-    /// The module should hear of work once the pace allows.
+    /// Set when there may be something new to propose. The module hears of it once the pace allows.
     work_stirred: bool,
     counters: Counters,
     pub halted: bool,

@@ -1,16 +1,11 @@
 //! This validator's own batches, from its clients to a proposal.
 
-use std::time::Duration;
-
 use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::pace::Route;
-use crate::tuning::ENTRUSTED_SLACK;
+use crate::tuning::{ENTRUSTED_SLACK, RESEND_FIRST, RESEND_MAX};
 use crate::wire::CARRIED_BYTES_MAX;
-
-const RESEND_FIRST: Duration = ms(1000);
-const RESEND_MAX: Duration = ms(4000);
 
 struct Own {
     batch: Batch,
@@ -78,7 +73,7 @@ impl Core {
     /// The leader to which batches can go alone, if there is one.
     pub fn carrier(&self) -> Option<ValidatorId> {
         let carries = |leader: &ValidatorId| match *leader == self.me() {
-            true => self.now < self.schedule.carrying,
+            true => self.now < self.timers.carrying,
             false => self.peers[*leader].carries && self.peers[*leader].linked_since.is_some(),
         };
         self.leader.filter(|_| self.has_steady_leader()).filter(carries)

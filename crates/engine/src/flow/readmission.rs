@@ -79,7 +79,7 @@ impl Core {
     fn start_voting(&mut self) {
         tracing::info!(height = %self.chain.tip.height, epoch = %self.epoch_number(), "voting");
         self.recovery.start_voting(self.now);
-        self.schedule.heartbeat = self.now;
+        self.timers.heartbeat = self.now;
     }
 
     pub(super) fn ask_to_rejoin(&mut self) {

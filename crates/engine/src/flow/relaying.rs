@@ -23,13 +23,13 @@ impl Core {
         self.protocol().is_some_and(|protocol| protocol.steady_leader)
     }
 
-    /// Under changing leaders, rounds are too slow for their packets to matter.
+    /// Relays need a steady leader. Under changing ones, rounds are too slow for their packets to matter.
     pub(super) fn uses_relays(&self) -> bool {
         self.has_steady_leader() && self.circles.are_used()
     }
 
-    /// Until a round has a certificate, its messages go directly too. Faults often come together, and relays that
-    /// have failed with the last leader have yet to be dropped.
+    /// Whether `round` has a certificate. Until then its messages go directly too, since relays may have failed
+    /// together with the last leader, and have yet to be dropped.
     pub(super) fn is_settled(&self, round: Round) -> bool {
         round <= self.chain.tree.anchor.round
     }
@@ -38,11 +38,11 @@ impl Core {
     pub(super) fn offers_to_carry(&mut self) -> bool {
         let saves = self.circles.fan_out() * CARRYING_SAVING_MIN <= self.peers.linked().len();
         if self.leader != Some(self.me()) {
-            self.schedule.may_carry = self.now + CARRYING_DELAY;
+            self.timers.may_carry = self.now + CARRYING_DELAY;
         }
-        let offers = self.uses_relays() && saves && self.now >= self.schedule.may_carry;
+        let offers = self.uses_relays() && saves && self.now >= self.timers.may_carry;
         if offers {
-            self.schedule.carrying = self.now + CARRYING_NOTICE;
+            self.timers.carrying = self.now + CARRYING_NOTICE;
         }
         offers
     }
@@ -68,7 +68,7 @@ impl Core {
         });
         if self.neighbours.choose(now, candidates, peers.round_trip()) {
             self.circles.set(self.me(), self.neighbours.circle());
-            self.schedule.heartbeat = now;
+            self.timers.heartbeat = now;
         }
     }
 
@@ -78,7 +78,7 @@ impl Core {
         let own = note.proposals.first().filter(|proposal| proposal.proposer == self.me()).cloned();
         let place = |proposal: &Proposal| (epoch, proposal.round, proposal.sequence);
         let note = Message::Note { epoch, note, mark };
-        let is_carrying = self.now < self.schedule.carrying;
+        let is_carrying = self.now < self.timers.carrying;
         let Some(proposal) =
             own.filter(|own| (is_carrying || self.uses_relays()) && self.parcels.is_unsent(place(own)))
         else {

@@ -70,7 +70,7 @@ impl Core {
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
             evidence,
-            schedule: Schedule::default(),
+            timers: Timers::default(),
             leader: None,
             work_stirred: false,
             counters: Counters::default(),

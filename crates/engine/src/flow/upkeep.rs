@@ -1,13 +1,9 @@
 //! What happens because time has passed.
 
-use std::time::Duration;
-
 use switchyard_protocol::Recipient;
 
 use super::*;
-use crate::tuning::TICK;
-
-const SWEEP: Duration = ms(250);
+use crate::tuning::{SWEEP, TICK};
 
 impl Core {
     /// Timers that can give the module something to do.
@@ -15,8 +11,8 @@ impl Core {
         let now = self.now;
         self.finish_recovery();
         self.mend_parcels();
-        if now >= self.schedule.tick {
-            self.schedule.tick = now + TICK;
+        if now >= self.timers.tick {
+            self.timers.tick = now + TICK;
             self.work_stirred = true;
             self.tend_circle();
             self.route_own_batches();
@@ -25,17 +21,17 @@ impl Core {
             self.watch_senders();
             self.watch_leader();
             self.fetcher.wake(now, ms(0));
-            if now >= self.schedule.vote_repeat {
+            if now >= self.timers.vote_repeat {
                 self.repeat_votes(Recipient::Others);
                 self.postpone_vote_repeat();
             }
         }
-        if now >= self.schedule.heartbeat {
-            self.schedule.heartbeat = self.peers.next_heartbeat(now);
+        if now >= self.timers.heartbeat {
+            self.timers.heartbeat = self.peers.next_heartbeat(now);
             self.beat();
         }
-        if now >= self.schedule.sweep {
-            self.schedule.sweep = now + SWEEP;
+        if now >= self.timers.sweep {
+            self.timers.sweep = now + SWEEP;
             self.chain.tree.expire(now, &mut self.mempool.pool);
             self.chain.stirred = true;
             self.resend_own_batches();
@@ -52,7 +48,7 @@ impl Core {
 
     /// Tells the module of work, if there may be some and the pace allows. True if it did.
     pub fn offer_work(&mut self) -> bool {
-        let due = self.work_stirred && self.now >= self.schedule.proposal;
+        let due = self.work_stirred && self.now >= self.timers.proposal;
         if due {
             self.work_stirred = false;
             self.epoch.events.push_back(Event::Work);
@@ -70,7 +66,7 @@ impl Core {
     }
 
     pub fn deadline(&self) -> Time {
-        let Schedule { tick, heartbeat, sweep, proposal, .. } = self.schedule;
+        let Timers { tick, heartbeat, sweep, proposal, .. } = self.timers;
         let work = self.work_stirred.then_some(proposal);
         let others = [
             work,

@@ -3,7 +3,8 @@
 use switchyard_protocol::{NOTE_BODY_BYTES_MAX, NOTE_PROPOSALS_MAX, NOTE_QUORUMS_MAX, Note, Recipient};
 
 use super::*;
-use crate::voting::outbox::Held;
+use crate::tuning::{PARCEL_GAP_GRACE, VOTE_REPEAT_SLACK, VOTE_REPEAT_STALL_MAX};
+use crate::voting::outbox::Outgoing;
 use crate::voting::tally::Counted;
 
 const OWN_VOTES_MAX: usize = 160;
@@ -99,7 +100,7 @@ impl Core {
         matches!(statement.claim, Claim::Panel(_)) && !self.is_tallied(statement)
     }
 
-    /// It needs no allowance: each slot is checked once, and the sender of a false quorum is no longer heard.
+    /// Takes a quorum from a relay. Its check is not rationed: each slot is checked once, and the sender of a false quorum is no longer heard.
     pub(super) fn on_relayed_quorum(&mut self, from: ValidatorId, quorum: Quorum) {
         let slot = quorum.statement.slot;
         if slot.kind != SEAL {
@@ -191,7 +192,7 @@ impl Core {
         }
     }
 
-    /// Whether `from` may have these checked now.
+    /// Charges `from` for checking so many votes and these quorums. False if it cannot afford that now.
     pub(super) fn afford(&mut self, from: ValidatorId, votes: usize, quorums: &[Quorum]) -> bool {
         let unknown = quorums.iter().filter(|quorum| self.epoch.tally.known(&quorum.statement).is_none());
         let checks = votes + unknown.map(|quorum| quorum.signatures.len()).sum::<usize>();
@@ -214,7 +215,7 @@ impl Core {
         if let Some(proposal) =
             note.proposals.first().filter(|_| self.leader == Some(from) && self.uses_relays())
         {
-            let due = self.now + self.peers.distance(from) + crate::tuning::PARCEL_GAP_GRACE;
+            let due = self.now + self.peers.distance(from) + PARCEL_GAP_GRACE;
             self.parcels.hear(due, (self.epoch_number(), proposal.round, proposal.sequence));
         }
         if !self.may_sign() {
@@ -242,7 +243,7 @@ impl Core {
     pub(super) fn cast(&mut self, statement: Statement) -> bool {
         let Some(vote) = self.guard.sign(self.chain.epochs.current(), statement) else { return false };
         self.outbox.want_checkpoint();
-        self.outbox.hold(Held::Vote(vote.into_inner()));
+        self.outbox.hold(Outgoing::Vote(vote.into_inner()));
         true
     }
 
@@ -263,9 +264,9 @@ impl Core {
         any
     }
 
-    pub(super) fn release(&mut self, held: Held) {
+    pub(super) fn release(&mut self, held: Outgoing) {
         match held {
-            Held::Vote(vote) => {
+            Outgoing::Vote(vote) => {
                 self.send_fresh_vote(vote);
                 if self.epoch.own_votes.is_empty() {
                     self.postpone_vote_repeat();
@@ -279,18 +280,19 @@ impl Core {
                 }
                 self.on_vote(vote);
             }
-            Held::Note(Recipient::One(to), note) if to == self.me() => {
+            Outgoing::Note(Recipient::One(to), note) if to == self.me() => {
                 self.epoch.events.push_back(Event::Note(to, note))
             }
-            Held::Note(Recipient::Others, note) => self.broadcast_note(to_wire(note)),
-            Held::Note(to, note) => {
+            Outgoing::Note(Recipient::Others, note) => self.broadcast_note(to_wire(note)),
+            Outgoing::Note(to, note) => {
                 let (epoch, mark) = (self.epoch_number(), self.outbox.mark);
                 self.outbox.send(to, &Message::Note { epoch, note: to_wire(note), mark });
             }
         }
     }
 
-    /// Relays get it, unless it ends a quiet spell: then packets are plenty, and no next quorum may follow.
+    /// Sends a vote to the relays. The first after a quiet spell goes to everyone: packets are then cheap, and
+    /// no further quorum may follow to make up for a relay that fails.
     fn send_fresh_vote(&mut self, vote: Vote) {
         let Slot { kind, round, sequence } = vote.statement.slot;
         let last = self.epoch.newest_votes[usize::from(kind)];
@@ -309,7 +311,8 @@ impl Core {
         self.epoch.newest_votes[usize::from(kind)] = Some((vote, self.now, left_out));
     }
 
-    /// They go with each heartbeat. They show the peer who votes, and end a run whose last relay has failed.
+    /// Sends with a heartbeat the newest votes that went only to relays. They show the peer who votes, and make up
+    /// for a relay that failed on the last proposal before a pause.
     pub(super) fn send_newest_votes(&mut self, peer: ValidatorId) {
         for kind in 0..self.epoch.newest_votes.len() {
             if let Some((vote, _, left_out)) = &mut self.epoch.newest_votes[kind]
@@ -332,9 +335,9 @@ impl Core {
     }
 
     pub(super) fn postpone_vote_repeat(&mut self) {
-        let stalled = (self.now - self.chain.last_commit).min(ms(8000));
+        let stalled = (self.now - self.chain.last_commit).min(VOTE_REPEAT_STALL_MAX);
         let backoff = if self.epoch.own_votes.len() > 1 { stalled / 4 } else { ms(0) };
-        self.schedule.vote_repeat = self.now + ms(200) + self.peers.round_trip() * 2 + backoff;
+        self.timers.vote_repeat = self.now + VOTE_REPEAT_SLACK + self.peers.round_trip() * 2 + backoff;
     }
 
     pub(super) fn repeat_votes(&mut self, to: Recipient) {

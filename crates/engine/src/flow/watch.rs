@@ -6,7 +6,7 @@ use super::*;
 use crate::chain::tree::Node;
 use crate::mempool::{Outlook, Progress};
 use crate::sync::fetcher::take_request;
-use crate::tuning::{BUSY_DISK_WAIT, ROUND_TRIP_MIN, START_GRACE};
+use crate::tuning::{BUSY_DISK_WAIT, ROUND_TRIP_MIN, START_GRACE, TIME_AHEAD_MAX};
 use crate::wire::{Overdue, Request};
 
 impl Core {
@@ -31,8 +31,7 @@ impl Core {
         let newest = own.max_by_key(|proposal| (proposal.round, proposal.sequence, proposal.id()));
         let mut chain: Vec<_> = newest.into_iter().flat_map(|newest| tree.ancestry(newest.id())).collect();
         // Byzantine voters wait for a proposal's time to come, so until then neither it nor its children count.
-        let is_early =
-            |node: &&Node| self.peers.clock.lead_of(self.now, node.proposal.time) > host::TIME_AHEAD_MAX;
+        let is_early = |node: &&Node| self.peers.clock.lead_of(self.now, node.proposal.time) > TIME_AHEAD_MAX;
         if self.chain.epochs.current().model == FaultModel::Byzantine {
             chain.drain(..chain.iter().rposition(is_early).map_or(0, |oldest| oldest + 1));
         }
@@ -88,7 +87,7 @@ impl Core {
         self.counters.leader_changes += 1;
         // One that is known to be gone, or to lie, is skipped at once.
         if self.is_absent(leader) || self.peers.is_convicted(self.now, leader) {
-            self.schedule.tick = self.schedule.tick.min(self.now + ms(1));
+            self.timers.tick = self.timers.tick.min(self.now + ms(1));
         }
     }
 
@@ -109,7 +108,7 @@ impl Core {
             return self.fetch_reported(&outlook);
         }
         let late = self.mempool.is_neglected(&outlook, &self.progress());
-        self.schedule.tick = self.mempool.deadline.due.into_iter().fold(self.schedule.tick, Time::min);
+        self.timers.tick = self.mempool.deadline.due.into_iter().fold(self.timers.tick, Time::min);
         let (absent, convicted) = (self.is_absent(leader), self.peers.is_convicted(now, leader));
         if late && !absent {
             self.peers.distrust(now, leader);

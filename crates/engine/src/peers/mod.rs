@@ -12,28 +12,20 @@ use switchyard_types::*;
 use self::clock::{Clock, offset_us, time_at};
 use self::debt::Debt;
 use self::distances::Distances;
+use crate::PeerStatus;
+use crate::tuning::{
+    CLOCK_JITTER_US, CLOCK_SAMPLE_LIFETIME, DISTANCE_ALLOWED, DISTRUST, HEARTBEAT_STEP, ROUND_TRIP_ASSUMED,
+    ROUND_TRIP_MAX, SHUN, SILENCE_SLACK,
+};
 use crate::wire::{Heartbeat, Position, SignedMark};
-use crate::{PeerStatus, ms};
 
-const HEARTBEAT_STEP: Duration = ms(100);
 const HEARTBEATS_PER_STEP_MAX: usize = 64;
-/// With a round trip on top, this outlasts the repair of one lost packet.
-const REPAIR: Duration = ms(150);
-/// The most that a distant peer's round trip adds to the wait for it.
-const DISTANCE_ALLOWED: Duration = ms(250);
-const DISTRUST: Duration = ms(60_000);
-/// How long a peer that left a request unanswered is asked only as a last resort.
-const SHUN: Duration = ms(10_000);
 /// Signature checks a second that all peers together can make this validator do outside the tally.
 const CHECKS_PER_SECOND: u64 = 48_000;
 /// A convicted peer's checks cost it this many times more of its allowance.
 const CONVICT_SURCHARGE: u32 = 16;
 /// 2^16 over the golden ratio, whose multiples spread evenly.
 const GOLDEN_TURN: u16 = 40_503;
-/// A longer round trip is a pause, not a distance.
-const ROUND_TRIP_MAX: Duration = ms(2000);
-const CLOCK_JITTER_US: i64 = 100_000;
-const CLOCK_SAMPLE_LIFETIME: Duration = ms(1000);
 
 #[derive(Clone, Default)]
 pub struct Peer {
@@ -124,7 +116,7 @@ impl Peers {
             peers,
             distances: Distances::new(me, committee, secret),
             network_height: Height(0),
-            round_trip: ms(100),
+            round_trip: ROUND_TRIP_ASSUMED,
             clock: Clock::new(now, clock_offset_us),
             rotation,
             next_to_ask: me.index(),
@@ -259,7 +251,7 @@ impl Peers {
     pub fn is_live(&self, now: Time, validator: ValidatorId) -> bool {
         let peer = &self[validator];
         let round_trip = self.round_trip.max(self.distance(validator).min(DISTANCE_ALLOWED));
-        let patience = heartbeat_interval(self.committee) + REPAIR + round_trip;
+        let patience = heartbeat_interval(self.committee) + SILENCE_SLACK + round_trip;
         validator == self.me
             || (peer.linked_since.is_some() && peer.heard.is_some_and(|at| now - at < patience))
     }

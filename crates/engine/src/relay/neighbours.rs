@@ -17,7 +17,7 @@ const STRIKES_MAX: u32 = 6;
 const AWAITED_MAX: usize = 256;
 
 #[derive(Clone, Default)]
-struct Record {
+struct Neighbour {
     near_until: Time,
     slow_until: Time,
     strikes: u32,
@@ -41,7 +41,7 @@ struct Turn {
 }
 
 pub struct Neighbours {
-    records: Vec<Record>,
+    records: Vec<Neighbour>,
     circle: ValidatorSet,
     /// Until then, senders may still go by an older circle, so a miss proves nothing.
     unsettled_until: Time,
@@ -50,7 +50,7 @@ pub struct Neighbours {
 
 impl Neighbours {
     pub fn new(committee: Committee) -> Self {
-        let records = vec![Record::default(); committee.size()];
+        let records = vec![Neighbour::default(); committee.size()];
         Self { records, circle: ValidatorSet::default(), unsettled_until: Time(0), awaited: VecDeque::new() }
     }
 

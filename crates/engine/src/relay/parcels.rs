@@ -22,7 +22,7 @@ struct Author {
 }
 
 /// A proposal's place among all those of the chain's leaders.
-pub type Place = (EpochNumber, Round, Sequence);
+pub type Ordinal = (EpochNumber, Round, Sequence);
 
 /// A parcel that this validator, as a second relay, passes on unless the first does.
 struct Deferred {
@@ -37,10 +37,10 @@ pub struct Parcels {
     authors: Vec<Author>,
     last_serial: u64,
     /// This validator's newest proposals, as it sent them.
-    kept: VecDeque<(Place, Bytes)>,
+    kept: VecDeque<(Ordinal, Bytes)>,
     kept_bytes: usize,
     /// The leader's proposal that came last, and those before it that have yet to.
-    heard: Place,
+    heard: Ordinal,
     gaps: VecDeque<(Time, Sequence)>,
     /// How far the leader's parcels have come.
     relayed: (EpochNumber, Sequence),
@@ -88,11 +88,11 @@ impl Parcels {
     }
 
     /// Whether this validator has yet to send its proposal at `place`.
-    pub fn is_unsent(&self, place: Place) -> bool {
+    pub fn is_unsent(&self, place: Ordinal) -> bool {
         self.kept.back().is_none_or(|(newest, _)| place > *newest)
     }
 
-    pub fn keep(&mut self, place: Place, frame: Bytes) {
+    pub fn keep(&mut self, place: Ordinal, frame: Bytes) {
         self.kept_bytes += frame.len();
         self.kept.push_back((place, frame));
         while let Some((_, oldest)) = self.kept.pop_front_if(|_| self.kept_bytes > PARCELS_KEPT_BYTES_MAX) {
@@ -105,7 +105,7 @@ impl Parcels {
     }
 
     /// Takes a proposal of the leader's, however it came. Those that it has overtaken are `due` by then.
-    pub fn hear(&mut self, due: Time, place @ (epoch, round, sequence): Place) {
+    pub fn hear(&mut self, due: Time, place @ (epoch, round, sequence): Ordinal) {
         let (last_epoch, last_round, last) = self.heard;
         self.gaps.retain(|(_, missing)| *missing != sequence && (epoch, round) == (last_epoch, last_round));
         if (epoch, round) != (last_epoch, last_round) {

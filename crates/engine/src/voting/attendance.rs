@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::ms;
 use crate::peers::heartbeat_interval;
-
-/// How long after a commit a peer's vote may still come, beside a round trip and the wait for a heartbeat.
-const SLACK: Duration = ms(50);
+use crate::tuning::ATTENDANCE_SLACK;
 
 #[derive(Clone, Default)]
 struct Voter {
@@ -29,7 +26,7 @@ impl Attendance {
         Self {
             voters: vec![Voter::default(); committee.size()],
             truants: ValidatorSet::default(),
-            slack: SLACK + heartbeat_interval(committee) * 2,
+            slack: ATTENDANCE_SLACK + heartbeat_interval(committee) * 2,
         }
     }
 

@@ -7,15 +7,14 @@ use bytes::Bytes;
 use switchyard_protocol::{Note, Recipient};
 use switchyard_types::*;
 
+use crate::Output;
+use crate::tuning::WRITE_PATIENCE;
 use crate::wire::{Lane, Message, SignedMark};
-use crate::{Output, ms};
 
 /// A validator that signs nothing still syncs after so many bytes, so that it notices a hung disk.
 const UNSYNCED_BYTES_MAX: usize = 4 << 20;
-/// A disk that has not answered for this long is hung.
-const WRITE_PATIENCE: Duration = ms(1000);
 
-pub enum Held {
+pub enum Outgoing {
     Vote(Vote),
     Note(Recipient, Note),
 }
@@ -27,7 +26,7 @@ pub struct Write {
     pub epoch: EpochNumber,
     /// Present if it holds a checkpoint.
     pub mark: Option<SignedMark>,
-    pub held: Vec<Held>,
+    pub held: Vec<Outgoing>,
 }
 
 #[derive(Default)]
@@ -35,7 +34,7 @@ pub struct Outbox {
     outputs: Vec<Output>,
     records: Vec<Record>,
     /// Waits for the next checkpoint.
-    held: Vec<Held>,
+    held: Vec<Outgoing>,
     checkpoint_wanted: bool,
     /// Whether a proposal has been logged since the last synced write.
     proposal_unsynced: bool,
@@ -97,7 +96,7 @@ impl Outbox {
         !self.checkpoint_wanted && self.writes.is_empty()
     }
 
-    pub fn hold(&mut self, held: Held) {
+    pub fn hold(&mut self, held: Outgoing) {
         self.held.push(held);
     }
 
@@ -107,7 +106,7 @@ impl Outbox {
 
     /// Returns the messages that need wait for no write. If a checkpoint is needed they wait for that, and if a
     /// write is under way they join it.
-    pub fn take_unblocked(&mut self, epoch: EpochNumber) -> Vec<Held> {
+    pub fn take_unblocked(&mut self, epoch: EpochNumber) -> Vec<Outgoing> {
         if self.needs_checkpoint() {
             return Vec::new();
         }

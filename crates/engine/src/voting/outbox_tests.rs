@@ -3,13 +3,13 @@
 use switchyard_protocol::{Note, Recipient};
 use switchyard_types::*;
 
-use super::outbox::{Held, Outbox};
+use super::outbox::{Outbox, Outgoing};
 use crate::wire::SignedMark;
 
 const EPOCH: EpochNumber = EpochNumber(1);
 
 fn hold(outbox: &mut Outbox) {
-    outbox.hold(Held::Note(Recipient::Others, Note::default()));
+    outbox.hold(Outgoing::Note(Recipient::Others, Note::default()));
 }
 
 fn write_checkpoint(outbox: &mut Outbox, serial: u64) {
