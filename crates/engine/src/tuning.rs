@@ -6,6 +6,11 @@ use crate::ms;
 
 // Peers
 
+/// A peer is short of processor time if it lags by this much more than twice what is usual. It would make a poor
+/// leader: one that lags by 5 to 10 ms adds 15 to 20 to every transfer.
+pub const LAG_SLACK: Duration = ms(2);
+/// The most that one round trip counts towards a peer's lag.
+pub const LAG_SAMPLE_MAX: Duration = ms(25);
 /// Between two pings of one peer. A distance is the least of four, so it follows a longer route within 4 s.
 pub const PING_INTERVAL: Duration = ms(1000);
 

@@ -134,8 +134,8 @@ pub enum Release {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Fit,
-    /// It has missed a heartbeat, or lately seemed to withhold batches. An honest validator may be either, so
-    /// this only makes it a later choice to lead.
+    /// It has missed a heartbeat, answers sluggishly, or lately seemed to withhold batches. An honest validator may
+    /// do any of those, so this only makes it a worse choice to lead.
     Doubtful,
     /// Unreachable, silent, not seen voting, or lately caught lying or neglecting work.
     Unfit,

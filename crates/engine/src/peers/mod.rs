@@ -14,8 +14,8 @@ use self::debt::Debt;
 use self::distances::Distances;
 use crate::PeerStatus;
 use crate::tuning::{
-    CLOCK_JITTER_US, CLOCK_SAMPLE_LIFETIME, DISTANCE_ALLOWED, DISTRUST, HEARTBEAT_STEP, ROUND_TRIP_ASSUMED,
-    ROUND_TRIP_MAX, SHUN, SILENCE_SLACK,
+    CLOCK_JITTER_US, CLOCK_SAMPLE_LIFETIME, DISTANCE_ALLOWED, DISTRUST, HEARTBEAT_STEP, LAG_SAMPLE_MAX,
+    LAG_SLACK, ROUND_TRIP_ASSUMED, ROUND_TRIP_MAX, SHUN, SILENCE_SLACK,
 };
 use crate::wire::{Heartbeat, Position, SignedMark};
 
@@ -43,6 +43,8 @@ pub struct Peer {
     /// Its last heartbeat's `sent`, and when that arrived.
     echo: Option<(Time, Time)>,
     pub round_trip: Option<Duration>,
+    /// By how much its round trips have lately exceeded its distance, with single pauses counting little.
+    lag: Duration,
     /// Its wall clock less this process's monotonic one.
     clock_offset_us: Option<i64>,
     clock_sampled: Time,
@@ -72,6 +74,8 @@ pub struct Peers {
     committee: Committee,
     peers: Vec<Peer>,
     pub distances: Distances,
+    /// The median peer's lag, as of the last heartbeat.
+    usual_lag: Duration,
     /// This, `round_trip` and `clock` are refreshed with each heartbeat sent.
     network_height: Height,
     round_trip: Duration,
@@ -114,6 +118,7 @@ impl Peers {
             me,
             committee,
             peers,
+            usual_lag: Duration::ZERO,
             distances: Distances::new(me, committee, secret),
             network_height: Height(0),
             round_trip: ROUND_TRIP_ASSUMED,
@@ -159,6 +164,7 @@ impl Peers {
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat, own: Position) {
         let travel = self.distance(from) / 2;
+        let distance = self.distances.to(from);
         let peer = &mut self[from];
         let still_ahead = peer.ahead_since.filter(|_| peer.position > own);
         peer.ahead_since = (heartbeat.position > own).then(|| still_ahead.unwrap_or(now));
@@ -172,6 +178,8 @@ impl Peers {
             .filter(|&echo| echo <= now && peer.linked_since.is_some_and(|since| since <= echo));
         if let Some(sample) = echo.map(|echo| (now - echo).min(ROUND_TRIP_MAX)) {
             peer.round_trip = Some(peer.round_trip.map_or(sample, |old| (old * 7 + sample) / 8));
+            peer.lag =
+                (peer.lag * 15 + sample.saturating_sub(distance.unwrap_or(sample)).min(LAG_SAMPLE_MAX)) / 16;
         }
         let is_delayed = echo.is_some_and(|echo| now - echo > CLOCK_SAMPLE_LIFETIME);
         let before = peer.clock_offset_us;
@@ -206,6 +214,7 @@ impl Peers {
         let round_trip = ranked(live().filter_map(|v| self[v].round_trip), quorum);
         let enough =
             live().filter_map(|v| self[v].round_trip).count() >= self.committee.quorum(FaultModel::Crash);
+        self.usual_lag = ranked(live().map(|v| self[v].lag), live().count() / 2 + 1).unwrap_or_default();
         self.estimate_time(now);
         self.network_height = self.claimed(now, |position| position.height);
         self.round_trip = round_trip.filter(|_| enough).unwrap_or(self.round_trip);
@@ -276,6 +285,7 @@ impl Peers {
         match self.is_fit(now, validator) {
             false => Standing::Unfit,
             true if self[validator].heard.is_some_and(is_quiet) => Standing::Doubtful,
+            true if self[validator].lag > self.usual_lag * 2 + LAG_SLACK => Standing::Doubtful,
             true => Standing::Fit,
         }
     }
