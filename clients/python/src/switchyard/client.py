@@ -61,7 +61,9 @@ class Client:
             return self._validators.ask(attempt)
         except Refused as refusal:
             if refusal.cause == "used" and content.name and not isinstance(content.action, bytes):
-                raise self._first_use(content.action[0].payer, content.name) from None
+                raise self._first_use(
+                    content.action[0].payer, content.name.label, content.name.part
+                ) from None
             raise
 
     def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
@@ -82,7 +84,12 @@ class Client:
             require(is_payers and is_wanted, "the receipt is for another submission")
             return confirmation
 
-        return self._validators.ask(attempt)
+        try:
+            return self._validators.ask(attempt)
+        except Refused as refusal:
+            if refusal.cause == "pruned" and isinstance(id_or_name, str):
+                raise self._first_use(payer, id_or_name, part) from None
+            raise
 
     def account(self, number: int) -> Account:
         """The account in a certified state that is no older than any that this client has seen."""
@@ -147,11 +154,11 @@ class Client:
             raise ProofError(f"the reply has account {number}, and its proof has not")
         return reply.height, account
 
-    def _first_use(self, payer: int, name: Name) -> AlreadyFinal:
+    def _first_use(self, payer: int, label: str, part: int) -> AlreadyFinal:
         def check(_: Link, reply: bytes) -> tuple[int, tuple[str, ...] | None]:
             return decode(b"".join(api.NamesReply.FromString(reply).first_uses), _read_first_use)
 
-        request = api.NamesRequest(name=name.label, parts=[api.NamePart(account=payer, part=name.part)])
+        request = api.NamesRequest(name=label, parts=[api.NamePart(account=payer, part=part)])
         polled = self._validators.poll(api.Question(get_names=request), check)
         witnesses = self._validators.witnesses
         return AlreadyFinal(*next(use for uses in polled for use in uses if uses.count(use) >= witnesses))

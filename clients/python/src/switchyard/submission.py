@@ -37,6 +37,8 @@ class Transfer:
         return cls(reader.uint(4), reader.uint(4), reader.uint(8), reader.string())
 
     def encode(self) -> bytes:
+        if type(self.amount) is not int or not 0 <= self.amount < 2**64:
+            raise ValueError(f"{self.amount!r} is not an amount in whole minor units: 10.50 is written 1050")
         return uint(self.payer, 4) + uint(self.payee, 4) + uint(self.amount, 8) + string(self.reference)
 
 

@@ -40,7 +40,7 @@ class Validators:
 
     def ask(self, attempt: Callable[[Link], T]) -> T:
         """The first good answer. It stays with the validator that gave it."""
-        tally = _Tally(self.witnesses, self._timeout_seconds)
+        tally = _Tally(len(self._links), self._timeout_seconds)
         while True:
             link = self._links[self._current]
             with tally.recording(link):
@@ -50,7 +50,7 @@ class Validators:
 
     def poll(self, question: api.Question, check: Callable[[Link, bytes], T]) -> Iterator[list[T]]:
         """Asks all at once. After each signed answer that checks, it yields each validator's latest."""
-        tally = _Tally(self.witnesses, self._timeout_seconds)
+        tally = _Tally(len(self._links), self._timeout_seconds)
         answers: dict[int, T] = {}
         while True:
             request = challenge(question)
@@ -76,8 +76,9 @@ def _as_they_end(calls: list[tuple[Link, Any]]) -> Iterator[tuple[Link, Any]]:
 class _Tally:
     """The setbacks of one request."""
 
-    def __init__(self, witnesses: int, timeout_seconds: float) -> None:
-        self._witnesses = witnesses
+    def __init__(self, validators: int, timeout_seconds: float) -> None:
+        self._validators = validators
+        self._witnesses = liars_max(validators) + 1
         self._timeout_seconds = timeout_seconds
         self._deadline = time.monotonic() + timeout_seconds
         self._refusers: defaultdict[str, set[int]] = defaultdict(set)
@@ -91,9 +92,11 @@ class _Tally:
         except SETBACKS as error:
             reason = error.details() if isinstance(error, grpc.RpcError) else error
             self._last = f"validator {link.validator}: {str(reason)!r}"
-            if isinstance(error, SignedRefusal) and error.is_final:
+            if isinstance(error, SignedRefusal) and (error.is_final or error.cause == "pruned"):
                 self._refusers[error.cause].add(link.validator)
-                if len(self._refusers[error.cause]) >= self._witnesses:
+                # Any one validator may still hold what the others have pruned.
+                needed = self._witnesses if error.is_final else self._validators
+                if len(self._refusers[error.cause]) >= needed:
                     raise Refused(error.cause, error.detail) from None
             lost = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
             if isinstance(error, grpc.RpcError) and error.code() in lost:
@@ -101,5 +104,7 @@ class _Tally:
 
     def pause(self) -> None:
         if time.monotonic() >= self._deadline:
+            if len(self._refusers["pruned"]) >= self._witnesses:
+                raise Refused("pruned", "no validator that answers holds it any more")
             raise Unanswered(f"no answer within {self._timeout_seconds} s; {self._last}")
         time.sleep(PAUSE_SECONDS)
