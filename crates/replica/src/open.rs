@@ -98,6 +98,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         ledger: ledger.clone(),
         archive: archive.clone(),
         old_names: old_names.keeper.archive.clone(),
+        has_old_names: old_names.is_current.clone(),
         activity: Activity::open(disks.data.clone(), history.clone(), settings.activity_marks_per_run)?
             .into(),
         history: history.clone(),

@@ -1,6 +1,7 @@
 //! Reads of the ledger and the history, from any thread.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
 use switchyard_ledger::{Ledger, NameRecord, ReadError as LedgerError, Shelf, Unreadable, name_key};
@@ -21,6 +22,7 @@ pub struct Reader {
     pub(crate) history: History,
     pub(crate) archive: Arc<Archive>,
     pub(crate) old_names: Arc<Archive>,
+    pub(crate) has_old_names: Arc<AtomicBool>,
     pub(crate) activity: Arc<Activity>,
     pub(crate) catalog: Arc<Catalog>,
 }
@@ -76,12 +78,15 @@ impl Reader {
         })
     }
 
-    /// A name's use in a version 1 block that this validator has held. The ledger may have forgotten it.
+    /// A name's use in a version 1 block that this validator has held. The ledger may have forgotten it, so while
+    /// such blocks are still to be copied, a name that is not found is unreadable.
     pub fn old_name(&self, scope: Scope, label: &str, part: u32) -> Result<Option<NameRecord>, Unreadable> {
-        match self.old_names.pages() {
-            0 => Ok(None),
-            pages => self.old_names.find(&name_key(scope, label, part), pages),
-        }
+        let is_current = self.has_old_names.load(Ordering::Acquire);
+        let found = match self.old_names.pages() {
+            0 => None,
+            pages => self.old_names.find(&name_key(scope, label, part), pages)?,
+        };
+        if found.is_some() || is_current { Ok(found) } else { Err(Unreadable) }
     }
 
     /// The proof that the block at `height` is final. A downloaded snapshot's block has one too.

@@ -5,6 +5,8 @@
 //! different histories, so execution never reads it: the gateway does, before it has a submission ordered.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use switchyard_ledger::{NamePage, NameRecord, Shelf};
 use switchyard_store::{Disks, History, ReadError, StoreError};
@@ -24,6 +26,8 @@ pub(crate) struct OldNames {
     pub keeper: Keeper,
     /// A read has found damage, and the next start makes the archive again.
     pub must_reopen: bool,
+    /// The chain is past version 1, and no block of it that is held waits to be copied.
+    pub is_current: Arc<AtomicBool>,
     history: History,
     is_needed: bool,
     /// The blocks whose names have been copied.
@@ -63,6 +67,7 @@ impl OldNames {
         let mut names = Self {
             keeper,
             must_reopen: false,
+            is_current: Arc::default(),
             history,
             is_needed,
             covered,
@@ -74,17 +79,18 @@ impl OldNames {
         while names.pass.is_some() {
             names.copy_one()?;
         }
+        names.step()?;
         Ok(names)
     }
 
     /// Takes in the blocks that have come since the start: the last of version 1, and those fetched from peers.
     pub fn step(&mut self) -> Result<(), StoreError> {
-        if self.is_needed
-            && self.pass.is_none()
-            && let Some(end) = self.upgraded_at()
-        {
+        let upgraded_at = self.is_needed.then(|| self.upgraded_at()).flatten();
+        if let Some(end) = upgraded_at.filter(|_| self.pass.is_none()) {
             self.begin(end);
         }
+        self.is_current
+            .store(!self.is_needed || upgraded_at.is_some() && self.pass.is_none(), Ordering::Release);
         for _ in 0..COMMITS_PER_STEP {
             self.copy_one()?;
         }
