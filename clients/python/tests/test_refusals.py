@@ -1,7 +1,8 @@
 """What is refused before it is sent, and when a validator's refusal stands."""
 
 from decimal import Decimal
-from types import SimpleNamespace
+from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,7 +13,7 @@ from switchyard.validators import _Tally
 
 
 @pytest.mark.parametrize("amount", [10.5, 10.0, Decimal("10.50"), "1050", True, -1, 2**64])
-def test_an_amount_is_a_whole_number(amount) -> None:
+def test_an_amount_is_a_whole_number(amount: Any) -> None:
     with pytest.raises(ValueError, match="whole minor units"):
         Transfer(0, 1, amount).encode()
 
@@ -20,7 +21,7 @@ def test_an_amount_is_a_whole_number(amount) -> None:
 def hear_pruned(validators: int) -> _Tally:
     tally = _Tally(4, timeout_seconds=0)
     for validator in range(validators):
-        with tally.recording(SimpleNamespace(validator=validator)):
+        with tally.recording(Mock(validator=validator)):
             raise SignedRefusal(api.Refusal(cause=api.CAUSE_PRUNED))
     return tally
 
