@@ -1,5 +1,5 @@
-//! A lying PBFT leader keeps its followers "loaded" with junk, which makes them eight times as patient, and ends
-//! the epoch before their patience does. It leads the next epoch too, with a fresh clock.
+//! A lying PBFT leader keeps its followers busy with junk, and ends each epoch within seconds. Neither may stretch
+//! or restart its deadline.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Liars tell an honest leader's followers, and not the leader, that they hold a quarantined batch. The
-//! followers count a quorum and depose the leader for obeying the quarantine.
+//! followers must not depose the leader for obeying the quarantine.
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -141,7 +141,7 @@ fn a_validator_without_its_disk_seals_the_last_block_of_a_raft_epoch() {
     });
 }
 
-/// Outside the fault model, but it shows what one message in a pilot costs for ever after.
+/// Outside the fault model, but one message in a pilot must not cost the ledger for ever.
 #[test]
 fn one_entry_from_the_future_does_not_end_the_ledger() {
     let mut cluster = quiet(lean("raft", 4));

@@ -1,5 +1,5 @@
-//! A collector passes on a true quorum of HotStuff *timeouts*. The module takes it for a quorum of votes, and
-//! saves it as its lock.
+//! A liar passes on a true quorum of HotStuff *timeouts*, as a relay would pass on votes. A validator that took it
+//! for a quorum of votes would save it as its lock, and never commit again.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap};
@@ -10,7 +10,7 @@ use switchyard_engine::wire::Message;
 
 use crate::fixture::*;
 
-const COLLECTOR: MachineId = 0;
+const RELAY: MachineId = 0;
 const TIMEOUT: u8 = 2;
 
 /// The liars fill a run of HotStuff's turns. They use only their own keys and what is sent to them.
@@ -46,15 +46,13 @@ fn attack(
     // Any member can end an epoch. They do so until two of them lead its first two rounds.
     for attempt in 0.. {
         assert!(attempt < 60, "the liars never came first");
-        // The simulator defers no votes, so a collector that is tried in a busy spell is dropped for a minute.
-        // Under load there is no steady leader, and none is tried.
         for _ in 0..50 + cluster.dice.below(10) {
             cluster.pay(honest[0]);
             cluster.run_for(millis(100));
         }
         cluster.run_for(millis(300));
-        let (next, rejoin) = (cluster.epoch().config.number.next(), cluster.rejoin_order(COLLECTOR));
-        cluster.submit(COLLECTOR, &rejoin);
+        let (next, rejoin) = (cluster.epoch().config.number.next(), cluster.rejoin_order(RELAY));
+        cluster.submit(RELAY, &rejoin);
         cluster.expect("an epoch begins", SOON, |cluster| cluster.epoch().config.number == next);
         let first = cluster.epoch().config.first_leader.index();
         if liars.contains(&first) && liars.contains(&((first + stride) % size)) {
@@ -65,13 +63,13 @@ fn attack(
     cluster.run_for(seconds(1));
     let (epoch, height) = (cluster.epoch().config.number, cluster.newest().height);
 
-    // A client pays, and the first leader proposes nothing. The collector waits for enough equal timeouts.
+    // A client pays, and the first leader proposes nothing. The relay waits for enough equal timeouts.
     let needed = committee.quorum(FaultModel::Byzantine) - liars.len();
     let mut timeouts = HashMap::<Statement, BTreeMap<ValidatorId, (Time, Signature)>>::new();
     cluster.pay(honest[0]);
     let heard = |votes: &BTreeMap<ValidatorId, (Time, Signature)>, now: Time| -> Vec<_> {
         let has_arrived =
-            |signer: ValidatorId, sent: Time| now > sent + round_trip(signer.index(), COLLECTOR) / 2;
+            |signer: ValidatorId, sent: Time| now > sent + round_trip(signer.index(), RELAY) / 2;
         let arrived = votes.iter().filter(|(signer, (sent, _))| has_arrived(**signer, *sent));
         arrived.map(|(signer, (_, signature))| (*signer, *signature)).collect()
     };
@@ -96,33 +94,16 @@ fn attack(
     signatures
         .extend(liars.iter().map(|&liar| (id(liar), cluster.pen(liar).sign(epoch, statement).signature)));
     signatures.sort();
-    let collected = Message::Quorum { epoch, quorum: Quorum { statement, signatures } };
-    println!("epoch {epoch}, height {height}: the collector has a quorum of {:?}", statement.slot);
-    let collected_by = |cluster: &Cluster, machine| cluster.status(machine).unwrap().counters.quorums_relayed;
-    let before: Vec<_> = honest.iter().map(|&machine| collected_by(&cluster, machine)).collect();
+    let passed_on = Message::Quorum { epoch, quorum: Quorum { statement, signatures } };
+    println!("epoch {epoch}, height {height}: the relay has a quorum of {:?}", statement.slot);
     for &victim in honest.iter().filter(|_| sends_the_quorum) {
-        cluster.inject(COLLECTOR, id(victim), &collected);
+        cluster.inject(RELAY, id(victim), &passed_on);
     }
 
-    // Honest validators now convict each other, at which the witness would end the run. Let it go on.
-    honest.iter().for_each(|&machine| _ = cluster.witness.faulty.insert(id(machine)));
-    cluster.run_for(millis(100));
-    let took =
-        honest.iter().zip(before).filter(|(machine, before)| collected_by(&cluster, **machine) > *before);
-    println!("{} of {} honest validators took it", took.count(), honest.len());
-    cluster.run_for(seconds(2));
+    cluster.run_for(millis(2100));
     liars.iter().for_each(|&liar| cluster.kill(liar));
     cluster.set_load(Some(millis(500)));
     cluster.run_for(seconds(if sends_the_quorum { 120 } else { 10 }));
-    let status = cluster.status(honest[0]).unwrap();
-    let convicted = honest.iter().filter(|&&peer| status.peers[peer].offences > 0).count();
-    println!("height {}; an honest validator has convicted {convicted} honest ones", cluster.newest().height);
-    if cluster.newest().height == height {
-        honest.iter().for_each(|&machine| cluster.cut_power(machine));
-        honest.iter().for_each(|&machine| cluster.restart(machine));
-        cluster.run_for(seconds(60));
-        println!("a minute after restarting every honest validator: height {}", cluster.newest().height);
-    }
     assert!(cluster.newest().height > height, "nothing commits, with all honest validators up");
 }
 
@@ -140,7 +121,6 @@ fn hotstuff_goes_on_among_liars_who_pass_on_no_timeouts() {
     attack(at_one_site(), (2, 3), |_, _| Duration::ZERO, false);
 }
 
-/// The reference network has no collectors of its own. Seven liars can make themselves everybody's neighbours.
 fn on_the_reference_network(liars: usize, sends_the_quorum: bool) {
     let wan = wan5();
     let round_trip = move |one: MachineId, other: MachineId| millis(wan[one % 5][other % 5]);
