@@ -9,7 +9,7 @@ tests missed those faults, and what was chosen for each gap.
 | What was missed | Why | What closes it |
 |---|---|---|
 | A censor that looks busy and ends epochs | Each liar told one lie, and a run passed if one payment settled after the liars had been cut off or had lost the lead | Liars combine lawful moves. Every honest member pays, and keeps paying among them. |
-| A true quorum of timeouts taken for a lock | Liars only altered what their engine sent, so they never built a valid thing of the wrong kind | `parrot` builds true quorums of every kind and sends them by every route |
+| A true quorum of timeouts taken for a lock | Liars only altered what their engine sent, so they never built a valid thing of the wrong kind | `parrot` builds true quorums of every kind and sends them by every route. With that bug planted again, the seeds find it within the first hundred. |
 | A fork of a Raft epoch after the switch | Liars waited until *every* validator had left the crash epoch | They begin as soon as the switch is final, and `turncoat` aims at the laggards |
 | Elections that use up a window in four hours | No run lasted more than a few minutes | One run in 997 stands still for one to five hours |
 | Buffers without limits | The sum of the engine's buffers was compared with 268 MB, and no run reached a tenth of that | Each buffer is held to its own term, often under the smallest cap. One test weighs the engine with the allocator. |
@@ -47,7 +47,14 @@ seals, breaks the witness's own count of signers within the first hundred seeds.
 - **Once a switch is final, any quorum can go on.** If only validators outside that quorum hold the certificate that ends a crash
   epoch, the quorum must make the switch again, which takes more of them. The suite now heals that many in this one case.
 
+## What the new runs found
+
+| Found by | Fault |
+|---|---|
+| Junk load beside a silent peer, among 13 | A laggard waited for every peer's offer of a snapshot, by which time the offered one had been pruned |
+| A payment from each member of a bare quorum | Followers reported a quarantined member's batches in different orders, so none reached a quorum, and that member was never served |
+
 ## What it costs
 
-A seed takes about 0.5 s of one core, against 0.15 s before, on a busy 32-core AMD EPYC. Most of that is the one seed in 11 with
+A seed takes about 0.7 s of one core, against 0.15 s before, on a busy 32-core AMD EPYC. Most of that is the one seed in 11 with
 13 to 19 validators, without which relays and panels would hardly be used.
