@@ -1,5 +1,7 @@
 //! Leaving a view, and starting the next.
 
+use std::time::Duration;
+
 use switchyard_protocol::*;
 
 use crate::complaints::LIFETIME;
@@ -7,6 +9,9 @@ use crate::notes::{self, Body, PREPARE};
 use crate::panel::{Chair, Narrow};
 use crate::replica::Replica;
 use crate::rules;
+
+/// The core repeats a suspicion several times in this span, for as long as it holds.
+const SUSPICION_GAP: Duration = Duration::from_millis(150);
 
 /// Why a validator wants a new view.
 #[derive(Clone, Copy, PartialEq)]
@@ -60,14 +65,12 @@ impl Replica {
             return first;
         }
         let (merits, current) = (self.schedule.merits(now, host), self.leader());
+        let blamed_at = self.complained_at[Grievance::LeaderFailed as usize];
+        let keeps_leader =
+            grievance == Grievance::PanelStalled && blamed_at.is_none_or(|at| now - at > SUSPICION_GAP);
         let rank = |leader: ValidatorId| {
             let merit = merits[leader.index()];
-            let is_wanted = match grievance {
-                Grievance::PanelStalled if !self.complains_of(now, Grievance::LeaderFailed) => {
-                    leader == current && merit != Merit::Unfit
-                }
-                _ => leader != current,
-            };
+            let is_wanted = (leader == current) == keeps_leader;
             (!is_wanted, merit == Merit::Unfit, merit != Merit::Unfit && self.is_absent(leader), merit)
         };
         let views = (0..size).map(|ahead| Round(first.0.saturating_add(ahead)));

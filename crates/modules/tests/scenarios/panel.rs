@@ -95,6 +95,16 @@ fn a_far_leader_gives_way_to_one_that_can_seat_a_panel_beside_it() {
 }
 
 #[test]
+fn a_leader_that_stays_wide_for_no_reason_is_replaced() {
+    let mut network = on_two_continents(|index| index < NEAR);
+    network.world.unmapped = Some(0);
+    network.run(5000);
+    assert_eq!(network.leader(5), Some(0));
+    network.run(5000);
+    assert_eq!((network.leader(5), members(&network).is_some()), (Some(1), true));
+}
+
+#[test]
 fn a_settled_leader_outlasts_a_slow_spell_but_not_a_lasting_one() {
     for (spell, stays) in [(3000, true), (8000, false)] {
         let mut network = narrow();

@@ -58,6 +58,8 @@ pub struct World {
     pub in_flight: VecDeque<Packet>,
     pub standings: Vec<Standing>,
     pub round_trip_ms: Box<dyn Fn(usize, usize) -> Option<u64>>,
+    /// A validator that knows no round trips.
+    pub unmapped: Option<usize>,
     /// There is work for every proposal up to this one.
     pub work_until: Sequence,
     /// Whose core the module is calling.
@@ -86,7 +88,18 @@ impl World {
         let (cores, standings) = (keys().map(core).collect(), vec![Standing::Fit; size]);
         let (proposals, stale, in_flight, work_until, me) = Default::default();
         let round_trip_ms = Box::new(|_, _| None);
-        Self { round_trip_ms, epoch, cores, proposals, stale, in_flight, standings, work_until, me }
+        Self {
+            round_trip_ms,
+            unmapped: None,
+            epoch,
+            cores,
+            proposals,
+            stale,
+            in_flight,
+            standings,
+            work_until,
+            me,
+        }
     }
 
     /// A quorum that everyone has signed, behind their modules' backs.
@@ -187,7 +200,9 @@ impl Host for World {
     }
 
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {
-        (self.round_trip_ms)(one.index(), other.index()).map(Duration::from_millis)
+        (self.round_trip_ms)(one.index(), other.index())
+            .filter(|_| self.unmapped != Some(self.me))
+            .map(Duration::from_millis)
     }
 
     fn round_trip(&self) -> Duration {

@@ -19,10 +19,12 @@ const STEP_INTERVAL: Duration = Duration::from_millis(20);
 const MAP_INTERVAL: Duration = Duration::from_millis(250);
 /// A step surveys about this number of sites, divided by the square of all sites. That takes up to 0.3 ms.
 const STEP_EFFORT: usize = 500;
-/// How long a leader must look misplaced before it is asked to go. It includes the time to seat a panel.
+/// How long a leader must look misplaced before it is asked to go.
 const PATIENCE: Duration = Duration::from_millis(700);
 /// A leader that was well placed gets half that time on top, up to this. Machines are often slow for a moment.
 const PATIENCE_EARNED_MAX: Duration = Duration::from_secs(5);
+/// How long a leader has to seat its panel, which takes a certificate and may meet slow disks.
+const SEATING_GRACE: Duration = Duration::from_secs(5);
 /// A network that must stay wide for longer than this looks for the leader that is best without a panel.
 const WIDE_FOR_LONG: Duration = Duration::from_secs(8);
 
@@ -187,7 +189,12 @@ impl Schedule {
         if is_finished {
             let patience = PATIENCE + ((now - tenure.since) / 2).min(PATIENCE_EARNED_MAX);
             let ends_at = tenure.ends_at.unwrap_or(now + patience);
-            tenure.ends_at = self.misplacement(now, leader, panel, host).map(|_| ends_at);
+            let is_excused =
+                now - tenure.since < SEATING_GRACE || self.reputation.wide.may_hold(now, SEATING_GRACE);
+            let delivered = if is_excused { self.wait_under(leader) } else { self.wait_with(leader, panel) };
+            let tolerated =
+                self.least_wait(now, host).map(|least| least + (least / 40).max(Duration::from_millis(5)));
+            tenure.ends_at = (tolerated.is_some() && delivered > tolerated).then_some(ends_at);
         }
         let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
         is_over && !self.reputation.moves.holds(now)
@@ -229,21 +236,9 @@ impl Schedule {
         *sites_done == sites.len()
     }
 
-    /// By how much `leader`, with this panel, is worse than the best, beyond what is put up with.
-    fn misplacement(
-        &self,
-        now: Time,
-        leader: ValidatorId,
-        panel: Panel,
-        host: &dyn Host,
-    ) -> Option<Duration> {
-        let (map, least) = (&self.finished.as_ref()?.map, self.least_wait(now, host)?);
-        let wait = if self.reputation.wide.holds(now) {
-            self.wait_under(leader)?
-        } else {
-            map.wait(map.position(leader)?, panel)
-        };
-        wait.checked_sub(least + (least / 40).max(Duration::from_millis(5)))
+    fn wait_with(&self, leader: ValidatorId, panel: Panel) -> Option<Duration> {
+        let map = &self.finished.as_ref()?.map;
+        Some(map.wait(map.position(leader)?, panel))
     }
 
     /// Under any leader that is fit and not benched.

@@ -36,6 +36,11 @@ impl Probation {
         self.strikes > 1 && now - self.since < (self.until - self.since) / (2 * GROWTH)
     }
 
+    /// Whether it might hold for a validator that has counted one strike more, or held within `grace`.
+    pub fn may_hold(&self, now: Time, grace: Duration) -> bool {
+        now - self.since < (self.until - self.since) * GROWTH + grace
+    }
+
     pub fn remaining(&self, now: Time) -> Duration {
         self.until - now
     }
