@@ -33,9 +33,18 @@ impl Complaints {
 
     /// The furthest view beyond `view` that enough validators want to reach or pass, with their complaints.
     /// Opinions differ, but everyone who has heard the same complaints picks the same view.
-    pub fn summons(&self, now: Time, view: Round) -> Option<(Round, Vec<Verified<Vote>>)> {
-        let current =
-            self.newest.iter().flatten().filter(|(at, vote)| now - *at < LIFETIME && wish(vote) > view);
+    /// Only complaints for a view that `counts` are used.
+    pub fn summons(
+        &self,
+        now: Time,
+        view: Round,
+        counts: impl Fn(Round) -> bool,
+    ) -> Option<(Round, Vec<Verified<Vote>>)> {
+        let current = self
+            .newest
+            .iter()
+            .flatten()
+            .filter(|(at, vote)| now - *at < LIFETIME && wish(vote) > view && counts(wish(vote)));
         let mut complaints: Vec<_> = current.map(|(_, vote)| vote).collect();
         complaints.sort_by_key(|vote| Reverse(wish(vote)));
         let enough = complaints.get(..=self.committee.liars_max())?;

@@ -103,7 +103,10 @@ impl Replica {
 
     fn count_complaint(&mut self, now: Time, complaint: Verified<Vote>, host: &mut dyn Host) {
         self.complaints.record(now, complaint);
-        if let Some((view, summons)) = self.complaints.summons(now, self.view) {
+        // Complaints of a panel must not top up a few of its leader, or the leader would go for the panel's fault.
+        let keeps_leader = |view| self.narrow.panel.is_some() && self.leader_of(view) == self.leader();
+        let summons = |keeps| self.complaints.summons(now, self.view, |view| keeps_leader(view) == keeps);
+        if let Some((view, summons)) = summons(false).or_else(|| summons(true)) {
             self.leave_for(now, view, summons, host);
         }
     }

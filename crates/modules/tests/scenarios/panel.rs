@@ -230,6 +230,18 @@ fn each_stall_of_a_panel_keeps_the_network_wide_for_longer() {
 }
 
 #[test]
+fn complaints_of_a_panel_do_not_top_up_those_of_its_leader() {
+    let mut network = narrow();
+    network.suspect(0, 9..13);
+    network.run(200);
+    network.lose(|packet| packet.is_vote() && [1, 2, 3].contains(&packet.from));
+    network.submit(1);
+    network.run(200);
+    assert_eq!(network.certified(), [3; SIZE]);
+    assert!(network.proposers().iter().all(|proposer| *proposer == 0));
+}
+
+#[test]
 fn the_time_to_stay_wide_outlasts_the_epoch() {
     let mut network = narrow();
     wide_spells(&mut network, 2);
