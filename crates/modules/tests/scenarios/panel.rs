@@ -237,7 +237,8 @@ fn complaints_of_a_panel_do_not_top_up_those_of_its_leader() {
     network.lose(|packet| packet.is_vote() && [1, 2, 3].contains(&packet.from));
     network.submit(1);
     network.run(200);
-    assert_eq!(network.certified(), [3; SIZE]);
+    let last = network.chain().pop().unwrap();
+    assert_eq!((last.round, last.proposer), (Round(13), ValidatorId(0)));
     assert!(network.proposers().iter().all(|proposer| *proposer == 0));
 }
 
