@@ -56,7 +56,8 @@ anything, so the network stays wide for some seconds and then moves to Europe.
 
 ## Wrong guesses
 
-- That any view which ends while narrow could count as a stall. After one fault and one move, real networks then stayed wide for 16 s.
+- That any view which ends while narrow could count as a stall. Ordinary changes of leader then lengthen the time to stay
+  wide. That probably explains a run on real machines that stayed slow after one fault.
 - That a stall would keep the leader by itself. With every disk taking up to 250 ms, 19 validators changed leader 8 times in 15 s, where
   `pbft` did not change once. A few complaints of the leader were topped up by complaints of the panel, and validators that had
   counted fewer stalls deposed the leader for staying wide. Both are mended, and it is now none.
