@@ -64,7 +64,8 @@ pub fn is_harmed(case: &Case, absence: &Absence) -> bool {
     })
 }
 
-/// A validator that has lost a seal of its own must sign nothing more in that seal's epoch.
+/// A validator that has lost a seal of its own must sign nothing more in that seal's epoch, except the block
+/// by which the chain leaves the crash model. That one may need more seals than there are disks.
 fn check_amnesia(case: &Case, validator: ValidatorId, harm: &Incident, findings: &mut Findings) {
     let backups = case.record.incidents.iter().filter(|incident| {
         incident.kind == IncidentKind::BackedUp
@@ -94,7 +95,9 @@ fn check_amnesia(case: &Case, validator: ValidatorId, harm: &Incident, findings:
         .filter(|header| (lost_from..=Height(seen)).contains(&header.height))
         .map(|header| header.epoch)
         .max();
-    let again = sealed.iter().find(|header| header.height >= new_from && Some(header.epoch) <= forgotten);
+    let again = sealed.iter().find(|header| {
+        header.height >= new_from && Some(header.epoch) <= forgotten && !leaves_crash_model(case, header)
+    });
     let describe = || {
         format!(
             "validator {validator} lost its disk {} and sealed {:?} in the same epoch",
@@ -103,4 +106,10 @@ fn check_amnesia(case: &Case, validator: ValidatorId, harm: &Incident, findings:
         )
     };
     findings.require(Promise::Recovery, again.is_none(), describe);
+}
+
+fn leaves_crash_model(case: &Case, header: &Header) -> bool {
+    let running = case.chain.epoch(header.epoch).map(|(_, config)| config.model);
+    let next = header.next_epoch.as_ref().map(|next| next.model);
+    (running, next) == (Some(FaultModel::Crash), Some(FaultModel::Byzantine))
 }

@@ -225,6 +225,30 @@ fn a_wiped_validator_that_seals_in_its_old_epoch_or_never_returns() {
 }
 
 #[test]
+fn a_wiped_validator_may_seal_only_the_block_that_leaves_the_crash_model() {
+    let ends: Vec<_> = (0..TRUE_RECORD.blocks.len())
+        .filter_map(|place| Some((place, TRUE_RECORD.blocks[place].block.header.next_epoch.as_ref()?.model)))
+        .collect();
+    // The validator seals the first block of an epoch, is wiped, and seals one at or before its end.
+    let is_blamed = |models: (FaultModel, FaultModel), before_end: usize| {
+        let epoch = ends.windows(2).rfind(|pair| (pair[0].1, pair[1].1) == models).unwrap();
+        let (mut record, wiped) = (TRUE_RECORD.clone(), ValidatorId(0));
+        let sightings = [epoch[0].0 + 1, epoch[1].0 - before_end].map(|place| &TRUE_RECORD.blocks[place]);
+        record.finalities = sightings
+            .map(|sighting| certify(&record, sighting.block.header.clone(), [wiped].into_iter()))
+            .into();
+        let span = Span { began: sightings[0].at.next(), ended: sightings[0].at.next() };
+        record.incidents.push(Incident { span, validators: vec![wiped], kind: IncidentKind::Wiped });
+        report(&record).to_string().contains("in the same epoch")
+    };
+    let (crash, byzantine) = (FaultModel::Crash, FaultModel::Byzantine);
+    assert!(!is_blamed((crash, byzantine), 0));
+    assert!(is_blamed((crash, byzantine), 1));
+    assert!(is_blamed((byzantine, byzantine), 0));
+    assert!(is_blamed((byzantine, crash), 0));
+}
+
+#[test]
 fn too_much_memory() {
     breaks(Promise::Memory, "buffered", |record| {
         let metrics = record.samples.iter_mut().find_map(metrics).unwrap();
