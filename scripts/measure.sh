@@ -4,7 +4,7 @@
 # Usage: scripts/measure.sh CASE...
 #   SWITCHYARD  the binary (target/release/switchyard)     SECONDS_EACH  measured time (60)
 #   VALIDATORS  49      ACCOUNTS  2000000      RATE  20000      BASE_PORT  7400
-#   TIMELINES   a folder for each case's timeline
+#   TIMELINES   a folder for each case's timeline          WAN  the map (wan5.toml)
 # A case is a name below, or PROTOCOL:NAME. Needs Linux, curl and python3.
 set -euo pipefail
 
@@ -13,19 +13,28 @@ binary=${SWITCHYARD:-$root/target/release/switchyard}
 seconds=${SECONDS_EACH:-60}
 validators=${VALIDATORS:-49}
 base_port=${BASE_PORT:-7400}
+map=${WAN:-$root/wan5.toml}
 faulty=$(((validators - 1) / 3))
 warm_up=3
 work=$(mktemp -d)
 net=$work/net
 testnet=
 
+start_network() {
+  : >"$work/testnet.out"
+  "$binary" testnet --dir "$net" "$@" >"$work/testnet.out" 2>&1 &
+  testnet=$!
+  until grep -q ^ready "$work/testnet.out"; do
+    kill -0 "$testnet"
+    sleep 0.2
+  done
+}
 stop_network() {
   if [ -n "$testnet" ]; then
     kill "$testnet" 2>/dev/null || true
     wait "$testnet" || true
   fi
   testnet=
-  rm -rf "$net"
 }
 trap 'stop_network; rm -rf "$work"' EXIT
 
@@ -59,10 +68,11 @@ silent_spread() { seq 0 3 $((3 * faulty - 1)); }
 silent_in_a_row() { seq 0 $((faulty - 1)); }
 
 choose() {
-  wan=(--wan "$root/wan5.toml") load=() fault=no_fault silent=() rate=${RATE:-20000} warm_up=3
+  wan=(--wan "$map") setting= load=() fault=no_fault silent=() rate=${RATE:-20000} warm_up=3
   case $1 in
     reference) ;;
     no-delay) wan=() ;;
+    slow-pace) setting='proposal_interval_ms = 100' ;;
     dominant) load=(--dominant-member 0.5) ;;
     hot-account) load=(--hot-account 0.5) ;;
     bursts) load=(--burst 3) ;;
@@ -71,7 +81,7 @@ choose() {
     file) load=(--file-lines 150000) ;;
     reads) load=(--reads 5000) ;;
     loss)
-      { echo 'loss_percent = 1'; cat "$root/wan5.toml"; } >"$work/lossy.toml"
+      { echo 'loss_percent = 1'; cat "$map"; } >"$work/lossy.toml"
       wan=(--wan "$work/lossy.toml")
       ;;
     silent-spread | silent-in-a-row) mapfile -t silent < <("${1//-/_}") && warm_up=5 ;;
@@ -85,12 +95,15 @@ choose() {
 
 summarise() {
   python3 - "$@" <<'PYTHON'
-import json, sys
-case, path, cores, resident, changes = sys.argv[1:]
+import json, pathlib, sys
+case, path, cores, resident, changes, data = sys.argv[1:]
 result = json.load(open(path))
 short = {"receipts_per_s": "rate", "p50_ms": "p50", "p99_ms": "p99", "max_ms": "max", "worst_member_p99_ms": "member",
          "longest_gap_ms": "gap", "read_p99_ms": "read", "file_clear_ms": "file"}
 figures = [f"{name}={result[key]:.0f}" for key, name in short.items() if result.get(key) is not None]
+# A segment is filled with zeros before it is used.
+logged = sum(len(segment.read_bytes().rstrip(b"\0")) for segment in pathlib.Path(data).glob("*.log"))
+figures += [f"log_bytes_each={logged / result['sent']:.1f}"] if result.get("sent") else []
 faults = [f"{key}={result[key]}" for key in ("refused", "unanswered", "wrong", "message") if result.get(key)]
 faults += [] if result.get("checked") else ["UNCHECKED"]
 print(case, *figures, f"cores={float(cores):.2f} MB={float(resident) / 1e6:.0f} leaders={changes}", *faults)
@@ -102,10 +115,13 @@ measure() {
   protocol=pbft
   [[ $1 == *:* ]] && protocol=${1%%:*}
   choose "$name"
-  "$binary" testnet --dir "$net" --validators "$validators" --accounts "${ACCOUNTS:-2000000}" --protocol "$protocol" \
-    --base-port "$base_port" "${wan[@]}" >"$work/testnet.out" 2>&1 &
-  testnet=$!
-  until grep -q ^ready "$work/testnet.out"; do kill -0 "$testnet" && sleep 0.2; done
+  start_network --validators "$validators" --accounts "${ACCOUNTS:-2000000}" --protocol "$protocol" \
+    --base-port "$base_port" "${wan[@]}"
+  if [ -n "$setting" ]; then
+    stop_network
+    sed -i -e "/^${setting%% *} /d" -e "1i $setting" "$net"/validator-*/config.toml
+    start_network
+  fi
   [ -z "${TIMELINES:-}" ] || load+=(--timeline "$TIMELINES/$1.csv")
 
   "$binary" bench --net "$net" --rate "$rate" --seconds "$seconds" --warm-up "$warm_up" --timeout 10 --json "${load[@]}" \
@@ -125,8 +141,10 @@ measure() {
   for validator in "${silent[@]}"; do signal KILL "$validator"; done
   wait "$faults" || echo "$1: the fault was not injected"
   wait "$bench" || true
-  summarise "$1" "$work/bench.json" "$(python3 -c "print(($after - $before) / $seconds)")" "$resident" "$changes"
+  summarise "$1" "$work/bench.json" "$(python3 -c "print(($after - $before) / $seconds)")" "$resident" "$changes" \
+    "$net/validator-$watched/data"
   stop_network
+  rm -rf "$net"
 }
 
 for case in "$@"; do measure "$case"; done
