@@ -42,12 +42,21 @@ fn write_the_sample() {
 
 #[test]
 fn the_sample_of_version_1_opens_from_its_snapshot_and_from_its_genesis() {
+    open_the_sample(1, "9eaf12c03ee114b456778dd8a374b4232140af11db27cb10e4ea85d14cff6422");
+}
+
+#[test]
+fn the_sample_of_version_2_opens_from_its_snapshot_and_from_its_genesis() {
+    open_the_sample(2, "ac0de0a1f8cee733a5f6ef2247fd96a371eb2864333c49962a57daf4225e9e44");
+}
+
+fn open_the_sample(version: u32, tip_hash: &str) {
     let Chain { genesis, accounts, .. } = Chain::new(6, 0);
-    let genesis = Genesis { version: 1, ..genesis };
+    let genesis = Genesis { version, ..genesis };
     for keeps_snapshots in [true, false] {
         let (data, mark) = (MemoryDisk::new(), MemoryDisk::new());
-        copy(&RealDisk::new(&sample(1).join("data")).unwrap(), &data);
-        copy(&RealDisk::new(&sample(1).join("keys")).unwrap(), &mark);
+        copy(&RealDisk::new(&sample(version).join("data")).unwrap(), &data);
+        copy(&RealDisk::new(&sample(version).join("keys")).unwrap(), &mark);
         let snapshots = data.list().unwrap().into_iter().filter(|name| name.ends_with(".snapshot"));
         snapshots.filter(|_| !keeps_snapshots).for_each(|name| data.remove(&name).unwrap());
         let opening = || {
@@ -57,10 +66,7 @@ fn the_sample_of_version_1_opens_from_its_snapshot_and_from_its_genesis() {
         let Replica { recovered, reader, .. } =
             open(&Disks::memory(&data, &mark), &genesis, opening, PROTOCOLS, SETTINGS).unwrap();
         let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia } = recovered;
-        assert_eq!(
-            tip.header.hash().to_string(),
-            "9eaf12c03ee114b456778dd8a374b4232140af11db27cb10e4ea85d14cff6422"
-        );
+        assert_eq!(tip.header.hash().to_string(), tip_hash);
         assert_eq!((epochs.handoffs().len(), uncertified.len(), evidence.len()), (1, 3, 1));
         assert_eq!((amnesia, checkpoint.unwrap().mark.serial), (None, 85));
         for height in (1..=tip.header.height.0).map(Height) {
