@@ -112,6 +112,17 @@ mod tests {
     }
 
     #[test]
+    fn the_terms_add_up_to_no_more_than_the_cap() {
+        for validators in [1, 4, 49, 199] {
+            let budget = Budget::new(CAP_BYTES_DEFAULT, Committee::new(validators)).unwrap();
+            let elastic_bytes = budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
+            assert!(elastic_bytes >= ELASTIC_BYTES_PER_PEER_MIN);
+            let peers_bytes = validators * (FIXED_BYTES_PER_PEER + elastic_bytes);
+            assert!(SHARED_BYTES + budget.connections_bytes + peers_bytes <= CAP_BYTES_DEFAULT);
+        }
+    }
+
+    #[test]
     fn the_least_cap_that_is_asked_for_will_do_and_each_byte_beyond_it_is_given_out_at_most_once() {
         let given = |budget: Budget, validators: usize| {
             let each =

@@ -91,3 +91,16 @@ pub fn sealers(validators: usize, from: FaultModel, to: FaultModel) -> usize {
         usual
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use FaultModel::{Byzantine, Crash};
+
+    use super::*;
+
+    #[test]
+    fn only_the_way_out_of_a_crash_epoch_takes_more_than_a_quorum() {
+        let ways = [(Crash, Crash), (Crash, Byzantine), (Byzantine, Crash), (Byzantine, Byzantine)];
+        assert_eq!(ways.map(|(from, to)| sealers(49, from, to)), [25, 41, 33, 33]);
+    }
+}

@@ -92,6 +92,15 @@ fn the_approvals_of_a_cancelled_switch_do_not_serve_again() {
 }
 
 #[test]
+fn version_1_refuses_a_switch_to_a_protocol_that_its_release_lacked() {
+    for protocol in ["paxos", "panel"] {
+        let mut chain = Chain::in_version(FormatVersion::V1, 4);
+        let motion = schedule(&mut chain, 0, switch(protocol, 9));
+        assert_eq!(chain.outcome(&motion), Outcome::UnsuitableProtocol, "{protocol}");
+    }
+}
+
+#[test]
 fn a_flood_of_unapproved_motions_is_not_checked() {
     for (version, checked) in [(FormatVersion::V1, 4), (FormatVersion::V2, 1)] {
         let mut chain = Chain::in_version(version, 4);
