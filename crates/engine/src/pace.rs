@@ -42,7 +42,7 @@ impl Pace {
         Self {
             direct,
             proposal,
-            leader_check: proposal / 8,
+            leader_check: proposal / 16,
             follower_check: proposal,
             probe: direct * 4,
             quiet: (direct + proposal) * 4,
