@@ -84,6 +84,9 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
             calendar.run(&format!("receipt --from 1 --name unused {options}")).json["error"],
             "not_found"
         );
+        let with_wrong_key =
+            format!("transfer --from 1 --to 2 --amount 1051 --name invoice-17 --key new.key {options}");
+        assert_eq!(calendar.run(&with_wrong_key).json["error"], "unauthorised");
         assert_eq!(calendar.balance(2), OPENING + 1050);
     };
     check_reruns(&calendar, "");
