@@ -17,7 +17,7 @@ script kept its own books from the manual's rules, and compared them with every 
 | Also | Three switches, a freeze, a wiped validator, a member's statement on seven days, and others' traffic to make snapshots due |
 
 After 31 days, 5,068,002 settled transfers and 432 refused ones, all 400 balances and 145,251 rows of statements agreed with the books to the
-unit, and so did all 706 checks. Two earlier runs had flagged the member's opening and closing balances. Both times the script was
+unit, and so did all 706 checks. A run after the last fix agreed too. Two earlier runs had flagged the member's opening and closing balances. Both times the script was
 wrong: it expected a balance for each account, and then had not booked what a killed job had paid so far.
 
 Fifty awkward files and 59 generated variants were checked with `--dry-run`. The runbooks for founding, switching, a dead disk, a
