@@ -52,6 +52,8 @@ if [ "${1:-}" = --sample ]; then
     apply --dry-run <"$patch" || { echo "$patch no longer applies"; exit 1; }
   done
   bugs=("${sample[@]}")
+  # These are caught at once, so building them takes longer than running them.
+  export CARGO_PROFILE_SIM_OPT_LEVEL=1
 fi
 [ ${#bugs[@]} -gt 0 ] || mapfile -t bugs < <(basename -s .patch "$patches"/*.patch)
 
