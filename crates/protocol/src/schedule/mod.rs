@@ -174,7 +174,7 @@ impl Schedule {
     }
 
     /// Goes on with the survey, and judges a steady `leader` by the `panel` that it uses, against the best that
-    /// another could do. True while it has been clearly worse, or doubtful, for long enough.
+    /// another could do. True while it has been clearly worse for long enough.
     pub fn wants_better_than(
         &mut self,
         now: Time,
@@ -194,8 +194,7 @@ impl Schedule {
             let delivered = if is_excused { self.wait_under(leader) } else { self.wait_with(leader, panel) };
             let tolerated =
                 self.least_wait(now, host).map(|least| least + (least / 40).max(Duration::from_millis(5)));
-            let is_poor = delivered > tolerated || host.standing(leader) == Standing::Doubtful;
-            tenure.ends_at = (tolerated.is_some() && is_poor).then_some(ends_at);
+            tenure.ends_at = (tolerated.is_some() && delivered > tolerated).then_some(ends_at);
         }
         let is_over = self.tenure.insert(tenure).ends_at.is_some_and(|end| now >= end);
         is_over && !self.reputation.moves.holds(now)
