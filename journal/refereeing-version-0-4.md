@@ -76,6 +76,31 @@ The first was simulated, and the others are by reading.
 | What a start must find on disk | **Slightly less.** A proposal that was once abandoned need never be found again. |
 | A patch is written as it always was | Its checksum had been replaced. Version 1 gives the old one, so both are pinned now. |
 
+## The other changed tests
+
+Another language model, which had written none of these, compared each with its earlier form. It judged by reading.
+
+| Test | As strict as before? |
+|---|---|
+| The terms of the budget | It had been loosened: only differences between two caps were checked. The test of the whole sum passes, and is back. |
+| A switch to an unknown protocol, now one with too long a name | Yes in version 2. Version 1's refusal had lost its test, and has one again. |
+| The drill's larger quorum for leaving a crash epoch | Stricter. No test pinned its number, and now one does. |
+| One member cannot use up all accounts | Stricter: it also counts each share. The full-sized one passed. |
+| A handoff's quorum; two errors of another name; a flood of motions | Yes. The old cases stay, under version 1, and the errors still refuse. |
+| An invalid change of operator, with a proposal for each | Yes: each keeps its own cause |
+| Replica tests that count epochs in place of handoffs | Yes: the bound is the same, and the epoch is now worked out from the commits |
+| Garbage from a peer, now typed requests | Yes. The wire's test cuts and changes every kind of request. |
+| Backed forks, of which the last ends with a small batch; PBFT's note under `panel` | Yes: the forks are as large, and the follower must fetch one more batch |
+| A dead leader, a remote one, and failing central ones, now by distances | Yes: the same outcomes. The last now has its failure declared, in place of a timeout. |
+| The engine's tests of collectors, the timetable and the old window | Their subjects are deleted. The new window has its own. |
+| The merge of two benchmarks; the saved record | Yes. Only a late start is tried again, and the wait has gained a deadline. |
+| A flood of bytes | Yes: the same kinds of message, and half of the batches now have authority |
+| The receipt of a pruned name; a leader that serves only its own clients | Stricter |
+| A seeded run that awaits the larger quorum | Only if the whole healed quorum is still in the crash epoch, where the new rule needs it |
+| Three tests of recovery presume no liars | **Less than other runs**, of necessity: the lost disks already exceed the faults allowed. A block still counts as final once a true quorum has sealed it. |
+| The drill's "nobody sent" | **Slightly less.** It exempts submissions that hold only transfers of zero from a liar's own account, which move no money. |
+| The drill's check of a wiped validator's seals | **Slightly less**, by design: it allows the one block that leaves a crash epoch. A doctored record shows that any other is blamed. |
+
 ## Not checked
 
 Nothing was run on real processes, and the model was not run again. The transport, the gateway, the archive of names, the
