@@ -1,9 +1,10 @@
-//! Networks that release 0.3.0 left when it was killed under load, after two switches, a rejoin and snapshots.
-//! `scripts/write-old-network.sh` made them.
+//! Networks that release 0.3.0 left when it was killed under load, after two switches, snapshots and the loss of
+//! a disk. `scripts/write-old-network.sh` made them.
 
+use std::ops::RangeInclusive;
 use std::process::Command;
 
-use switchyard_client::{Network, read_genesis};
+use switchyard_client::{Client, Network, Options, read_genesis};
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::{Spec, validator_folder};
 use switchyard_types::*;
@@ -45,11 +46,27 @@ fn assert_keeps_its_receipts(folder: &Folder) {
     }
 }
 
-fn goes_on_in_version_2(protocol: &str) {
+/// The version of the epoch that the next block will belong to, by the newest certified header.
+fn version(folder: &Folder) -> FormatVersion {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let header = runtime.block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        client.latest_header().await.unwrap()
+    });
+    let own = if header.protocol.is_some() { FormatVersion::V2 } else { FormatVersion::V1 };
+    header.next_epoch.map_or(own, |next| next.version)
+}
+
+fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
     let mut net = unpack(protocol);
     net.start_all();
     let Net { processes, folder } = &mut net;
-    folder.await_status(|status| status["epoch"] == 5 && status["protocol"] == protocol);
+    folder.await_status(|status| {
+        epochs.contains(&number(&status["epoch"]))
+            && status["protocol"] == protocol
+            && status["voters"] == 4
+            && version(folder) == FormatVersion::V2
+    });
     assert_keeps_its_receipts(folder);
     folder.run("transfer --from 2 --to 3 --amount 1 --receipt new").done();
     folder.run("verify --genesis genesis.json new").done();
@@ -67,17 +84,19 @@ fn goes_on_in_version_2(protocol: &str) {
 
 #[test]
 fn an_old_network_goes_on_under_pbft() {
-    goes_on_in_version_2("pbft");
+    goes_on_in_version_2("pbft", 5..=5);
 }
 
+/// This one stopped in epoch 3, before validator 3 had rejoined. One end of an epoch serves both the rejoin and the
+/// upgrade if they are ordered together.
 #[test]
 fn an_old_network_goes_on_under_hotstuff() {
-    goes_on_in_version_2("hotstuff");
+    goes_on_in_version_2("hotstuff", 4..=5);
 }
 
 #[test]
 fn an_old_network_goes_on_under_raft() {
-    goes_on_in_version_2("raft");
+    goes_on_in_version_2("raft", 5..=5);
 }
 
 /// Nine days before it stopped, that network paid the transfer `first` and the file `wages`, and part of `cut`.
