@@ -5,7 +5,7 @@
 #   scripts/drills.sh --list
 #
 # OUT     the folder for reports, and for the networks of failed drills (default: target/drills)
-# JOBS    how many small/ drills run at once (default: one for each 8 cores)
+# JOBS    how many small/ drills run at once, other than overloads (default: one for each 8 cores)
 # BIN     a folder that holds switchyard and switchyard-drill (default: they are built)
 # SEED    for every drill (default: a new one for each)
 # PREFIX  a command to put before each full/ and long/ drill, such as a lock
@@ -109,6 +109,8 @@ mkdir -p "$OUT"
 
 failed=0
 run() { xargs -r -L 1 -P "$1" bash -c 'drill "$@"' drill || failed=1; }
-run "${JOBS:-$((($(nproc) + 7) / 8))}" < <(grep '^small/' <<<"$chosen")
+run "${JOBS:-$((($(nproc) + 7) / 8))}" < <(grep '^small/' <<<"$chosen" | grep -v -e --cpus)
+# These confine their validators to the same processor, so two at once would each get half of it.
+run 1 < <(grep '^small/.*--cpus' <<<"$chosen")
 run 1 < <(grep -v '^small/' <<<"$chosen")
 exit $failed
