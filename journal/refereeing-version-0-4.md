@@ -92,6 +92,7 @@ Another language model, which had written none of these, compared each with its 
 | Garbage from a peer, now typed requests | Yes. The wire's test cuts and changes every kind of request. |
 | Backed forks, of which the last ends with a small batch; PBFT's note under `panel` | Yes: the forks are as large, and the follower must fetch one more batch |
 | A dead leader, a remote one, and failing central ones, now by distances | Yes: the same outcomes. The last now has its failure declared, in place of a timeout. |
+| Liars that claim to be central | Yes: they now claim a distance of 0 to everyone |
 | The engine's tests of collectors, the timetable and the old window | Their subjects are deleted. The new window has its own. |
 | The merge of two benchmarks; the saved record | Yes. Only a late start is tried again, and the wait has gained a deadline. |
 | A flood of bytes | Yes: the same kinds of message, and half of the batches now have authority |

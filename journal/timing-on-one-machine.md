@@ -45,6 +45,15 @@ These runs lasted 12 s. The host kept the cores waiting for 52 s in the first ru
 | aa644a5, `pbft` | 321 / 653 | 258 / 347 | 253 / 375 |
 | 0a5a6c6, `pbft` | 393 / 762 | 334 / 602 | 314 / 565 |
 
+The weight alone explains it. On one more machine, under `panel`:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0a5a6c6, whose `QUEUEING_WEIGHT` is 2 | 305 / 503 | 282 / 517 | 280 / 461 |
+| The same with a weight of 8 | 204 / 300 | 204 / 273 | 211 / 272 |
+
+These runs do not show what a weight of 8 costs on separate machines.
+
 ## Stored history
 
 The log column above is one validator's bytes for each transfer, times the rate. Under the default protocol it did not grow. With
