@@ -11,7 +11,8 @@ use crate::tuning::{PROPOSAL_PER_RELAY, PROPOSAL_PER_VALIDATOR, QUEUEING_IGNORED
 /// Beyond so many relays their part of the interval grows with the square, since
 /// each peer's packets cost more among many.
 const RELAYS_LINEAR_MAX: u32 = 72;
-const QUEUEING_WEIGHT: u32 = 2;
+/// With 2, validators that are short of processor time wait 1.7 times as long: journal/pacing.md.
+const QUEUEING_WEIGHT: u32 = 8;
 const SLOWDOWN_MAX: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
