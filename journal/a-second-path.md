@@ -90,4 +90,4 @@ before and 829 and 621 after without one.
 
 Fourteen validators on a machine each, an 80 ms round trip, 1% loss, 60,000-byte packets, 20,000 transfers/s for 10 s. The
 replies to the one client crossed the same loss and 40 ms of delay, with no mirror. Release 0.1.0 gave a p50 and p99 of 293 and
-397 ms. Two runs of d3cd072 gave 219 / 279 and 219 / 275. The [manual](../docs/performance.md) has the figures at 49.
+397 ms. Two runs of d3cd072 gave 219 / 279 and 219 / 275. [figures-of-0-3.md](figures-of-0-3.md) has the figures at 49.

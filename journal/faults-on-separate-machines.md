@@ -21,7 +21,7 @@ the timings of that day, which is why the manual's plots are still those of 0.2.
 
 ## Is memory level?
 
-In the [hour's soak](../docs/performance.md#an-hour-under-load), the validator that never restarted grew from 307 MB after ten minutes to 327 at the end.
+In the [hour's soak](figures-of-0-3.md#an-hour-under-load), the validator that never restarted grew from 307 MB after ten minutes to 327 at the end.
 A leak of 125 bytes a block would explain that, and so would one for each switch. Four validators with no delay make blocks 16 times as fast, so two
 runs of nine minutes told them apart.
 

@@ -62,3 +62,21 @@ machines were saturated, which the median over peers does not see. That is still
 
 **What misled.** Without priority, the same builds gave 239 to 246 ms on an otherwise idle machine, with cores left unused. With it
 they gave 220 to 225. Linux's automatic scheduling groups are the only difference known.
+
+## The weight of queueing in version 0.4
+
+With relays, a proposal is cheaper, so 1dc9362 cut the weight of queueing from 8 to 2. The evidence was one run each at 100,000/s and with
+bursts. Nobody timed a saturated machine first, although the table above already showed what a weight of 2 does there.
+
+| p99, ms | Weight 2 (0a5a6c6) | Weight 8 (983419e) |
+|---|---|---|
+| Separate machines, 40 s, in turn with the same seeds | 186, 196 | 185, 200 |
+| The same for 60 s, not in turn | 177, 179, 247 | 219, 302 |
+| Separate machines at 100,000/s, `--spread` | 823 | 627 |
+| [49 on one machine](timing-on-one-machine.md) at 6,000/s, in turn | 503, 517, 461 | 300, 273, 272 |
+| The drill `full/panel-crashes` on one busy machine | 12,007; it broke the promise of progress | 4,325; four validators took up to 11.4 s to vote, against 10 |
+
+**Choice.** 8. Where processor time is to spare, both propose 100 times a second, and the runs in turn agree. Where it is not, 2 collapses.
+
+**Still open.** The 60 s runs with 8 had four changes of leader, and those with 2 had none. More machines of the panel were disturbed in the
+former. A leader that slows down eightfold after a pause may also look late to the others. The runs in turn, which had no change, cannot tell these apart.

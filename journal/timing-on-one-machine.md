@@ -52,7 +52,7 @@ The weight alone explains it. On one more machine, under `panel`:
 | 0a5a6c6, whose `QUEUEING_WEIGHT` is 2 | 305 / 503 | 282 / 517 | 280 / 461 |
 | The same with a weight of 8 | 204 / 300 | 204 / 273 | 211 / 272 |
 
-These runs do not show what a weight of 8 costs on separate machines.
+The weight [went back to 8](pacing.md#the-weight-of-queueing-in-version-04).
 
 ## Stored history
 
