@@ -112,7 +112,7 @@ PYTHON
 
 measure() {
   local name=${1#*:} watched=$((validators - 2))
-  protocol=pbft
+  protocol=panel
   [[ $1 == *:* ]] && protocol=${1%%:*}
   choose "$name"
   start_network --validators "$validators" --accounts "${ACCOUNTS:-2000000}" --protocol "$protocol" \
