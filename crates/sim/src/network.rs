@@ -10,6 +10,8 @@ use crate::{Dice, MachineId, Map};
 
 /// A duplicate or a straggler arrives up to this much later than it should.
 const STRAGGLE_MAX: Duration = Duration::from_secs(2);
+/// The share of frames that the transport's parity leaves unmended.
+const UNMENDED_PER_MILLION: usize = 100;
 
 /// What a frame is about, so that a rule can pick on one step of a protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +75,11 @@ impl Label {
 /// What befalls every frame.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
+    /// Frames lost on every lane, as when a queue is full or a link is replaced.
     pub loss_percent: u32,
+    /// Packets lost under a working transport. An unreliable lane loses the frame, and a reliable one is
+    /// held up for a round trip unless parity mends the loss.
+    pub packet_loss_percent: u32,
     pub duplicate_percent: u32,
     /// Frames held back while later ones pass.
     pub straggler_percent: u32,
@@ -154,7 +160,7 @@ impl Network {
             map,
             rules: BTreeMap::new(),
             rules_added: 0,
-            last_arrivals: vec![Time(0); machines * machines * 2],
+            last_arrivals: vec![Time(0); machines * machines * Lane::ALL.len()],
         }
     }
 
@@ -198,10 +204,17 @@ impl Network {
             return [None; 2];
         }
         let mut arrival = now + self.delay(from, to) + added + self.dice.up_to(self.weather.jitter);
+        if self.loses_packet(lane) {
+            if !lane.is_reliable() {
+                return [None; 2];
+            }
+            arrival = arrival + 2 * self.delay(from, to);
+        }
         if self.dice.percent(self.weather.straggler_percent) {
             arrival = arrival + self.dice.tail(STRAGGLE_MAX);
-        } else if added.is_zero() {
-            let last = &mut self.last_arrivals[(from * self.distances.len() + to) * 2 + lane as usize];
+        } else if added.is_zero() && lane.is_reliable() {
+            let link = from * self.distances.len() + to;
+            let last = &mut self.last_arrivals[link * Lane::ALL.len() + lane as usize];
             arrival = arrival.max(*last);
             *last = arrival;
         }
@@ -210,6 +223,14 @@ impl Network {
         }
         let repeated = self.dice.percent(self.weather.duplicate_percent);
         [Some(arrival), repeated.then(|| arrival + self.dice.tail(STRAGGLE_MAX))]
+    }
+
+    fn loses_packet(&mut self, lane: Lane) -> bool {
+        match (self.weather.packet_loss_percent, lane) {
+            (0, _) => false,
+            (_, Lane::Votes | Lane::Batches) => self.dice.below(1_000_000) < UNMENDED_PER_MILLION,
+            (percent, _) => self.dice.percent(percent),
+        }
     }
 
     fn is_deaf(&mut self, machine: MachineId, step: (EpochNumber, Round, Option<u8>)) -> bool {

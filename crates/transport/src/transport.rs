@@ -124,7 +124,7 @@ impl Links {
     }
 
     fn stream(&mut self, peer: ValidatorId, lane: Lane) -> Option<&mut Stream> {
-        self.open[peer.index()].as_mut().map(|link| &mut link.lanes[lane as usize])
+        self.open[peer.index()].as_mut().map(|link| &mut link.lanes[usize::from(lane == Lane::Bulk)])
     }
 
     fn close(&mut self, peer: ValidatorId, error: &LinkError) {
@@ -205,6 +205,7 @@ impl Transport {
             "{} bytes do not fit a frame of {lane:?}",
             frame.len()
         );
+        let lane = if matches!(lane, Lane::Signals | Lane::Votes) { Lane::Votes } else { Lane::Bulk };
         let now = Instant::now();
         for peer in self.links.committee.validators() {
             if to == Recipient::Others || to == Recipient::One(peer) {

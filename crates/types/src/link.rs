@@ -9,19 +9,37 @@ pub const WIRE_VERSION: u16 = 2;
 /// Connections that are not yet authenticated.
 pub const HANDSHAKE_BYTES_MAX: usize = 2 << 20;
 
-/// Each lane has its own connection and queues, so that votes never wait behind bodies.
+/// The largest frame of [`Lane::Pieces`]. One fits a packet of 1,500 bytes.
+pub const PIECE_FRAME_BYTES: usize = 1_400;
+
+/// How a frame travels. Each lane has its own queues, so that votes never wait behind bodies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
+    /// Reliable and ordered while the link is up. Parity mends most lost packets without a round trip.
     Votes,
+    /// Reliable and ordered while the link is up. A lost packet costs a round trip.
     Bulk,
+    /// As [`Lane::Votes`], for large frames.
+    Batches,
+    /// May be lost or overtaken. Leaves first and at once.
+    Signals,
+    /// May be lost or overtaken. Paced.
+    Pieces,
 }
 
 impl Lane {
+    pub const ALL: [Self; 5] = [Self::Signals, Self::Pieces, Self::Votes, Self::Batches, Self::Bulk];
+
     pub const fn frame_bytes_max(self) -> usize {
         match self {
-            Self::Votes => 96 << 10,
-            Self::Bulk => BATCH_BYTES_MAX + (16 << 10),
+            Self::Pieces => PIECE_FRAME_BYTES,
+            Self::Signals | Self::Votes => 96 << 10,
+            Self::Batches | Self::Bulk => BATCH_BYTES_MAX + (16 << 10),
         }
+    }
+
+    pub const fn is_reliable(self) -> bool {
+        !matches!(self, Self::Signals | Self::Pieces)
     }
 }
 

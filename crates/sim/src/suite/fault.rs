@@ -197,6 +197,7 @@ fn can_spare(cluster: &Cluster, plan: &Plan, machine: MachineId) -> bool {
 fn weather(dice: &mut Dice) -> Weather {
     Weather {
         loss_percent: dice.pick(&[0, 2, 10, 40]),
+        packet_loss_percent: 0,
         duplicate_percent: dice.pick(&[0, 5, 30]),
         straggler_percent: dice.pick(&[0, 5, 30]),
         jitter: dice.tail(Duration::from_millis(200)),
