@@ -4,7 +4,7 @@ use switchyard_engine::wire::*;
 use switchyard_types::*;
 
 /// A change to a line is a new [`WIRE_VERSION`].
-const VERSION_2: &str = include_str!("wire-2.hex");
+const VERSION_3: &str = include_str!("wire-3.hex");
 
 fn samples() -> Vec<Message> {
     let (epoch, sequence, round, height, nonce) = (EpochNumber(1), Sequence(2), Round(3), Height(4), 5);
@@ -17,7 +17,8 @@ fn samples() -> Vec<Message> {
     let (batch, time) = (Batch::new(vec![11; 3].into()).unwrap(), Timestamp(12));
     let (memo, batches) = (vec![13], vec![BatchRef { id: batch.id(), source: signer }]);
     let content = ProposalContent { parent: subject, sequence, round, proposer: signer, time, memo, batches };
-    let (proposals, position) = (vec![Proposal::new(content)], Position { epoch, sequence, height });
+    let era = Era { first: epoch, id: Digest([28; 32]) };
+    let (proposals, position) = (vec![Proposal::new(content)], Position { epoch, sequence, height, era });
     let note = WireNote {
         body: vec![14],
         votes: vec![vote],
@@ -46,7 +47,7 @@ fn samples() -> Vec<Message> {
         Message::Hello { nonce },
         Message::Report(Box::new(report)),
         Message::Probe { nonce },
-        Message::Sealed { nonce, height },
+        Message::Sealed { nonce, height, era },
         Message::Stored(vec![16]),
         Message::Fetched(batch),
         Message::Evidence(Box::new(Equivocation {
@@ -64,6 +65,7 @@ fn samples() -> Vec<Message> {
 fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message {
     Message::Heartbeat(Box::new(Heartbeat {
         position,
+        lineage: Lineage { recovery: Some(Round(29)), disowns: Some(position) },
         voting: true,
         cramped: false,
         mark: Some(mark),
@@ -79,9 +81,9 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 }
 
 #[test]
-fn version_2_keeps_its_layout() {
+fn version_3_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
-    assert!((WIRE_VERSION, &frames[..]) == (2, VERSION_2), "the frames are now:\n{frames}");
+    assert!((WIRE_VERSION, &frames[..]) == (3, VERSION_3), "the frames are now:\n{frames}");
 }
 
 #[test]

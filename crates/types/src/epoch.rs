@@ -145,6 +145,11 @@ impl Epoch {
         Some(Self::new(EPOCH.hash(&last.hash().0), config, last.height.next()))
     }
 
+    /// In version 1, each epoch is an era of its own.
+    pub fn era(&self) -> Era {
+        self.config.era.unwrap_or(Era { first: self.config.number, id: self.id })
+    }
+
     /// The first leader, and then the others as the epoch's number shuffles them. The shuffle rests on no hash of
     /// a block or a key, which a liar could try again and again until liars lead in a row.
     pub fn succession(&self) -> Vec<ValidatorId> {

@@ -130,6 +130,27 @@ impl EpochChain {
         reached.checked_sub(1).ok_or(ProofError::UnknownEpoch { epoch })
     }
 
+    pub fn has_era(&self, era: Era) -> bool {
+        self.index_of(era.first).is_ok_and(|index| self.epochs[index].era() == era)
+    }
+
+    /// Whether a chain that has come to `epoch` and `height` in `era` has parted from this one. An era that
+    /// begins after the current epoch may lie ahead, so it is not ruled out.
+    pub fn rules_out(&self, era: Era, epoch: EpochNumber, height: Height) -> bool {
+        let Ok(index) = self.index_of(era.first) else { return false };
+        let has_passed = |Handoff { header: last, .. }: &Handoff| epoch > last.epoch || height >= last.height;
+        match self.has_era(era) {
+            true => self.handoffs.get(index).is_some_and(|end| end.begins_era() && has_passed(end)),
+            false => era.first <= self.current().config.number,
+        }
+    }
+
+    /// The round of the newest decision that began an era. A later decision has a higher one.
+    pub fn newest_recovery(&self) -> Option<Round> {
+        let beginnings = self.handoffs.iter().rev().filter(|handoff| handoff.begins_era());
+        beginnings.map(|handoff| handoff.certificate.statement.slot.round).find(|round| round.is_decided())
+    }
+
     /// An epoch beyond the current one is taken to be of the current era. If it is not, nothing is signed so.
     pub fn signers(&self, epoch: EpochNumber) -> Result<Signers, ProofError> {
         let kept = &self.epochs[self.index_of(epoch)?];

@@ -28,8 +28,8 @@ pub struct EpochConfig {
     pub era: Option<Era>,
 }
 
-/// A run of epochs with the same keys and fault model.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A run of epochs with the same keys and fault model, and no recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Era {
     pub first: EpochNumber,
     pub id: Digest,

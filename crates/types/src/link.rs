@@ -4,7 +4,7 @@ use crate::ValidatorId;
 use crate::limits::BATCH_BYTES_MAX;
 
 /// Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 /// Connections that are not yet authenticated.
 pub const HANDSHAKE_BYTES_MAX: usize = 2 << 20;

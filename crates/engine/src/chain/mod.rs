@@ -45,8 +45,8 @@ impl Chain {
     }
 
     pub fn position(&self) -> Position {
-        let epoch = self.epochs.current().config.number;
-        Position { epoch, sequence: self.tree.anchor.sequence, height: self.tip.height }
+        let (epoch, era) = (self.epochs.current().config.number, self.epochs.current().era());
+        Position { epoch, sequence: self.tree.anchor.sequence, height: self.tip.height, era }
     }
 
     /// Whether `header` is the last of the current epoch.

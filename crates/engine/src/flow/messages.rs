@@ -61,7 +61,10 @@ impl Core {
             Message::Batch(batch) => self.on_batch(from, batch, Some(from)),
             Message::Fetched(batch) => self.on_fetched(from, batch),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
-            Message::Heartbeat(heartbeat) => self.on_heartbeat(from, &heartbeat),
+            Message::Heartbeat(mut heartbeat) => {
+                self.compare_chains(from, &mut heartbeat);
+                self.on_heartbeat(from, &heartbeat);
+            }
             Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
             Message::Parcel(_) => unreachable!("a parcel is opened as it arrives, and holds no other"),
             Message::Missed { sequence } => self.on_missed(from, sequence),
@@ -74,7 +77,7 @@ impl Core {
             }
             Message::Report(report) => self.on_report(from, *report),
             Message::Probe { nonce } => self.on_probe(from, nonce),
-            Message::Sealed { nonce, height } => self.reads.take_answer(from, nonce, height),
+            Message::Sealed { nonce, height, era } => self.on_sealed(from, nonce, height, era),
             Message::Stored(bytes) => self.outbox.push(Output::Stored { peer: from, bytes }),
         }
     }

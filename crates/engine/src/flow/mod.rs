@@ -31,6 +31,7 @@ use crate::relay::circles::Circles;
 use crate::relay::neighbours::Neighbours;
 use crate::relay::parcels::Parcels;
 use crate::sync::fetcher::Fetcher;
+use crate::sync::lineage::Lineages;
 use crate::sync::reads::Reads;
 use crate::sync::recovery::Recovery;
 use crate::sync::server::Server;
@@ -103,6 +104,7 @@ pub struct Core {
     server: Server,
     reads: Reads,
     recovery: Recovery,
+    lineages: Lineages,
     own_batches: own::OwnBatches,
     /// Each peer's votes and notes for the next epoch, and their size.
     early: Vec<(Vec<Message>, usize)>,

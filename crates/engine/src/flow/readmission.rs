@@ -1,7 +1,8 @@
 //! Earning the right to sign: by peers' reports, by a rejoin, or by the members' decision.
 
 use super::*;
-use crate::wire::Report;
+use crate::sync::lineage::is_on_another_chain;
+use crate::wire::{Heartbeat, Position, Report};
 
 /// A report is for operators to read, so a peer cannot make it large.
 const REPORT_TEXT_BYTES_MAX: usize = 1 << 10;
@@ -46,7 +47,7 @@ impl Core {
             return;
         }
         (self.peers[from].version, self.peers[from].protocols) = (report.version, report.protocols);
-        if !self.recovery.is_asking() {
+        if !self.recovery.is_asking() || is_on_another_chain(&self.chain.epochs, report.position) {
             return;
         }
         if let Some(seen) = report.your_mark.filter(|seen| seen.mark > self.recovery.logged) {
@@ -58,6 +59,28 @@ impl Core {
             }
         }
         self.recovery.take_report(from, report.intact, report.position);
+    }
+
+    /// Halts if a recovery has given up this chain. A peer on another chain is neither a voter nor ahead.
+    pub(super) fn compare_chains(&mut self, from: ValidatorId, heartbeat: &mut Heartbeat) {
+        let own = (&self.chain.epochs, self.chain.position());
+        if !self.lineages.take(from, (heartbeat.position, heartbeat.lineage), own) {
+            (heartbeat.position, heartbeat.voting) = (Position::default(), false);
+        }
+        if self.lineages.is_stranded(self.peers.committee()) {
+            self.halt(Halt::Stranded { height: self.chain.tip.height });
+        }
+    }
+
+    /// The only peers to catch up from, if not all will do. Just after a start there are none, until so many have
+    /// been heard that one of them took part in any recovery.
+    pub(super) fn guides(&self) -> Option<ValidatorSet> {
+        let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
+        let heard = self.peers.others().filter(|&peer| self.peers[peer].position != Position::default());
+        if wary && heard.count() <= epoch.committee().size() - epoch.quorum() {
+            return Some(ValidatorSet::default());
+        }
+        self.lineages.guides(epoch.committee(), wary)
     }
 
     /// Stops this validator from voting if `certificate` shows that its disk has lost a seal. Peers forget marks

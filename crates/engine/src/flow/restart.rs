@@ -67,6 +67,7 @@ impl Core {
                 mark,
                 config.vouched,
             ),
+            lineages: Lineages::default(),
             own_batches: Default::default(),
             early: vec![Default::default(); committee.size()],
             evidence,

@@ -11,6 +11,7 @@ use crate::wire::{FETCH_BYTES_MAX, Lane, Request};
 impl Core {
     pub(super) fn fetch_missing(&mut self) {
         let (is_behind, has_just_started) = (self.is_behind(), self.recovery.is_asking());
+        let guides = self.guides();
         let Self { now, chain, mempool: Mempool { pool, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,
@@ -20,6 +21,7 @@ impl Core {
             outbox,
             is_behind,
             has_just_started,
+            guides,
         });
     }
 
@@ -55,7 +57,15 @@ impl Core {
     /// Only a validator that remembers all its seals may say how far they go.
     pub(super) fn on_probe(&mut self, from: ValidatorId, nonce: u128) {
         if self.may_sign() {
-            self.outbox.send_to(from, &Message::Sealed { nonce, height: self.chain.sealed_height() });
+            let (height, era) = (self.chain.sealed_height(), self.chain.position().era);
+            self.outbox.send_to(from, &Message::Sealed { nonce, height, era });
+        }
+    }
+
+    /// A height in an era that this chain lacks may be one of another chain. If it is not, the probe is repeated.
+    pub(super) fn on_sealed(&mut self, from: ValidatorId, nonce: u128, height: Height, era: Era) {
+        if self.chain.epochs.has_era(era) {
+            self.reads.take_answer(from, nonce, height);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod catch_up;
 pub mod fetcher;
+pub mod lineage;
 pub mod reads;
 pub mod recovery;
 mod requester;

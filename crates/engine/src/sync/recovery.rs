@@ -44,6 +44,11 @@ impl Recovery {
         matches!(self.state, State::Asking)
     }
 
+    /// Whether peers that are up may have yet to be heard.
+    pub fn is_young(&self, now: Time) -> bool {
+        now - self.started < FULL_QUORUM_WAIT
+    }
+
     pub fn voting_since(&self) -> Option<Time> {
         match self.state {
             State::Voting { since } => Some(since),
@@ -121,7 +126,7 @@ impl Recovery {
         let needed = match epoch.config.model {
             _ if self.vouched => quorum - 1,
             FaultModel::Crash => validators - quorum + 1,
-            FaultModel::Byzantine => quorum - usize::from(now - self.started >= FULL_QUORUM_WAIT),
+            FaultModel::Byzantine => quorum - usize::from(!self.is_young(now)),
         };
         needed.min(validators - 1)
     }

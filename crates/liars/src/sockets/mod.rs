@@ -70,6 +70,7 @@ fn heartbeat(sent: Time) -> Message {
     Message::Heartbeat(Box::new(Heartbeat {
         cramped: false,
         position: Position::default(),
+        lineage: Default::default(),
         voting: true,
         mark: None,
         wall_clock: switchyard_client::now(),

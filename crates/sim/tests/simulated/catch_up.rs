@@ -26,6 +26,7 @@ fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
             epoch: EpochNumber(1),
             sequence: Sequence(1_000_000_000),
             height: Height(1_000_000_000),
+            ..Position::default()
         };
         for liar in [4, 5] {
             lie_with(cluster, liar, move |pen, mut message| {
