@@ -5,9 +5,15 @@ use switchyard_client::{Cause, Client, Error, FileError, Network, Options};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 
+const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
+
 impl NetOptions {
     pub fn connect(&self) -> Result<Client, Failure> {
-        Ok(Client::new(Network::load(&self.net)?, Options { only: self.validator, timeout: self.timeout })?)
+        let network = Network::load(&self.net)?;
+        if network.genesis.accounts.len() > ACCOUNTS_READ_QUICKLY_MAX {
+            note!("commands start sooner after: switchyard genesis shorten --net {}", self.net.display());
+        }
+        Ok(Client::new(network, Options { only: self.validator, timeout: self.timeout })?)
     }
 }
 

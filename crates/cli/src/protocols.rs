@@ -20,5 +20,11 @@ pub fn model_of(protocol: &str) -> Result<FaultModel, Failure> {
 
 /// Whether a validator of this build would start from `genesis`.
 pub fn check_genesis(genesis: &Genesis) -> Result<(), Failure> {
-    switchyard_ledger::check_genesis(genesis, &all()).map_err(|error| Failure::input("bad_genesis", error))
+    check_addition(genesis, 0)
+}
+
+/// The same for a draft whose accounts before `first_new` have passed.
+pub fn check_addition(genesis: &Genesis, first_new: usize) -> Result<(), Failure> {
+    switchyard_ledger::check_addition(genesis, &all(), first_new)
+        .map_err(|error| Failure::input("bad_genesis", error))
 }

@@ -20,7 +20,8 @@ const REQUESTS_AT_ONCE: usize = 4;
 /// What a read of accounts rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proofs {
-    /// A proof against a certified state root. A height too old for proofs is read as if `Witnessed`.
+    /// A proof against a certified state root. A height too old for proofs is read as if `Witnessed`, and so
+    /// is block 0 with a short genesis.
     Checked,
     /// The same answer from more validators than can lie. Cheaper than proofs for many accounts.
     Witnessed,
@@ -95,23 +96,29 @@ impl Client {
                 more => Verdict::Needs(more),
             }
         };
-        self.put(question, self.witnesses(), judge).await
+        match self.put(question, self.witnesses(), judge).await? {
+            opening if !opening.proved => self.page(accounts, Some(opening.height), Proofs::Witnessed).await,
+            proved => Ok(proved),
+        }
     }
 
     async fn page(
         &self,
         accounts: &[AccountId],
-        height: Option<Height>,
+        mut height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
+        if height.is_none() || proofs == Proofs::Skipped {
+            let answer = self.put(self.question(accounts, height, proofs, false), 1, Verdict::Done).await?;
+            // The latest state comes with proofs, unless it is block 0 and the genesis is short.
+            if answer.proved || proofs == Proofs::Skipped {
+                return Ok(answer);
+            }
+            height = Some(answer.height);
+        }
         let mut words = Words::new(self.witnesses());
-        let judge = |answer: Accounts| match answer.proved || proofs == Proofs::Skipped {
-            true => Verdict::Done(answer),
-            false => words.hear(answer),
-        };
-        // A read of the latest state always comes with the proofs that it asks for.
-        let needs_witnesses = height.is_some() && proofs != Proofs::Skipped;
-        self.put(self.question(accounts, height, proofs, needs_witnesses), 1, judge).await
+        let judge = |answer: Accounts| if answer.proved { Verdict::Done(answer) } else { words.hear(answer) };
+        self.put(self.question(accounts, height, proofs, true), 1, judge).await
     }
 
     fn question(
@@ -177,7 +184,11 @@ impl Question {
         }
         let ids = self.request.accounts.iter().copied().map(AccountId);
         let accounts: Vec<_> = reply.accounts.iter().map(stated).collect::<Result<_, _>>()?;
-        if self.request.without_proofs || (!latest && height != Height(0) && reply.finality.is_empty()) {
+        let has_no_proof = match height {
+            Height(0) => self.client.network().genesis.omitted.is_some(),
+            _ => !latest && reply.finality.is_empty(),
+        };
+        if self.request.without_proofs || has_no_proof {
             return Ok(Accounts { height, accounts, proved: false });
         }
         let proved: Vec<_> = if height == Height(0) {

@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::*;
 
 use crate::checkpoint::read_checkpoint;
 use crate::file::{FileError, Placement, read_text, write_file};
+use crate::genesis_file::{read_genesis, write_genesis};
 
 /// Where one validator listens, each as `host:port`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +95,7 @@ impl Network {
         let file = AddressFile { validators: self.validators.clone() };
         let addresses = toml::to_string(&file).map_err(|error| FileError::new(&path, error))?;
         write_file(&path, addresses, Placement::Replace)?;
-        let genesis = serde_json::to_string_pretty(&self.genesis).expect("a genesis is plain data");
-        write_file(&folder.join(Self::GENESIS_FILE), genesis + "\n", Placement::Replace)
+        write_genesis(&folder.join(Self::GENESIS_FILE), &self.genesis)
     }
 
     pub fn committee(&self) -> Committee {
@@ -105,36 +104,8 @@ impl Network {
 
     /// The member that holds `account`, if the genesis says.
     pub fn member_of(&self, account: AccountId) -> Option<ValidatorId> {
-        match self.genesis.test {
-            Some(test) => (account.0 < test.accounts)
-                .then(|| ValidatorId((account.0 as usize % self.validators.len()) as u16)),
-            None => self.genesis.accounts.get(account.0 as usize).map(|account| account.member),
-        }
+        self.genesis.member_of(account)
     }
-}
-
-pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
-    #[derive(Deserialize)]
-    struct Versioned {
-        version: u32,
-    }
-    let text = read_text(path)?;
-    let not_genesis = |error| FileError::new(path, format!("not a genesis file: {error}"));
-    let Versioned { version } = serde_json::from_str(&text).map_err(not_genesis)?;
-    if FormatVersion::of(version).is_none() {
-        let reason =
-            format!("its version is {version}, and this release reads versions 1 to {GENESIS_VERSION}");
-        return Err(FileError::new(path, reason));
-    }
-    let genesis: Genesis = serde_json::from_str(&text).map_err(not_genesis)?;
-    let members = genesis.members.len();
-    if !(1..=VALIDATORS_MAX).contains(&members) {
-        return Err(FileError::new(
-            path,
-            format!("a network has 1 to {VALIDATORS_MAX} members, not {members}"),
-        ));
-    }
-    Ok(genesis)
 }
 
 #[cfg(test)]

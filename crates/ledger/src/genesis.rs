@@ -1,9 +1,12 @@
 //! What a genesis must be for a network to start from it.
 
 use std::collections::BTreeSet;
+use std::thread;
 
 use switchyard_types::limits::VALIDATORS_MAX;
 use switchyard_types::*;
+
+const ACCOUNTS_PER_THREAD_MIN: usize = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
@@ -33,15 +36,36 @@ pub enum GenesisError {
     TotalTooLarge { total: u128 },
 }
 
-/// Checks that a network can start from `genesis` with these `protocols`.
+/// Checks that a network can start from `genesis` with these `protocols`. A short form has no accounts to check.
 pub fn check_genesis(genesis: &Genesis, protocols: &[(&str, FaultModel)]) -> Result<(), GenesisError> {
+    check_addition(genesis, protocols, 0)
+}
+
+/// As [`check_genesis`], for a draft whose accounts before `first_new` have passed.
+pub fn check_addition(
+    genesis: &Genesis,
+    protocols: &[(&str, FaultModel)],
+    first_new: usize,
+) -> Result<(), GenesisError> {
     if FormatVersion::of(genesis.version).is_none() {
         return Err(GenesisError::Version { found: genesis.version });
     }
     check_protocol(genesis, protocols)?;
     check_members(&genesis.members)?;
     check_totals(genesis)?;
-    for (account, Account { member, key, .. }) in (0..).map(AccountId).zip(&genesis.accounts) {
+    // A key takes microseconds to check, so millions are shared out among the cores.
+    let (new, cores) =
+        (&genesis.accounts[first_new..], thread::available_parallelism().map_or(1, usize::from));
+    let share = new.len().div_ceil(cores).max(ACCOUNTS_PER_THREAD_MIN);
+    thread::scope(|scope| {
+        let start = |(first, accounts)| scope.spawn(move || check_accounts(genesis, first, accounts));
+        let checks: Vec<_> = (first_new..).step_by(share).zip(new.chunks(share)).map(start).collect();
+        checks.into_iter().try_for_each(|check| check.join().expect("a check does not panic"))
+    })
+}
+
+fn check_accounts(genesis: &Genesis, first: usize, accounts: &[Account]) -> Result<(), GenesisError> {
+    for (account, Account { member, key, .. }) in (first as u32..).map(AccountId).zip(accounts) {
         if member.index() >= genesis.members.len() {
             return Err(GenesisError::UnknownMember { account, member: *member });
         }

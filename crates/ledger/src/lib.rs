@@ -24,7 +24,7 @@ mod shares;
 mod snapshot;
 mod state;
 
-pub use genesis::{GenesisError, check_genesis};
+pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use ledger::Ledger;
 pub use memo::name_key;

@@ -1,7 +1,6 @@
 //! A validator's folder: its first set-up, and the files that it reads at each start.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use switchyard_client::FileError;
@@ -10,14 +9,16 @@ use switchyard_replica::Disks;
 use switchyard_transport::Wan;
 use switchyard_types::*;
 
-use crate::{ApiTls, CONFIG_FILE, Config, NodeError};
+use crate::{ApiTls, CONFIG_FILE, Config, NodeError, founding};
 
 /// Writes `config.toml`, the mark and the data of a validator that has never signed. The key file and the
-/// genesis file are the caller's to write.
+/// genesis file are the caller's to write first, and `genesis` must have passed its check.
 pub fn set_up(folder: &Path, config: &Config, genesis: &Genesis) -> Result<(), NodeError> {
     switchyard_client::create_folder(folder)?;
-    let Config { data, mark_folder, .. } = config.clone().within(folder);
-    switchyard_replica::set_up(&Disks::real(&data, &mark_folder)?, genesis)?;
+    let Config { data, mark_folder, genesis: genesis_file, .. } = config.clone().within(folder);
+    let disks = Disks::real(&data, &mark_folder)?;
+    switchyard_replica::set_up(&disks, genesis)?;
+    founding::keep(&genesis_file, genesis, &disks)?;
     // The configuration comes last, so a folder that has one is whole.
     config.create(&folder.join(CONFIG_FILE))
 }
@@ -83,26 +84,4 @@ impl TlsFiles {
         let [certificate, key, client_authority] = &self.0;
         Ok(Tls::new(certificate, key, client_authority)?)
     }
-}
-
-/// The accounts of the genesis, in order.
-pub(crate) fn opening_accounts<'a>(
-    genesis: &'a Genesis,
-    key_file: Option<&'a Path>,
-) -> Result<Box<dyn Iterator<Item = Account> + 'a>, NodeError> {
-    let Some((test, path)) = genesis.test.zip(key_file) else {
-        return Ok(Box::new((0..).map_while(|account| genesis.account(AccountId(account)))));
-    };
-    let open = || File::open(path).and_then(|file| Ok((file.metadata()?.len(), file)));
-    let (bytes, file) = open().map_err(NodeError::file("read the accounts' keys", path))?;
-    if bytes != u64::from(test.accounts) * size_of::<PublicKey>() as u64 {
-        let reason = format!("{bytes} bytes are not {} keys", test.accounts);
-        return Err(NodeError::content("file of accounts' keys", path)(reason));
-    }
-    let mut file = BufReader::new(file);
-    Ok(Box::new((0..test.accounts).map(move |account| {
-        let mut key = PublicKey([0; 32]);
-        file.read_exact(&mut key.0).expect("the file's length was checked");
-        test.account(genesis.committee(), AccountId(account), key)
-    })))
 }

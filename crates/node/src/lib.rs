@@ -21,6 +21,7 @@ mod consensus;
 mod error;
 mod folder;
 mod fork;
+mod founding;
 mod interposer;
 mod listen;
 mod mailbox;

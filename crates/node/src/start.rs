@@ -3,7 +3,6 @@
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -17,12 +16,14 @@ use switchyard_types::*;
 use crate::clock::{Clock, wall_clock};
 use crate::consensus::{Consensus, Ending};
 use crate::folder::{self, Tenancy};
+use crate::founding::{self, Founding};
 use crate::interposer::{Direct, Interposer};
 use crate::mailbox::{Letter, Mailbox};
 use crate::monitor::{self, Monitor, Recorder};
+use crate::signals::Signals;
 use crate::watcher::Live;
 use crate::workers::{Storage, Workers};
-use crate::{Config, NodeError, fork, signals};
+use crate::{Config, NodeError, fork};
 
 /// A stop waits no longer than this for a hung disk.
 const STOP_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -35,14 +36,17 @@ pub fn run(config_path: &Path, vouched: bool) -> Result<(), NodeError> {
 
 /// As [`run`], with `interposer` between the engine and the links.
 pub fn run_with(config: Config, vouched: bool, interposer: &mut impl Interposer) -> Result<(), NodeError> {
-    let signalled = signals::catch()?;
-    let validator = Validator::load(config, vouched)?;
-    let tenancy = Tenancy::claim(&validator.config)?;
-    let _log = monitor::start_logging(validator.config.log_level);
+    let signals = Signals::catch()?;
+    fork::require_none(&config)?;
+    let key_seed = folder::read_with(switchyard_client::key_file::read_seed, &config.key)?;
+    let tenancy = Tenancy::claim(&config)?;
+    let _log = monitor::start_logging(config.log_level);
+    let founding = Founding::read(&config.genesis, &tenancy.disks)?;
+    let validator = Validator::load(config, founding.genesis.clone(), key_seed, vouched)?;
     let result = std::thread::scope(|scope| {
         let consensus = std::thread::Builder::new().name("consensus".into());
         let thread =
-            consensus.spawn_scoped(scope, || validator.run(&tenancy.disks, signalled, interposer))?;
+            consensus.spawn_scoped(scope, || validator.run(founding, &tenancy.disks, signals, interposer))?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     });
     result.inspect(|()| tracing::info!("stopped")).inspect_err(|error| tracing::error!(%error, "stopped"))
@@ -64,20 +68,16 @@ struct Premises<'a> {
     peer_listener: TcpListener,
     api_listener: TcpListener,
     monitor: Arc<Monitor>,
-    signalled: Arc<AtomicBool>,
+    signals: Signals,
 }
 
 impl Validator {
-    fn load(config: Config, vouched: bool) -> Result<Self, NodeError> {
-        fork::require_none(&config)?;
-        let genesis = folder::read_with(switchyard_client::read_genesis, &config.genesis)?;
-        switchyard_ledger::check_genesis(&genesis, &protocols())
-            .map_err(NodeError::content("genesis", &config.genesis))?;
+    fn load(config: Config, genesis: Genesis, key_seed: [u8; 32], vouched: bool) -> Result<Self, NodeError> {
         config.check(&genesis)?;
         let wan = config.test.as_ref().and_then(|test| test.wan.as_deref());
         Ok(Self {
             vouched,
-            key_seed: folder::read_with(switchyard_client::key_file::read_seed, &config.key)?,
+            key_seed,
             budget: Budget::new(config.buffer_cap_bytes(), genesis.committee())?,
             wan: wan.map(folder::read_wan).transpose()?,
             live: Arc::new(Live::new(&config)?),
@@ -88,8 +88,9 @@ impl Validator {
 
     fn run(
         &self,
+        founding: Founding,
         disks: &Disks,
-        signalled: Arc<AtomicBool>,
+        signals: Signals,
         interposer: &mut impl Interposer,
     ) -> Result<(), NodeError> {
         let Self { config, genesis, .. } = self;
@@ -101,11 +102,12 @@ impl Validator {
             peer_listener: listen("peer", config.listen.peer)?,
             api_listener: listen("api", config.listen.api)?,
             monitor: Arc::new(Monitor::new(config, genesis)),
-            signalled,
+            signals,
         };
         let http_listener = listen("http", config.listen.http)?;
         let _server = monitor::serve(http_listener, premises.monitor.clone())?;
         let _watcher = self.live.clone().watch(config.clone(), genesis.clone(), premises.monitor.clone())?;
+        founding.settle(&config.genesis, disks)?;
         let mut vouched = self.vouched;
         while let Ending::SnapshotInstalled { was_voting } =
             self.run_engine(&premises, vouched, interposer)?
@@ -114,6 +116,7 @@ impl Validator {
             vouched |= was_voting;
             tracing::info!("starting again from a snapshot of its peers'");
             premises.monitor.forget_snapshot();
+            premises.signals.obey_at_once();
         }
         Ok(())
     }
@@ -124,7 +127,7 @@ impl Validator {
         vouched: bool,
         interposer: &mut impl Interposer,
     ) -> Result<Ending, NodeError> {
-        let Premises { disks, peer_listener, api_listener, monitor, signalled } = premises;
+        let Premises { disks, peer_listener, api_listener, monitor, signals } = premises;
         let Replica { recovered, executor, writer, reader, chores } = self.open_replica(disks)?;
         let transport = self.start_transport(peer_listener.try_clone()?, recovered.epochs.clone())?;
         transport.connector().follow(self.live.peers.subscribe());
@@ -137,7 +140,7 @@ impl Validator {
         let engine = Engine::new(clock.now(), self.engine_config(vouched), recovered);
         let ending =
             Consensus { clock, engine, interposer, transport, gateway, workers: &workers, mailbox, recorder }
-                .run(signalled);
+                .run(signals.defer());
         if let Err(NodeError::Halted(Halt::Fork { epoch, certificates })) = &ending {
             fork::record(&self.config, *epoch, certificates);
         }
@@ -156,7 +159,7 @@ impl Validator {
     fn open_replica(&self, disks: &Disks) -> Result<Replica, NodeError> {
         let Self { config, genesis, .. } = self;
         let key_file = config.test.as_ref().and_then(|test| test.account_keys.as_deref());
-        let accounts = folder::opening_accounts(genesis, key_file)?;
+        let accounts = founding::opening_accounts(genesis, disks, key_file)?;
         let retain = config.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
         let settings = Settings { me: config.validator, retain, ..Settings::default() };
         let key = SecretKey::from_seed(&self.key_seed).public_key();
@@ -221,7 +224,7 @@ impl Validator {
     }
 }
 
-fn protocols() -> Vec<(&'static str, FaultModel)> {
+pub(crate) fn protocols() -> Vec<(&'static str, FaultModel)> {
     switchyard_modules::all().iter().map(|protocol| (protocol.name, protocol.model)).collect()
 }
 

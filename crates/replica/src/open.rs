@@ -12,7 +12,7 @@ use crate::download::Download;
 use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
-use crate::{Activity, Chores, Executor, Reader, Settings, Writer};
+use crate::{Activity, Chores, Executor, FoundingFile, Reader, Settings, Writer};
 
 pub struct Replica {
     pub recovered: Recovered,
@@ -34,7 +34,8 @@ pub enum ReplicaError {
     Diverged { after: Height },
 }
 
-/// `accounts` are those of `genesis`, and are asked for only if no snapshot serves.
+/// `accounts` are those of `genesis`, and are asked for only if no snapshot serves. A short `genesis` needs its
+/// [`FoundingFile`] on the disk.
 pub fn open<Accounts: Iterator<Item = Account>>(
     disks: &Disks,
     genesis: &Genesis,
@@ -93,8 +94,10 @@ fn start<Accounts: Iterator<Item = Account>>(
     let listed = Arc::new(Mutex::new(listed));
     let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
     let taker = executor.trigger.taker(catalog.clone());
+    let founding = genesis.omitted.as_ref().map(|_| FoundingFile::require(&*disks.data)).transpose()?;
     let reader = Reader {
         genesis: Arc::new(genesis.clone()),
+        founding: founding.map(Arc::new),
         ledger: ledger.clone(),
         archive: archive.clone(),
         old_names: old_names.keeper.archive.clone(),

@@ -57,8 +57,16 @@ impl Reader {
             }
             height = Height(snapshot.height.0 - 1);
         }
-        accounts.iter_mut().for_each(|(id, account)| *account = self.genesis.account(*id));
+        let ids: Vec<_> = accounts.keys().copied().collect();
+        accounts.values_mut().zip(self.opening_accounts(&ids)?).for_each(|(account, state)| *account = state);
         Ok(Height(0))
+    }
+
+    pub(crate) fn opening_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, StoreError> {
+        match &self.founding {
+            Some(file) => file.accounts(ids),
+            None => Ok(ids.iter().map(|id| self.genesis.account(*id)).collect()),
+        }
     }
 
     /// Accounts can be read from the first snapshot that the unbroken history follows.

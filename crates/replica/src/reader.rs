@@ -8,9 +8,9 @@ use switchyard_ledger::{Ledger, NameRecord, ReadError as LedgerError, Shelf, Unr
 use switchyard_store::{History, ReadError};
 use switchyard_types::*;
 
-use crate::Activity;
 use crate::archive::Archive;
 use crate::snapshot::Catalog;
+use crate::{Activity, FoundingFile};
 
 /// How many accounts are read before the executor gets the ledger back.
 const ACCOUNTS_PER_LOCK: usize = 256;
@@ -18,6 +18,8 @@ const ACCOUNTS_PER_LOCK: usize = 256;
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) genesis: Arc<Genesis>,
+    /// Holds the accounts that a short genesis omits.
+    pub(crate) founding: Option<Arc<FoundingFile>>,
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) history: History,
     pub(crate) archive: Arc<Archive>,
@@ -44,6 +46,9 @@ impl Reader {
     /// The accounts at any retained height. An old one costs a pass over the blocks since a snapshot, or for
     /// a single account over those that touch it.
     pub fn accounts_at(&self, ids: &[AccountId], height: Height) -> Result<Vec<Option<Account>>, ReadError> {
+        if height == Height(0) {
+            return Ok(self.opening_accounts(ids)?);
+        }
         let recent = ids.chunks(ACCOUNTS_PER_LOCK).flat_map(|ids| {
             let ledger = self.ledger.read();
             ids.iter().map(|id| ledger.account_at(*id, height)).collect::<Vec<_>>()

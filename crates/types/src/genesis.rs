@@ -6,7 +6,7 @@ use switchyard_crypto::HashDomain;
 
 use crate::*;
 
-const GENESIS: HashDomain = HashDomain::new("switchyard 1 genesis");
+pub(crate) const GENESIS: HashDomain = HashDomain::new("switchyard 1 genesis");
 const TEST_KEY: HashDomain = HashDomain::new("switchyard 1 test key");
 
 /// That of a new genesis.
@@ -24,10 +24,15 @@ pub struct Genesis {
     pub protocol: String,
     pub model: FaultModel,
     pub members: Vec<Member>,
-    /// Numbered from 0. Empty on a test network.
+    /// Numbered from 0. Empty on a test network, and in the short form.
+    #[serde(default)]
     pub accounts: Vec<Account>,
     /// Present only on a test network, whose keys anyone can derive.
     pub test: Option<TestNetwork>,
+    /// Present only in the [short form](Self::shortened).
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub omitted: Option<Omitted>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -104,13 +109,17 @@ impl TestNetwork {
             members: committee.validators().map(member).collect(),
             accounts: Vec::new(),
             test: Some(self),
+            omitted: None,
         }
     }
 }
 
 impl Genesis {
     pub fn id(&self) -> NetworkId {
-        GENESIS.hash_value(self)
+        match &self.omitted {
+            Some(omitted) => self.id_from(omitted).expect("a short genesis is checked when it is read"),
+            None => GENESIS.hash_value(self),
+        }
     }
 
     /// That of the first epoch. The ledger's `check_genesis` refuses a version that is unknown.
@@ -127,7 +136,30 @@ impl Genesis {
         self.members.iter().map(|member| member.operator_key).collect()
     }
 
-    /// The opening state of `account`.
+    /// How many accounts the network was founded with.
+    pub fn account_count(&self) -> u32 {
+        let omitted = self.omitted.as_ref().map(|omitted| omitted.accounts);
+        omitted.or(self.test.map(|test| test.accounts)).unwrap_or(self.accounts.len() as u32)
+    }
+
+    /// The member that holds `account`, if the genesis says.
+    pub fn member_of(&self, account: AccountId) -> Option<ValidatorId> {
+        let number = Some(account.0).filter(|number| *number < self.account_count())?;
+        let index = match (&self.omitted, self.test) {
+            (Some(omitted), _) => {
+                let mut end = 0;
+                omitted.by_member.as_ref()?.iter().position(|count| {
+                    end += count;
+                    number < end
+                })?
+            }
+            (None, Some(_)) => number as usize % self.members.len(),
+            (None, None) => self.accounts[number as usize].member.index(),
+        };
+        Some(ValidatorId(index as u16))
+    }
+
+    /// The opening state of `account`. The short form has none.
     pub fn account(&self, account: AccountId) -> Option<Account> {
         let Some(test) = self.test else { return self.accounts.get(account.0 as usize).copied() };
         let key = || test.key(TestKey::Account(account)).public_key();

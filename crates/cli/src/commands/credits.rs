@@ -41,6 +41,9 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
 async fn follow(args: Args, json: bool) -> Result<(), Failure> {
     let client = args.net.connect()?;
     let holder = args.holder.holder(&client.network().genesis)?;
+    if let Holder::Member(member) = holder {
+        client.confirm_founding_accounts(member).await?;
+    }
     let mut payees = Payees { client: &client, holder, members: HashMap::new() };
     let mut follower = client.follow(args.from_height);
     let (mut gathered, mut separators) = (Spool::new(), std::iter::once("").chain(std::iter::repeat(",")));

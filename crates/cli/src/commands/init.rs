@@ -3,7 +3,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
-use switchyard_client::{Credentials, Network, Placement, create_folder, key_file, write_file};
+use switchyard_client::{
+    Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
+};
 use switchyard_harness::ports::Host;
 use switchyard_harness::testnet::buffer_cap_mib_for;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
@@ -63,7 +65,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     }
 
     let clients = write_client_folder(&args.dir, &network, &config)?;
-    copy(&clients.join(Network::GENESIS_FILE), &args.dir.join(&config.genesis))?;
+    write_genesis(&args.dir.join(&config.genesis), &network.genesis)?;
     if args.tls || !config.listen.api.ip().is_loopback() || !hosts.iter().all(Host::is_loopback) {
         config.api_tls = Some(write_credentials(&args.dir, member, host)?);
     }
@@ -119,7 +121,8 @@ impl Args {
 }
 
 fn write_client_folder(home: &Path, network: &Network, config: &Config) -> Result<PathBuf, Failure> {
-    let (folder, mut network) = (home.join(CLIENT_FOLDER), network.clone());
+    let genesis = network.genesis.shortened().unwrap_or_else(|| network.genesis.clone());
+    let (folder, mut network) = (home.join(CLIENT_FOLDER), Network::new(genesis, network.validators.clone()));
     if config.listen.api.ip().is_loopback() {
         network.validators[config.validator.index()].api = config.listen.api.to_string();
     }

@@ -33,11 +33,11 @@ pub async fn accounts_of(client: &Client, holder: Holder, height: Height) -> Res
         Holder::Account(account) => return Ok(vec![account]),
         Holder::Member(member) => member,
     };
-    let network = client.network();
-    let founding =
-        (0..founding_accounts(client)).map(AccountId).filter(|id| network.member_of(*id) == Some(member));
-    let opened: Vec<_> =
-        (founding_accounts(client)..account_count(client, height).await?).map(AccountId).collect();
+    client.confirm_founding_accounts(member).await?;
+    let genesis = &client.network().genesis;
+    let known = if genesis.member_of(AccountId(0)).is_some() { genesis.account_count() } else { 0 };
+    let founding = (0..known).map(AccountId).filter(|id| genesis.member_of(*id) == Some(member));
+    let opened: Vec<_> = (known..account_count(client, height).await?).map(AccountId).collect();
     if opened.is_empty() {
         return Ok(founding.collect());
     }
@@ -46,15 +46,10 @@ pub async fn accounts_of(client: &Client, holder: Holder, height: Height) -> Res
     Ok(founding.chain(held.map(|(id, _)| id)).collect())
 }
 
-fn founding_accounts(client: &Client) -> u32 {
-    let genesis = &client.network().genesis;
-    genesis.test.map_or(genesis.accounts.len() as u32, |test| test.accounts)
-}
-
 /// Accounts are numbered densely, so a search finds the first that does not exist. Few are opened after the
 /// genesis, so it starts there with small steps.
 pub async fn account_count(client: &Client, height: Height) -> Result<u32, Error> {
-    let (mut at_least, mut at_most, mut step) = (founding_accounts(client), ACCOUNTS_MAX, 0);
+    let (mut at_least, mut at_most, mut step) = (client.network().genesis.account_count(), ACCOUNTS_MAX, 0);
     while at_least < at_most {
         let probe = at_least + step.min((at_most - at_least) / 2);
         match client.account(AccountId(probe), Some(height)).await {

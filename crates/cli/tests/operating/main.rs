@@ -7,6 +7,7 @@ mod fixture;
 mod founding;
 mod recovery;
 mod runbooks;
+mod short_genesis;
 mod status;
 mod switches;
 mod testnet;

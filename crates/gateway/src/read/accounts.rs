@@ -68,8 +68,7 @@ fn recent(
         Wanted::AtLeast(height) => height.max(ledger.read().certified().height),
     };
     if height == Height(0) {
-        let opening = |&id| state(id, context.sources.genesis.account(id), height, Bytes::new());
-        return Ok((height, Some(ids.iter().map(opening).collect::<Result<_, _>>()?)));
+        return Ok((height, None));
     }
     let mut accounts = Vec::with_capacity(ids.len());
     for ids in ids.chunks(ACCOUNTS_PER_LOCK_MAX) {
@@ -107,9 +106,6 @@ fn state(
 }
 
 async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {
-    if height == Height(0) {
-        return Ok(Bytes::new());
-    }
     if let Some(finality) = context.view.recent_finality(height) {
         return Ok(finality.bytes.clone());
     }

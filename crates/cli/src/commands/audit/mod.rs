@@ -74,12 +74,14 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 }
 
 pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duration) -> Result<Audit, Failure> {
-    crate::protocols::check_genesis(&client.network().genesis)?;
+    let genesis = client.whole_genesis().await?;
+    crate::protocols::check_genesis(&genesis)?;
     let views: Vec<_> = match only {
         Some(validator) => vec![View::of(client, validator).await?],
         None => survey(client, patience.min(PATIENCE_MAX)).await.into_iter().flatten().collect(),
     };
-    let mut auditor = Auditor::new(&client.network().genesis);
+    let mut auditor = Auditor::new(&genesis);
+    drop(genesis);
     let flaw = replay_from_any(client, &views, &mut auditor, patience).await?;
     let client = client.with_timeout(patience.min(PATIENCE_MAX));
     let (agreeing, disagreements) = compare(&client, &views, &auditor.hashes).await;

@@ -69,7 +69,7 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     let Args { validator_key, operator_key, .. } = args;
     genesis.members.push(Member { name: name.clone(), validator_key, operator_key });
     draft.validators.push(args.address.addresses());
-    protocols::check_genesis(&draft.genesis)?;
+    protocols::check_addition(&draft.genesis, first_account)?;
     switchyard_client::create_folder(&args.net)?;
     draft.save(&args.net)?;
 
@@ -105,6 +105,7 @@ fn draft(args: &Args) -> Result<Network, Failure> {
         members: Vec::new(),
         accounts: Vec::new(),
         test: None,
+        omitted: None,
     };
     Ok(Network::new(genesis, Vec::new()))
 }

@@ -1,4 +1,5 @@
 mod add;
+mod shorten;
 mod signatures;
 
 use std::path::{Path, PathBuf};
@@ -31,6 +32,8 @@ enum Step {
     },
     /// Show the genesis and its fingerprint, and check that every member has signed it
     Check(Draft),
+    /// Leave the accounts out of a client's genesis.json, so that commands start at once. The fingerprint stays
+    Shorten(Draft),
 }
 
 #[derive(clap::Args)]
@@ -48,10 +51,20 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         Step::Add(args) => add::run(args),
         Step::Sign { draft, key } => sign(&draft, &key),
         Step::Check(draft) => check(&draft),
+        Step::Shorten(folder) => shorten::run(&folder),
     }
 }
 
 fn load(net: &Path) -> Result<Network, Failure> {
+    let network = load_either_form(net)?;
+    if network.genesis.omitted.is_some() {
+        let reason = "it is the short form, and this step needs the one that lists the accounts";
+        return Err(Failure::file(&net.join(Network::GENESIS_FILE), reason));
+    }
+    Ok(network)
+}
+
+fn load_either_form(net: &Path) -> Result<Network, Failure> {
     let network = Network::load(net)?;
     if network.genesis.test.is_some() {
         return Err(Failure::input(
@@ -64,15 +77,23 @@ fn load(net: &Path) -> Result<Network, Failure> {
 
 impl Draft {
     fn load(&self) -> Result<Network, Failure> {
-        let network = load(&self.net)?;
+        self.checked(load(&self.net)?)
+    }
+
+    fn checked(&self, network: Network) -> Result<Network, Failure> {
+        self.check_fingerprint(&network.genesis)?;
         protocols::check_genesis(&network.genesis)?;
-        let found = network.genesis.id();
+        Ok(network)
+    }
+
+    fn check_fingerprint(&self, genesis: &Genesis) -> Result<NetworkId, Failure> {
+        let found = genesis.id();
         match self.fingerprint {
             Some(wanted) if wanted != found => Err(Failure::refused(
                 "wrong_fingerprint",
                 format!("this genesis has the fingerprint {found}"),
             )),
-            _ => Ok(network),
+            _ => Ok(found),
         }
     }
 
@@ -98,7 +119,15 @@ fn sign(draft: &Draft, key: &Path) -> Result<Report, Failure> {
 }
 
 fn check(draft: &Draft) -> Result<Report, Failure> {
-    let genesis = draft.load()?.genesis;
+    let genesis = draft.checked(load_either_form(&draft.net)?)?.genesis;
+    if genesis.omitted.is_some() {
+        let json = json!({
+            "valid": true, "short": true, "fingerprint": genesis.id(), "name": genesis.name,
+            "protocol": genesis.protocol, "members": genesis.members, "accounts": genesis.account_count(),
+        });
+        let verdict = "this is the short form: its fingerprint is worked out from all that is shown";
+        return Ok(Report::new(describe(&genesis) + verdict, json));
+    }
     let unsigned = signatures::unsigned(&draft.net, &genesis);
     let (verdict, exit) = match unsigned.as_slice() {
         [] => ("every member has signed it".into(), Exit::Done),
@@ -126,12 +155,22 @@ fn money<'a>(accounts: impl Iterator<Item = &'a Account>) -> u64 {
 fn describe(genesis: &Genesis) -> String {
     let Genesis { name, protocol, accounts, .. } = genesis;
     let mut text = format!("network      {name:?}, starting on {protocol}\n");
-    for (id, Member { name, validator_key, operator_key }) in (0..).map(ValidatorId).zip(&genesis.members) {
-        let held = || accounts.iter().filter(move |account| account.member == id);
-        text +=
-            &format!("member {:<6}{name:?}: {} accounts holding {}\n", id.0, held().count(), money(held()));
+    let mut holdings = vec![(0, 0); genesis.members.len()];
+    for account in accounts {
+        let (count, money) = &mut holdings[account.member.index()];
+        (*count, *money) = (*count + 1, *money + account.balance);
+    }
+    let is_long = genesis.omitted.is_none();
+    for (id, (Member { name, validator_key, operator_key }, (count, money))) in
+        genesis.members.iter().zip(holdings).enumerate()
+    {
+        let held = if is_long { format!(": {count} accounts holding {money}") } else { String::new() };
+        text += &format!("member {id:<6}{name:?}{held}\n");
         text += &format!("  validator  {validator_key}\n  operator   {operator_key}\n");
     }
-    text += &format!("money        {} in {} accounts\n", money(accounts.iter()), accounts.len());
+    text += &match is_long {
+        true => format!("money        {} in {} accounts\n", money(accounts.iter()), accounts.len()),
+        false => format!("accounts     {}\n", genesis.account_count()),
+    };
     text + &format!("fingerprint  {}\n", genesis.id())
 }

@@ -79,7 +79,8 @@ fn proves(genesis: &Genesis, receipt: &[u8]) -> Option<Value> {
 
 #[test]
 fn a_genesis_gives_its_ids() {
-    for (folder, kind) in FOLDERS.iter().flat_map(|folder| [(folder, "test"), (folder, "founded")]) {
+    let in_every_version = FOLDERS.into_iter().flat_map(|folder| [(folder, "test"), (folder, "founded")]);
+    for (folder, kind) in in_every_version.chain([(".", "short")]) {
         let case = &vectors(&format!("{folder}/genesis"))[kind];
         assert_eq!(genesis_case(&from_value(case["genesis"].clone()).unwrap()), *case);
     }

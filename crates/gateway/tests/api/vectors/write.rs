@@ -17,8 +17,13 @@ fn write_vectors() {
         |account| Account { frozen: account == 1, ..chain.genesis.account(AccountId(account)).unwrap() };
     let accounts = (0..2).map(opening).collect();
     let founded = Genesis { name: "Zürich pilot".into(), accounts, test: None, ..(*chain.genesis).clone() };
+    let many =
+        (0..5_000).map(|number| Account { member: ValidatorId(number / 2_000), ..founded.accounts[0] });
+    let long_name = "A name that takes the members past the first chunk. ".repeat(40);
+    let short = Genesis { name: long_name, accounts: many.collect(), ..founded.clone() }.shortened().unwrap();
+    let [test, founded, short] = [&*chain.genesis, &founded, &short].map(genesis_case);
     let files = [
-        ("genesis", json!({"test": genesis_case(&chain.genesis), "founded": genesis_case(&founded)})),
+        ("genesis", json!({"test": test, "founded": founded, "short": short})),
         ("submissions", submissions(&mut chain)),
         ("signatures", signatures(&chain.genesis)),
         ("receipts", receipts(&mut chain)),

@@ -1,0 +1,34 @@
+use std::fs;
+
+use serde_json::json;
+use switchyard_client::{Network, read_genesis, write_genesis};
+
+use super::Draft;
+use crate::failure::Failure;
+use crate::report::Report;
+
+/// Where the accounts stay, since a validator needs them.
+const LONG_FILE: &str = "genesis-long.json";
+
+pub fn run(folder: &Draft) -> Result<Report, Failure> {
+    let (path, long_path) = (folder.net.join(Network::GENESIS_FILE), folder.net.join(LONG_FILE));
+    let genesis = read_genesis(&path)?;
+    let (fingerprint, short) = (folder.check_fingerprint(&genesis)?, genesis.shortened());
+    let done = match &short {
+        None => format!("{} is short already", path.display()),
+        Some(short) => {
+            let is_kept = read_genesis(&long_path).is_ok_and(|kept| kept == genesis);
+            if !is_kept {
+                fs::hard_link(&path, &long_path).map_err(|error| Failure::file(&long_path, error))?;
+            }
+            write_genesis(&path, short)?;
+            format!(
+                "{} is now short. Clients do not need the long form, {}",
+                path.display(),
+                long_path.display()
+            )
+        }
+    };
+    let json = json!({ "fingerprint": fingerprint, "shortened": short.is_some() });
+    Ok(Report::new(format!("{done}\nfingerprint  {fingerprint}"), json))
+}

@@ -1,0 +1,44 @@
+//! What a client with a short genesis must ask validators about the founding accounts.
+
+use switchyard_types::*;
+
+use crate::{Client, Error, FileError, Network, Proofs};
+
+impl Client {
+    /// The genesis with its accounts. Those that a short one omits are fetched, and checked against the network's id.
+    pub async fn whole_genesis(&self) -> Result<Genesis, Error> {
+        let mut genesis = self.network().genesis.clone();
+        let Some(omitted) = genesis.omitted.take() else { return Ok(genesis) };
+        let ids: Vec<_> = (0..omitted.accounts).map(AccountId).collect();
+        for proofs in [Proofs::Skipped, Proofs::Witnessed] {
+            genesis.accounts = self.accounts(&ids, Some(Height(0)), proofs).await?.accounts;
+            if genesis.id() == *self.network_id() {
+                return Ok(genesis);
+            }
+        }
+        Err(misfit("the validators' founding accounts do not have its fingerprint".into()))
+    }
+
+    /// Confirms where a short genesis says that `member`'s founding accounts begin and end, since the network's id
+    /// does not cover that. Call it before a result depends on [`Genesis::member_of`].
+    pub async fn confirm_founding_accounts(&self, member: ValidatorId) -> Result<(), Error> {
+        let genesis = &self.network().genesis;
+        let Some(counts) = genesis.omitted.as_ref().and_then(|omitted| omitted.by_member.as_ref()) else {
+            return Ok(());
+        };
+        let edges = [member.index(), member.index() + 1].map(|end| counts.iter().take(end).sum::<u32>());
+        let beside = edges.into_iter().flat_map(|edge| [edge.wrapping_sub(1), edge]).map(AccountId);
+        let ids: Vec<_> = beside.filter(|id| id.0 < genesis.account_count()).collect();
+        let states = self.accounts(&ids, None, Proofs::Checked).await?.accounts;
+        match ids.iter().zip(states).find(|(id, state)| genesis.member_of(**id) != Some(state.member)) {
+            Some((id, Account { member, .. })) => Err(misfit(format!(
+                "`by_member` is wrong, since account {id} is member {member}'s: get a sound copy"
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn misfit(reason: String) -> Error {
+    Error::File(FileError { path: Network::GENESIS_FILE.into(), reason })
+}
