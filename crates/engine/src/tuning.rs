@@ -141,7 +141,7 @@ pub const BURST_MEMORY: Duration = ms(2000);
 pub const WITHHELD_SLACK: Duration = ms(50);
 /// A link that is newer than this may have missed a batch through nobody's fault.
 pub const LINK_SETTLED: Duration = ms(2000);
-/// How long a sender that withheld a batch is named for it. It doubles while the sender keeps relapsing.
+/// How long a sender that withheld a batch is named for it. It grows with each relapse.
 pub const WITHHOLDER_MEMORY_FIRST: Duration = ms(10_000);
 pub const WITHHOLDER_MEMORY_MAX: Duration = ms(160_000);
 /// A quarantined batch that is not available after this long was given to few.

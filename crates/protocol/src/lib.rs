@@ -9,11 +9,13 @@
 //! executes them, catches up by certificate, and watches for dead and censoring leaders. Notes may be
 //! lost, repeated or reordered, so a module repeats those that matter.
 
+mod probation;
 mod schedule;
 mod toolkit;
 
 use std::time::Duration;
 
+pub use probation::Probation;
 pub use schedule::*;
 pub use switchyard_types::link::Recipient;
 pub use switchyard_types::{

@@ -87,6 +87,49 @@ fn a_member_that_seems_very_far_away_does_not_end_the_panel() {
     assert!(best(49, |_| true, far).1.panel.is_some());
 }
 
+/// The hermits are next to their friend, which claims a site of its own, and 400 ms from everybody else.
+#[test]
+fn a_few_liars_that_seem_far_from_all_but_a_friend_do_not_draw_the_lead_to_it() {
+    for (friend, hermits) in (0..5).flat_map(|region| [1, 4].map(|count| (ValidatorId(region), count))) {
+        let is_hermit = |validator: ValidatorId| validator.0 >= 49 - hermits;
+        let distance = |one, other| match (is_hermit(one), is_hermit(other), [one, other].contains(&friend)) {
+            (true, true, _) => Some(Duration::ZERO),
+            (false, false, false) => wan5(one, other),
+            (false, false, true) => wan5(one, other).max(Some(Duration::from_millis(7))),
+            (_, _, is_friend) => Some(Duration::from_millis(if is_friend { 7 } else { 400 })),
+        };
+        let committee = Committee::new(49);
+        let everyone: Vec<_> = committee.validators().collect();
+        let map = Map::draw(committee, FaultModel::Byzantine, &everyone, distance).unwrap();
+        let wait = |leader| map.plan(map.position(leader).unwrap(), committee.validators().collect()).wait;
+        let best_honest = (5..10).map(ValidatorId).map(wait).min().unwrap();
+        assert!(
+            best_honest < wait(friend),
+            "{hermits} hermits and {friend}: {best_honest:?}, {:?}",
+            wait(friend)
+        );
+    }
+}
+
+#[test]
+fn a_site_full_of_liars_gains_nothing_more_by_seeming_ever_further_away() {
+    let wait = |extra| {
+        let is_far = |validator: ValidatorId| validator.index() % 5 == 3;
+        let detour = |one, other| Duration::from_millis(if is_far(one) == is_far(other) { 0 } else { extra });
+        best(49, |_| true, |one, other| Some(wan5(one, other)? + detour(one, other))).1.wait
+    };
+    assert_eq!(wait(150), wait(250));
+}
+
+#[test]
+fn sightings_prolong_a_probation_and_only_a_relapse_makes_it_longer() {
+    let (mut probation, at) = (Probation::default(), |second| Time(0) + seconds(second));
+    let sightings = [0, 5, 20, 61].map(|second| {
+        (probation.sight(at(second), seconds(10), seconds(100)), probation.remaining(at(second)).as_secs())
+    });
+    assert_eq!(sightings, [(true, 10), (false, 10), (true, 40), (true, 100)]);
+}
+
 #[test]
 fn a_probation_grows_with_each_relapse_and_is_forgiven_in_time() {
     let (mut probation, mut now) = (Probation::default(), Time(0));

@@ -16,7 +16,13 @@ const BATCH: HashDomain = HashDomain::new("switchyard 1 batch");
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BatchId {
     pub digest: Digest,
+    #[borsh(deserialize_with = "read_size")]
     pub bytes: u32,
+}
+
+fn read_size(reader: &mut impl io::Read) -> io::Result<u32> {
+    let bytes = u32::deserialize_reader(reader)?;
+    if bytes as usize <= BATCH_BYTES_MAX { Ok(bytes) } else { Err(io::Error::other("no batch is so large")) }
 }
 
 /// Encoded submissions, end to end. Cheap to clone.

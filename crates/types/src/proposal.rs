@@ -77,8 +77,7 @@ impl BorshDeserialize for Proposal {
         let proposal = Self::new(ProposalContent::deserialize_reader(reader)?);
         let within_limits = proposal.memo.len() <= MEMO_BYTES_MAX
             && proposal.batches.len() <= PROPOSAL_BATCHES_MAX
-            && proposal.batch_bytes() <= PROPOSAL_BYTES_MAX
-            && proposal.batches.iter().all(|batch| batch.id.bytes as usize <= BATCH_BYTES_MAX);
+            && proposal.batch_bytes() <= PROPOSAL_BYTES_MAX;
         if within_limits { Ok(proposal) } else { Err(io::Error::other("the proposal exceeds a limit")) }
     }
 }

@@ -4,8 +4,7 @@
 //! in quarantine: its batches are proposed only once they are available. A lying leader can bring that on an
 //! honest sender, at the cost of a few heartbeats for each of its batches.
 
-use std::time::Duration;
-
+use switchyard_protocol::Probation;
 use switchyard_types::*;
 
 use super::pool::{Pool, Queued};
@@ -20,9 +19,8 @@ const LARGE_BATCH_BYTES: u32 = 64 << 10;
 struct Sender {
     /// Whom it names.
     names: ValidatorSet,
-    /// Until when this validator names it, and for how long it last did.
-    named_until: Time,
-    named_for: Duration,
+    /// Holds while this validator names it.
+    named: Probation,
     /// The quarantine applies to the sender's batches that arrived before then.
     quarantined_until: Time,
 }
@@ -40,22 +38,11 @@ impl Quarantine {
 
     /// Names `origin` as a withholder. True unless this validator was naming it already.
     pub fn name(&mut self, now: Time, origin: ValidatorId) -> bool {
-        let sender = &mut self.senders[origin.index()];
-        let is_news = now >= sender.named_until;
-        if is_news {
-            let relapsed = now - sender.named_until < sender.named_for;
-            sender.named_for = if relapsed {
-                WITHHOLDER_MEMORY_MAX.min(sender.named_for * 2)
-            } else {
-                WITHHOLDER_MEMORY_FIRST
-            };
-        }
-        sender.named_until = now + sender.named_for;
-        is_news
+        self.senders[origin.index()].named.sight(now, WITHHOLDER_MEMORY_FIRST, WITHHOLDER_MEMORY_MAX)
     }
 
     pub fn is_named(&self, now: Time, origin: ValidatorId) -> bool {
-        now < self.senders[origin.index()].named_until
+        self.senders[origin.index()].named.holds(now)
     }
 
     pub fn named(&self, now: Time) -> ValidatorSet {

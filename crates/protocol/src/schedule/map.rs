@@ -15,8 +15,11 @@ const SITE_RADIUS: Duration = Duration::from_millis(6);
 /// A longer round trip counts as this, and so does an unknown one. A liar that seems very far away would otherwise
 /// make every gain look small.
 const DISTANCE_MAX: Duration = Duration::from_millis(400);
-/// The distance between two sites is the median among so many members of each, so no one member sets it.
-const WITNESSES_PER_SITE: usize = 3;
+/// The distance between two sites is taken among so many members of each.
+const WITNESSES_PER_SITE: usize = 7;
+/// The remotest validators may all be liars, who cannot be told from a remote site. So a third as many as can lie
+/// do not count towards the longest wait, and no wait counts for more than this share of a sure honest one.
+const OUTLIER_PERCENT: u64 = 150;
 /// Panels are tried on the way to so many sites. The first sites of a map are its outermost.
 const DIRECTIONS_MAX: usize = 7;
 
@@ -72,7 +75,7 @@ impl Map {
         for (here, members) in sites.iter().enumerate() {
             sizes[here] = members.len() as u32;
             for (there, others) in sites[..=here].iter().enumerate() {
-                let delay = median_delay(members, others, distance);
+                let delay = usual_delay(members, others, distance);
                 (delays[here][there], delays[there][here]) = (delay, delay);
             }
         }
@@ -82,8 +85,7 @@ impl Map {
                 let mut position = Position { site, delays: delays[site] };
                 // Merged sites are so wide that it matters which of their members leads.
                 if sites.len() == SITES_MAX {
-                    position.delays =
-                        std::array::from_fn(|to| median_delay(&[*member], &sites[to], distance));
+                    position.delays = std::array::from_fn(|to| usual_delay(&[*member], &sites[to], distance));
                 }
                 positions[member.index()] = Some(position);
             }
@@ -185,11 +187,24 @@ impl Map {
         let mut sealed = self.wave(proposed, voters, needed);
         sealed.iter_mut().zip(proposed).for_each(|(sealed, proposed)| *sealed = (*sealed).max(*proposed));
         let certified = self.wave(&sealed, &self.sizes, self.quorum);
-        let (mut longest, mut sum, mut count) = (0, 0, 0);
-        for site in 0..self.sites.len() {
-            let (wait, size) = (u64::from(proposed[site] + certified[site]), u64::from(self.sizes[site]));
-            (longest, sum, count) = (longest.max(wait), sum + wait * size, count + size);
-        }
+        let mut waits: [_; SITES_MAX] = std::array::from_fn(|site| {
+            (u64::from(proposed[site] + certified[site]), u64::from(self.sizes[site]))
+        });
+        let waits = &mut waits[..self.sites.len()];
+        waits.sort_unstable();
+        let longest_but = |ignored: usize| {
+            let mut passed = 0;
+            let slowest = waits.iter().rfind(|(_, size)| {
+                passed += size;
+                passed > ignored as u64
+            });
+            slowest.expect("a map holds a quorum").0
+        };
+        let liars_max = self.committee.liars_max();
+        let believed = longest_but(liars_max) * OUTLIER_PERCENT / 100;
+        let longest = longest_but((liars_max + 1) / 3).min(believed);
+        let sum: u64 = waits.iter().map(|(wait, size)| believed.min(*wait) * size).sum();
+        let count: u64 = waits.iter().map(|(_, size)| size).sum();
         Duration::from_micros((3 * longest + sum / count) / 4)
     }
 
@@ -237,8 +252,9 @@ fn group(
     sites
 }
 
-/// One way, in microseconds.
-fn median_delay(
+/// One way, in microseconds. One liar can lengthen a round trip, and only two together can shorten one. So the true
+/// ones lie around the lower third.
+fn usual_delay(
     these: &[ValidatorId],
     those: &[ValidatorId],
     distance: impl Fn(ValidatorId, ValidatorId) -> Duration,
@@ -252,7 +268,7 @@ fn median_delay(
         }
     }
     distances[..count].sort_unstable();
-    distances[count / 2].as_micros() as u32 / 2
+    distances[count / 3].as_micros() as u32 / 2
 }
 
 /// Gives out `size` seats to the sites in `order`.

@@ -1,4 +1,4 @@
-//! The one way in which the schedule loses faith in something, and regains it.
+//! The one way in which a validator loses faith in something, and regains it.
 
 use std::time::Duration;
 
@@ -25,6 +25,17 @@ impl Probation {
         let strikes = u64::from(self.strikes).saturating_sub(forgiven) as u32;
         let until = self.until.max(now + first * GROWTH.pow(strikes));
         *self = Self { since: now, until, strikes: STRIKES_MAX.min(strikes + 1) };
+    }
+
+    /// For a fault that is seen many times over. While the probation holds, a sighting prolongs it and is no
+    /// relapse. It lasts for `longest` at most. True if it did not hold before.
+    pub fn sight(&mut self, now: Time, first: Duration, longest: Duration) -> bool {
+        let is_new = !self.holds(now);
+        if is_new {
+            self.strike(now, first);
+        }
+        (self.since, self.until) = (now, now + longest.min(self.until - self.since));
+        is_new
     }
 
     pub fn holds(&self, now: Time) -> bool {
