@@ -63,7 +63,9 @@ impl StoredBlock {
     /// The block at `height` and the others of its commit. It waits for the disk.
     pub fn read_commit(context: &Context, height: Height) -> Result<Vec<Self>, Refusal> {
         let commit = context.sources.reader.history().commit(height).map_err(refusal)?;
-        let finality = EncodedFinality::of(&commit).expect("the commit holds this height");
+        let finality =
+            EncodedFinality::of(&commit).filter(|_| commit.headers().any(|its| its.height == height));
+        let finality = finality.ok_or_else(|| at_odds(height))?;
         let stored = |block| Self {
             block,
             finality: finality.clone(),
@@ -75,7 +77,7 @@ impl StoredBlock {
 
     pub fn read(context: &Context, height: Height) -> Result<Self, Refusal> {
         let mut blocks = Self::read_commit(context, height)?.into_iter();
-        Ok(blocks.find(|stored| stored.height() == height).expect("the commit holds this height"))
+        blocks.find(|stored| stored.height() == height).ok_or_else(|| at_odds(height))
     }
 
     pub fn height(&self) -> Height {
@@ -117,6 +119,16 @@ pub fn refusal(error: ReadError) -> Refusal {
             Refusal::new(Cause::Busy, 0, "this validator cannot read its history: ask another")
         }
     }
+}
+
+/// An index names a block that lacks what it should hold, so neither can be trusted for this request.
+pub fn at_odds(height: Height) -> Refusal {
+    tracing::error!(%height, "an index disagrees with the history");
+    Refusal::new(
+        Cause::Busy,
+        0,
+        format!("this validator's index disagrees with its block {height}: ask another"),
+    )
 }
 
 pub fn behind(newest: Height) -> Refusal {

@@ -2,14 +2,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use switchyard_types::*;
 
 use crate::accounts::Accounts;
 use crate::cutter::{Cutter, execution_without_blocks};
-use crate::names::{Shelf, Unreadable};
+use crate::names::{Fetched, Shelf, Shelved};
 use crate::shares::Capacity;
 use crate::state::{Charter, State, Version};
 
@@ -87,20 +86,26 @@ impl Ledger {
         self
     }
 
-    /// As [`Self::try_execute`], for a ledger whose shelf cannot fail.
-    pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Execution {
-        self.try_execute(proposal, batches).expect("the shelf cannot fail")
+    /// Where to fetch the names for an execution that comes before the next commit.
+    pub fn shelved(&self) -> Shelved {
+        self.state.book.shelved()
     }
 
-    /// Undoes whatever was executed after the proposal's parent, and then executes the proposal.
+    /// As [`Self::execute_with`], for a ledger whose shelf cannot fail.
+    pub fn execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Execution {
+        let names = self.shelved().fetch(batches).expect("the shelf cannot fail");
+        self.execute_with(proposal, batches, names)
+    }
+
+    /// Undoes whatever was executed after the proposal's parent, and then executes the proposal. It reads no disk.
     ///
-    /// `batches` are those that it names, with their signatures checked. Panics unless the parent is the
-    /// newest committed proposal, or is executed and not undone. After an error nothing more can be executed,
-    /// but what was executed before it can be committed and read.
-    pub fn try_execute(&mut self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
+    /// `batches` are those that it names, with their signatures checked, and `names` were fetched for them. Panics
+    /// unless the parent is the newest committed proposal, or is executed and not undone.
+    pub fn execute_with(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched) -> Execution {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
         self.go_back_to(proposal.parent);
+        self.state.book.supply(names);
 
         let epoch_ended = self.state.governance.epoch.number != self.epoch;
         let wants_block = self.newest().header.allows_empty_successor() || proposal.round.is_decided();
@@ -112,7 +117,7 @@ impl Ledger {
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
         self.uncommitted.push_back(Reached { proposal: proposal.id(), height: self.newest().header.height });
-        if self.state.is_spoilt.load(Relaxed) { Err(Unreadable) } else { Ok(execution) }
+        execution
     }
 
     fn go_back_to(&mut self, parent: ProposalId) {

@@ -28,7 +28,9 @@ pub use genesis::{GenesisError, check_addition, check_genesis};
 pub use governance::EPOCH_SPAN_MIN;
 pub use ledger::Ledger;
 pub use memo::name_key;
-pub use names::{NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameRecord, Recall, Shelf, Unreadable};
+pub use names::{
+    Fetched, NAME_PAGE_BYTES_MAX, NameLimits, NamePage, NameRecord, Recall, Shelf, Shelved, Unreadable,
+};
 pub use reads::{ReadError, Reading};
 pub use register::Key as NameKey;
 pub use replay::{Overwritten, account_after, account_before, balance_before};

@@ -75,12 +75,21 @@ impl Ledger {
 
     /// Begins to look up a name in the certified chain.
     pub fn recall(&self, scope: Scope, label: &str, part: u32) -> Recall {
-        self.state.recall(&name_key(scope, label, part), Some(&self.certified_version().outline))
+        self.state.recall(&name_key(scope, label, part), &self.certified_version().outline)
+    }
+
+    /// How many names version 1 has included in all. None until the certified chain has left that version.
+    pub fn old_name_count(&self) -> Option<u64> {
+        let outline = &self.certified_version().outline;
+        (outline.governance.epoch.version > FormatVersion::V1).then_some(outline.names.end)
+    }
+
+    pub fn closed_name_page_count(&self) -> u64 {
+        self.certified_version().outline.added.book.closed_pages
     }
 
     /// The pages of names that can never change, from number `first` on, for a shelf that holds those before.
     pub fn closed_name_pages(&self, first: u64) -> impl Iterator<Item = Arc<NamePage>> {
-        let end = self.certified_version().outline.added.book.closed_pages;
-        (first..end).map_while(|number| self.state.book.page(number).cloned())
+        (first..self.closed_name_page_count()).map_while(|number| self.state.book.page(number).cloned())
     }
 }

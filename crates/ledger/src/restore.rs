@@ -146,7 +146,6 @@ impl Restorer {
             names_held: outline.names_held,
             book: Book::new(outline.added.book, open_name_page),
             quota: Quota::new(outline.added.quota.clone(), name_counts),
-            is_spoilt: false.into(),
             governance: outline.governance,
             added: outline.added,
         };

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
@@ -113,8 +112,6 @@ pub struct State {
     pub names_held: Arc<Vec<u32>>,
     pub book: Book,
     pub quota: Quota,
-    /// A name could not be looked up, so nothing that was executed since can be trusted.
-    pub is_spoilt: AtomicBool,
     pub governance: Arc<Governance>,
     pub added: Additions,
 }
@@ -128,7 +125,6 @@ impl State {
             names_held: Arc::new(vec![0; charter.operators.len()]),
             book: Book::new(BookEnd::default(), NamePage::default()),
             quota: Quota::new(QuotaOutline::default(), Vec::new()),
-            is_spoilt: false.into(),
             governance: Arc::new(Governance::new(genesis)),
             added: Additions::default(),
             charter,

@@ -16,7 +16,9 @@ mod past;
 mod reader;
 mod serve;
 mod settings;
+mod slots;
 mod snapshot;
+mod sorted;
 mod writer;
 
 pub use activity::Activity;

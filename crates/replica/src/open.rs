@@ -78,16 +78,18 @@ fn start<Accounts: Iterator<Item = Account>>(
     listed.retain(|snapshot| snapshot.height <= start.height);
     remove_unlisted(disks, &listed)?;
 
+    keeper.doubt_beyond(&ledger);
     let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
     let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
-    let mut executor = Executor { ledger: ledger.clone(), archive: archive.clone(), trigger };
+    let mut executor = Executor::new(ledger.clone(), archive.clone(), trigger);
     for commit in history.commits_after(start.point) {
         if let Err(error) = executor.replay(commit?) {
             archive.let_go_of_damaged()?;
             return Err(error);
         }
-        keeper.step(&ledger)?;
+        keeper.confirm(&ledger)?;
     }
+    keeper.drop_doubted()?;
     tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
 
     let old_names = OldNames::open(disks, genesis, history.clone(), settings.name_pages_per_run)?;
@@ -102,8 +104,13 @@ fn start<Accounts: Iterator<Item = Account>>(
         archive: archive.clone(),
         old_names: old_names.keeper.archive.clone(),
         has_old_names: old_names.is_current.clone(),
-        activity: Activity::open(disks.data.clone(), history.clone(), settings.activity_marks_per_run)?
-            .into(),
+        activity: Activity::open(
+            disks.data.clone(),
+            origins.network,
+            history.clone(),
+            settings.activity_marks_per_run,
+        )?
+        .into(),
         history: history.clone(),
         catalog: catalog.clone(),
     };

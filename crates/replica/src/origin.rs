@@ -72,7 +72,7 @@ impl Origins<'_> {
             let number = restorer.next_piece();
             restorer.push(&file.piece(number)?).map_err(|_| file.bad_piece(number))?;
         }
-        if !restorer.name_pages().is_some_and(|(pages, digest)| archive.holds(pages, digest)) {
+        if !restorer.name_pages().map_or(Ok(false), |(pages, digest)| archive.holds(pages, digest))? {
             tracing::warn!(%height, "passing over a snapshot, because some of its names are lost");
             return Ok(None);
         }

@@ -89,7 +89,7 @@ impl Reader {
         let is_current = self.has_old_names.load(Ordering::Acquire);
         let found = match self.old_names.pages() {
             0 => None,
-            pages => self.old_names.find(&name_key(scope, label, part), pages)?,
+            pages => self.old_names.find(&[name_key(scope, label, part)], pages)?.pop().map(|its| its.1),
         };
         if found.is_some() || is_current { Ok(found) } else { Err(Unreadable) }
     }

@@ -102,6 +102,11 @@ impl Tail {
         Ok(())
     }
 
+    /// The file, with all that has been put.
+    pub fn written(&mut self) -> Result<&dyn File, StoreError> {
+        self.write().map(|()| &*self.file)
+    }
+
     pub fn sync(&mut self) -> Result<(), StoreError> {
         self.write()?;
         if self.witness.synced != self.written {

@@ -32,9 +32,7 @@ pub struct Patch {
 impl Patch {
     pub fn begin(history: &History, network: &NetworkId, from: Reach) -> Result<Self, StoreError> {
         let (disk, number) = (&history.0.disk, history.0.patches.lock().next_number());
-        disk.remove(DRAFT)?;
-        let file = disk.create(DRAFT)?;
-        file.write(0, &Preamble::encode(network))?;
+        let file = disk.draft(DRAFT, network)?;
         let start = Place { segment: number, offset: Preamble::BYTES as u32 };
         let mut tail = Tail::new(file, start, Witness { token: 0, synced: start });
         let extent = Extent { from, to: from, index: Span { start, bytes: 0 } };
@@ -101,9 +99,7 @@ impl Patch {
         let start = self.extent.index.start;
         self.extent.index = self.tail.put(&Item::Index(self.index), &[]);
         self.tail.overwrite(start, &Item::Extent(self.extent))?;
-        self.tail.sync()?;
-        disk.rename(DRAFT, &segment_name(self.extent.number()))?;
-        disk.sync()?;
+        disk.publish(self.tail.written()?, DRAFT, &segment_name(self.extent.number()))?;
         self.history.0.patches.lock().add(self.extent);
         Ok(())
     }

@@ -12,7 +12,7 @@ use super::names::{first_uses, member};
 use super::turns::Source;
 use crate::context::Context;
 use crate::room::Caller;
-use crate::stored::{self, StoredBlock, behind, pruned};
+use crate::stored::{self, StoredBlock, at_odds, behind, pruned};
 
 /// A receipt counts as this many reads.
 const RECEIPT_TURNS: usize = 8;
@@ -47,8 +47,8 @@ pub async fn receipt(
             refusal.detail = format!("it is final in block {height}, but {}", refusal.detail);
             refusal
         })?;
-        let position = stored.find(scope, lookup.clone()).expect("it was found there");
-        Ok(stored.prove(position))
+        let position = stored.find(scope, lookup.clone());
+        position.map(|position| stored.prove(position)).ok_or_else(|| at_odds(height))
     };
     let proof = context.read(Source::Disk, prove).await?;
     let receipt = proof.receipt(&context.view, caller, known).await;

@@ -111,12 +111,11 @@ impl Finder {
     fn duplicate(&mut self, content: &Content, first: Height) -> Result<Proof, Refusal> {
         let stored = self.block(first).map_err(|refusal| without_receipt(content, first, refusal))?;
         let mut lookups = [Lookup::Id(content.id)].into_iter().chain(stored::name_of(content));
-        let is_same = |&position: &usize| {
-            let first = &stored.block.entries[position].submission.content;
-            first.name == content.name && first.action == content.action
-        };
-        let position = lookups.find_map(|lookup| stored.find(content.scope(), lookup)).filter(is_same);
-        position.map(|position| stored.prove(position)).ok_or_else(|| conflict(first))
+        let position = lookups.find_map(|lookup| stored.find(content.scope(), lookup));
+        let position = position.ok_or_else(|| without_receipt(content, first, stored::at_odds(first)))?;
+        let held = &stored.block.entries[position].submission.content;
+        let is_same = held.name == content.name && held.action == content.action;
+        if is_same { Ok(stored.prove(position)) } else { Err(conflict(first)) }
     }
 
     fn late(&mut self, content: &Content, certified: Height) -> Result<Proof, Refusal> {
@@ -137,7 +136,7 @@ impl Finder {
         if !self.commit.iter().any(|stored| stored.height() == height) {
             self.commit = StoredBlock::read_commit(&self.context, height)?;
         }
-        Ok(self.commit.iter().find(|stored| stored.height() == height).expect("it was just read"))
+        self.commit.iter().find(|stored| stored.height() == height).ok_or_else(|| stored::at_odds(height))
     }
 }
 

@@ -9,14 +9,15 @@ use foldhash::HashMap;
 use switchyard_types::*;
 
 use super::page::{NamePage, NameRecord};
+use crate::memo::name_key;
 use crate::register::Key;
 
 /// Holds the book's closed pages from the first on, outside the ledger.
 pub trait Shelf: Send + Sync {
     /// How many pages it holds. It may be ahead of the ledger, and never falls back.
     fn pages(&self) -> u64;
-    /// The record under `key` in the first so many `pages`.
-    fn find(&self, key: &Key, pages: u64) -> Result<Option<NameRecord>, Unreadable>;
+    /// The records under any of `keys` in the first so many `pages`.
+    fn find(&self, keys: &[Key], pages: u64) -> Result<Vec<(Key, NameRecord)>, Unreadable>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,7 +47,9 @@ impl Recall {
     pub fn record(self) -> Result<Option<NameRecord>, Unreadable> {
         match self {
             Self::Known(record) => Ok(record),
-            Self::Shelved { shelf, key, pages } => shelf.find(&key, pages),
+            Self::Shelved { shelf, key, pages } => {
+                Ok(shelf.find(&[key], pages)?.pop().map(|(_, record)| record))
+            }
         }
     }
 
@@ -55,9 +58,44 @@ impl Recall {
     }
 }
 
+/// The shelf as it is for one ledger until its next commit. It needs no lock on the ledger.
+pub struct Shelved {
+    shelf: Option<Arc<dyn Shelf>>,
+    pages: u64,
+}
+
+/// What the shelf has under the names that some batches need.
+#[derive(Default)]
+pub struct Fetched {
+    pages: u64,
+    records: HashMap<Key, NameRecord>,
+}
+
+impl Shelved {
+    /// Makes every read that the execution of `batches` will need.
+    pub fn fetch(self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
+        let Self { shelf, pages } = self;
+        if pages == 0 {
+            return Ok(Fetched::default());
+        }
+        let mut keys = Vec::new();
+        for (Submission { content, .. }, _) in batches.iter().flat_map(Batch::submissions) {
+            if let Some(Name { label, part, .. }) = &content.name {
+                keys.extend(
+                    (part.saturating_sub(1)..=*part).map(|part| name_key(content.scope(), label, part)),
+                );
+            }
+        }
+        let found = shelf.expect("a ledger that lacks pages has been given a shelf").find(&keys, pages)?;
+        Ok(Fetched { pages, records: found.into_iter().collect() })
+    }
+}
+
 pub struct Book {
     /// Without one, every page stays in memory.
     pub shelf: Option<Arc<dyn Shelf>>,
+    /// For the proposal that is being executed.
+    fetched: Fetched,
     /// The number of the first page in memory.
     first: u64,
     pages: VecDeque<Arc<NamePage>>,
@@ -70,7 +108,26 @@ impl Book {
     /// `open` is the last page of the book that has this `end`.
     pub fn new(end: BookEnd, open: NamePage) -> Self {
         let index = open.records_from(0).map(|(key, at)| (*key, (end.closed_pages, at as u32))).collect();
-        Self { shelf: None, first: end.closed_pages, pages: [Arc::new(open)].into(), index, end }
+        let (fetched, pages) = (Fetched::default(), [Arc::new(open)].into());
+        Self { shelf: None, fetched, first: end.closed_pages, pages, index, end }
+    }
+
+    pub fn shelved(&self) -> Shelved {
+        Shelved { shelf: self.shelf.clone(), pages: self.first }
+    }
+
+    /// Must come before each execution.
+    pub fn supply(&mut self, fetched: Fetched) {
+        assert_eq!(fetched.pages, self.first, "a commit has come between the fetch and the execution");
+        self.fetched = fetched;
+    }
+
+    /// Looks into the open block, for a name of the batches that have been fetched for.
+    pub fn find(&self, key: &Key) -> Option<NameRecord> {
+        match self.index.get(key) {
+            Some(&(page, offset)) => self.page(page).map(|its| its.record_at(offset as usize)),
+            None => self.fetched.records.get(key).cloned(),
+        }
     }
 
     pub fn end(&self) -> BookEnd {
@@ -97,13 +154,11 @@ impl Book {
         (self.first + self.pages.len() as u64 - 1, self.open_page().bytes() as u32)
     }
 
-    /// Looks as far as `end`, which is no older than the last commit's, or else into the open block.
-    pub fn recall(&self, key: &Key, end: Option<&BookEnd>) -> Recall {
+    /// Looks as far as `end`, which is no older than the last commit's.
+    pub fn recall(&self, key: &Key, end: &BookEnd) -> Recall {
         match self.index.get(key) {
-            Some(&place) if end.is_some_and(|end| place >= (end.closed_pages, end.open_bytes)) => {
-                Recall::Known(None)
-            }
-            Some(&(page, offset)) => Recall::Known(self.page(page).map(|its| its.record_at(offset as usize))),
+            Some(&place) if place >= (end.closed_pages, end.open_bytes) => Recall::Known(None),
+            Some(_) => Recall::Known(self.find(key)),
             None if self.first == 0 => Recall::Known(None),
             None => {
                 let shelf = self.shelf.clone().expect("a ledger that lacks pages has been given a shelf");

@@ -8,6 +8,6 @@ mod page;
 mod quota;
 mod rules;
 
-pub use book::{Book, BookEnd, Recall, Shelf, Unreadable};
+pub use book::{Book, BookEnd, Fetched, Recall, Shelf, Shelved, Unreadable};
 pub use page::{NAME_PAGE_BYTES_MAX, NamePage, NameRecord};
 pub use quota::{NameLimits, Quota, QuotaOutline};

@@ -90,7 +90,21 @@ impl NamePage {
         self.records_from(0).map(|(key, _)| key)
     }
 
-    pub fn find(&self, key: &Key) -> Option<NameRecord> {
-        self.records_from(0).find(|(its, _)| *its == key).map(|(_, offset)| self.record_at(offset))
+    /// The ledger's own book has at most one record under a key.
+    pub fn find(&self, key: &Key) -> impl Iterator<Item = NameRecord> {
+        self.records_from(0).filter(move |(its, _)| *its == key).map(|(_, offset)| self.record_at(offset))
+    }
+
+    /// Whether a page that no digest proves can be stored and read.
+    pub fn is_well_formed(&self) -> bool {
+        let mut rest = &self.records[..];
+        let mut record = || {
+            <(Key, u16)>::deserialize(&mut rest).ok().and_then(|(_, length)| {
+                borsh::from_slice::<NameRecord>(rest.split_off(..usize::from(length))?).ok()?;
+                Some(rest.is_empty())
+            })
+        };
+        self.bytes() <= RECORDS_BYTES_MAX
+            && (self.bytes() == 0 || std::iter::from_fn(&mut record).any(|is_last| is_last))
     }
 }

@@ -1,7 +1,6 @@
 //! What a name does to its submission's fate, and what an included one leaves behind.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use switchyard_types::limits::ID_LATE_MAX;
@@ -10,7 +9,7 @@ use switchyard_types::*;
 use super::quota::day_of;
 use super::{NameRecord, Recall};
 use crate::memo::{NameMemo, name_key};
-use crate::register::{Key, Stamp};
+use crate::register::{Extent, Key, Stamp};
 use crate::state::{Outline, State};
 
 /// How long a name binds in a version 1 epoch,
@@ -19,23 +18,26 @@ const V1_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 const V1_NAMES_PER_MEMBER: u32 = 1_000_000;
 
 impl State {
-    /// The first use of a name in the committed state that has this `outline`, or else in the open block's.
-    pub fn recall(&self, key: &Key, outline: Option<&Outline>) -> Recall {
-        let extent = outline.map_or(self.names.extent(), |outline| outline.names);
-        match self.names.find(key, &extent) {
-            Some((memo, stamp)) => Recall::Known(Some(NameMemo(*memo).record(stamp, None))),
-            None => self.book.recall(key, outline.map(|outline| &outline.added.book)),
+    /// The first use of a name in the committed state that has this `outline`.
+    pub fn recall(&self, key: &Key, outline: &Outline) -> Recall {
+        match self.in_register(key, &outline.names) {
+            Some(record) => Recall::Known(Some(record)),
+            None => self.book.recall(key, &outline.added.book),
         }
+    }
+
+    fn in_register(&self, key: &Key, extent: &Extent) -> Option<NameRecord> {
+        self.names.find(key, extent).map(|(memo, stamp)| NameMemo(*memo).record(stamp, None))
     }
 
     /// In version 1 a name lapses by the time in the asker's id, not by block time. Otherwise a rerun that was
     /// called a duplicate just before the lapse could be ordered again just after it.
     pub fn name_in_force(&self, key: &Key, asker: &SubmissionId) -> Option<NameRecord> {
-        let record = self.recall(key, None).record().inspect_err(|_| self.is_spoilt.store(true, Relaxed));
+        let record = self.in_register(key, &self.names.extent()).or_else(|| self.book.find(key));
         let binds = |record: &NameRecord| {
             self.version() > FormatVersion::V1 || asker.time() <= record.first.time + V1_LIFETIME
         };
-        record.ok()?.filter(binds)
+        record.filter(binds)
     }
 
     /// For a name that has not been used.

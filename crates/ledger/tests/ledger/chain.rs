@@ -72,9 +72,13 @@ impl Shelf for Pages {
         self.0.lock().unwrap().len() as u64
     }
 
-    fn find(&self, key: &NameKey, pages: u64) -> Result<Option<NameRecord>, Unreadable> {
-        let number = self.1.lock().unwrap().get(key).copied().filter(|number| (*number as u64) < pages);
-        Ok(number.and_then(|number| self.0.lock().unwrap()[number].find(key)))
+    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, NameRecord)>, Unreadable> {
+        let find = |key: &NameKey| {
+            let number =
+                self.1.lock().unwrap().get(key).copied().filter(|number| (*number as u64) < pages)?;
+            Some((*key, self.0.lock().unwrap()[number].find(key).next()?))
+        };
+        Ok(keys.iter().filter_map(find).collect())
     }
 }
 

@@ -3,7 +3,7 @@
 //! It is made from the history, in the background, and nothing depends on it: a block that it does not cover is
 //! simply read.
 
-mod run;
+mod span;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,36 +12,40 @@ use parking_lot::{Mutex, RwLock};
 use switchyard_store::{Disk, History, ReadError, StoreError};
 use switchyard_types::*;
 
-use self::run::{BLOCKS_MAX, MARKS_MAX, Mark, Run};
+use self::span::{BLOCKS_MAX, MARK_BYTES, Mark, Span};
+use crate::sorted::{Label, Sorted, SortedWriter};
 
 /// What reading a block costs beside its transfers, in transfers.
 const BLOCK_WEIGHT: usize = 20;
 
 pub struct Activity {
     disk: Arc<dyn Disk>,
+    network: NetworkId,
     history: History,
     /// A run ends once it has this many marks.
     run_marks: usize,
     /// Those on disk.
-    runs: RwLock<BTreeSet<Run>>,
+    runs: RwLock<BTreeSet<Span>>,
     /// The run that is being made, with its marks in the order of their blocks.
-    open: RwLock<(Run, Vec<Mark>)>,
+    open: RwLock<(Span, Vec<Mark>)>,
     /// The runs on disk cover these blocks without a break. Held for the whole of a step.
-    covered: Mutex<Run>,
+    covered: Mutex<Span>,
 }
 
 impl Activity {
-    pub(crate) fn open(disk: Arc<dyn Disk>, history: History, run_marks: usize) -> Result<Self, StoreError> {
-        assert!(
-            run_marks + 2 * limits::BLOCK_TRANSFERS_MAX <= MARKS_MAX,
-            "a run and one more block fit a file"
-        );
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        network: NetworkId,
+        history: History,
+        run_marks: usize,
+    ) -> Result<Self, StoreError> {
         let (listed, end) = (disk.list()?, history.tip().height.next());
         let (runs, beyond): (BTreeSet<_>, _) =
-            listed.iter().filter_map(|name| Run::from_name(name)).partition(|run| run.end <= end);
+            listed.iter().filter_map(|name| Span::from_name(name)).partition(|run| run.end <= end);
         beyond.iter().try_for_each(|run| disk.remove(&run.name()))?;
         Ok(Self {
             disk,
+            network,
             history,
             run_marks,
             runs: runs.into(),
@@ -58,16 +62,41 @@ impl Activity {
             if run.holds(height) {
                 let wanted = run.mark(account, height);
                 let later = &marks[marks.partition_point(|mark| mark[4..] < wanted[4..])..];
-                return run.height_of(wanted, later.iter().find(|mark| mark[..4] == wanted[..4]));
+                return run.height_of(later.iter().copied().find(|mark| mark[..4] == wanted[..4]));
             }
         }
         let Some(run) = self.run_at(height) else { return height };
-        run.find(&*self.disk, account, height).unwrap_or_else(|error| {
-            tracing::warn!(%error, "a part of the index of accounts will be made again");
-            self.forget(run).ok();
-            *self.covered.lock() = Run::default();
+        self.find(run, account, height).unwrap_or_else(|error| {
+            if error.is_damage() {
+                tracing::warn!(%error, "a part of the index of accounts will be made again");
+                self.forget(run).ok();
+                *self.covered.lock() = Span::default();
+            }
             height
         })
+    }
+
+    fn find(&self, run: Span, account: AccountId, height: Height) -> Result<Height, StoreError> {
+        let file = Sorted::<MARK_BYTES>::open(&self.disk, &self.network, &run.name())?;
+        if file.label() != self.label(run) {
+            return Err(StoreError::Damaged { file: run.name(), offset: 0 });
+        }
+        let mut marks = file.between(run.mark(account, height), run.mark(account, Height(run.end.0 - 1)));
+        Ok(run.height_of(marks.next().transpose()?))
+    }
+
+    /// A recovery that gives up any of the run's blocks ends an epoch at or before them.
+    fn label(&self, run: Span) -> Label {
+        Label { anchor: self.history.lineage(Height(run.end.0 - 1)), salt: run.first.0 }
+    }
+
+    fn write(&self, run: Span, mut marks: Vec<Mark>) -> Result<(), StoreError> {
+        marks.sort_unstable_by_key(|&[a, b, c, d, e, f]| u64::from_be_bytes([0, 0, a, b, c, d, e, f]));
+        marks.dedup();
+        let (place, marks) = ((&self.disk, &self.network), Box::new(marks.into_iter().map(Ok)));
+        let mut writer = SortedWriter::new(place, run.name(), self.label(run), marks, ())?;
+        while !writer.step()? {}
+        Ok(())
     }
 
     /// Indexes about `transfers` more, and drops what covers only pruned blocks.
@@ -75,7 +104,7 @@ impl Activity {
         let (mut covered, oldest) = (self.covered.lock(), self.history.oldest());
         self.prune(oldest)?;
         if !covered.holds(oldest) {
-            *covered = Run { first: oldest, end: oldest };
+            *covered = Span { first: oldest, end: oldest };
         }
         while let Some(run) = self.run_at(covered.end) {
             covered.end = run.end;
@@ -83,7 +112,7 @@ impl Activity {
         let open = self.open.read().0;
         if !(open.first..=open.end).contains(&covered.end) {
             self.close()?;
-            self.open.write().0 = Run { first: covered.end, end: covered.end };
+            self.open.write().0 = Span { first: covered.end, end: covered.end };
         }
         let (next, mut weight) = (self.open.read().0.end, 0);
         if next > self.history.tip().height {
@@ -109,7 +138,7 @@ impl Activity {
     }
 
     fn add(&self, block: &Block) -> Result<(), StoreError> {
-        let is_full = |(run, marks): &(Run, Vec<Mark>)| {
+        let is_full = |(run, marks): &(Span, Vec<Mark>)| {
             marks.len() >= self.run_marks || run.end.0 - run.first.0 == BLOCKS_MAX
         };
         if is_full(&self.open.read()) {
@@ -126,21 +155,21 @@ impl Activity {
     fn close(&self) -> Result<(), StoreError> {
         let (run, marks) = self.open.read().clone();
         if run.first < run.end {
-            run.write(&*self.disk, marks)?;
+            self.write(run, marks)?;
             self.runs.write().insert(run);
         }
-        *self.open.write() = (Run { first: run.end, end: run.end }, Vec::new());
+        *self.open.write() = (Span { first: run.end, end: run.end }, Vec::new());
         Ok(())
     }
 
-    fn run_at(&self, height: Height) -> Option<Run> {
-        let after = Run { first: height.next(), end: Height(0) };
+    fn run_at(&self, height: Height) -> Option<Span> {
+        let after = Span { first: height.next(), end: Height(0) };
         self.runs.read().range(..after).next_back().copied().filter(|run| run.holds(height))
     }
 
     /// Blocks before `oldest` may still be held, on the far side of a gap.
     fn prune(&self, oldest: Height) -> Result<(), StoreError> {
-        let is_pruned = |run: &Run| {
+        let is_pruned = |run: &Span| {
             run.end <= oldest
                 && matches!(self.history.header(Height(run.end.0 - 1)), Err(ReadError::Pruned { .. }))
         };
@@ -148,7 +177,7 @@ impl Activity {
         first.filter(is_pruned).map_or(Ok(()), |run| self.forget(run))
     }
 
-    fn forget(&self, run: Run) -> Result<(), StoreError> {
+    fn forget(&self, run: Span) -> Result<(), StoreError> {
         self.runs.write().remove(&run);
         self.disk.remove(&run.name())
     }

@@ -4,16 +4,15 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use switchyard_ledger::{Ledger, NamePage, Shelf};
+use switchyard_ledger::{Ledger, NamePage, Shelf, Unreadable};
 use switchyard_store::{Disks, StoreError};
 use switchyard_types::*;
 
-use super::run::{Run, RunWriter, Shape, merge};
-use super::slots::Slots;
-use super::{Archive, Index, PAGE_SLOT_BYTES};
-
-/// What each merge writes in a step: 512 KiB, or 32,000 names.
-const BUCKETS_PER_STEP: u64 = 256;
+use super::run::{Run, RunWriter, entry};
+use super::{Archive, Index, PAGE_SLOT_BYTES, digest_in};
+use crate::ReplicaError;
+use crate::slots::{Slots, unless_damaged};
+use crate::sorted::merge;
 
 pub(crate) struct Keeper {
     pub archive: Arc<Archive>,
@@ -24,28 +23,75 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     /// Takes the runs that are sound, and then every page that follows on from them.
-    pub fn open(
-        disks: &Disks,
-        book: &'static str,
-        network: NetworkId,
-        run_pages: u64,
-    ) -> Result<Self, StoreError> {
-        let disk = disks.data.clone();
-        let slots = Slots::open(&disk, book, &network, PAGE_SLOT_BYTES)?;
+    pub fn open(disks: &Disks, book: &str, network: NetworkId, run_pages: u64) -> Result<Self, StoreError> {
+        let slots = Slots::open(&disks.data, book, &network, PAGE_SLOT_BYTES)?;
         let (index, salt) = sound_runs(disks, book, &network, &slots)?;
         let (last_read, damaged, wants_restart) = Default::default();
-        let index = RwLock::new(index);
+        let (disk, book, index) = (disks.data.clone(), book.into(), RwLock::new(index));
         let archive = Archive { disk, network, book, slots, salt, index, last_read, damaged, wants_restart };
         let mut keeper = Self { archive: Arc::new(archive), run_pages, merges: Vec::new() };
-        // A killed process may have left pages unsynced, and nothing may rest on them until they are durable.
-        keeper.archive.sync()?;
-        while let Some(page) = keeper.archive.stored(keeper.archive.pages())
-            && page.before == keeper.archive.index.read().digest
-        {
-            keeper.hold(&page)?;
-            keeper.merge()?;
-        }
+        keeper.take_stored(u64::MAX)?;
         Ok(keeper)
+    }
+
+    /// Holds the pages before `end` that the file has, as far as they follow on. It writes them again, since after
+    /// a failed sync the system's cache may show bytes that it will never write unasked.
+    fn take_stored(&mut self, end: u64) -> Result<(), StoreError> {
+        loop {
+            let (first, mut digest) = self.archive.end();
+            let mut pages = Vec::new();
+            for number in first..end.min(first + self.run_pages) {
+                let Some(page) = self.archive.read(number)?.filter(|page| page.before == digest) else {
+                    break;
+                };
+                digest = page.digest();
+                pages.push(page);
+            }
+            if pages.is_empty() {
+                return Ok(());
+            }
+            self.append(&pages)?;
+        }
+    }
+
+    /// Begins a replay. The file may be newer than the log, or come from a chain that was given up. So the pages
+    /// beyond those that `ledger` rests on are in doubt, until the replay has made the same.
+    pub fn doubt_beyond(&self, ledger: &Ledger) {
+        let mut index = self.archive.index.write();
+        index.doubted = index.pages - ledger.closed_name_page_count();
+    }
+
+    /// Follows each commit of a replay.
+    pub fn confirm(&mut self, ledger: &RwLock<Ledger>) -> Result<(), ReplicaError> {
+        for page in ledger.read().closed_name_pages(self.archive.pages()) {
+            if self.archive.index.read().doubted == 0 {
+                break;
+            }
+            if self.archive.read(self.archive.pages())?.as_ref() == Some(&page) {
+                self.archive.index.write().doubted -= 1;
+            } else {
+                self.drop_doubted()?;
+            }
+        }
+        let is_past_doubt = self.archive.index.read().doubted == 0;
+        if is_past_doubt { Ok(self.step(ledger)?) } else { Ok(()) }
+    }
+
+    /// Ends a replay. The pages stay in the file, where a download takes those that it can prove.
+    pub fn drop_doubted(&mut self) -> Result<(), ReplicaError> {
+        let (archive, end) = (self.archive.clone(), self.archive.pages());
+        if archive.index.read().doubted == 0 {
+            return Ok(());
+        }
+        let mut kept = Vec::clone(&archive.index.read().runs);
+        for run in kept.extract_if(.., |run| run.pages.end > end) {
+            archive.disk.remove(&Run::name(&archive.book, &run.pages))?;
+        }
+        archive.disk.sync()?;
+        (*archive.index.write(), *archive.last_read.lock(), self.merges) =
+            (Index::of(kept), None, Vec::new());
+        self.take_stored(end)?;
+        if archive.pages() < end { Err(Unreadable.into()) } else { Ok(()) }
     }
 
     pub fn step(&mut self, ledger: &RwLock<Ledger>) -> Result<(), StoreError> {
@@ -56,23 +102,28 @@ impl Keeper {
 
     /// An empty page that follows on from those held.
     pub(super) fn next_page(&self) -> NamePage {
-        NamePage::after(self.archive.index.read().digest)
+        NamePage::after(self.archive.end().1)
     }
 
     pub(super) fn append(&mut self, pages: &[impl Borrow<NamePage>]) -> Result<(), StoreError> {
-        if !pages.is_empty() {
-            let mut numbered = (self.archive.pages()..).zip(pages);
-            numbered.try_for_each(|(number, page)| self.archive.store(number, page.borrow()))?;
-            self.archive.sync()?;
-            pages.iter().try_for_each(|page| self.hold(page.borrow()))?;
+        for (number, page) in (self.archive.end().0..).zip(pages) {
+            // The file holds one chain, so that a run which agrees with its last page agrees with all.
+            if self.archive.read(number)?.is_some_and(|other| other != *page.borrow()) {
+                self.archive.slots.truncate(number)?;
+            }
+            self.archive.store(number, page.borrow())?;
         }
+        if !pages.is_empty() {
+            self.archive.sync()?;
+        }
+        pages.iter().try_for_each(|page| self.hold(page.borrow()))?;
         self.merge()
     }
 
     /// Indexes the next page, which is durable.
     fn hold(&mut self, page: &NamePage) -> Result<(), StoreError> {
-        let (archive, number, digest) = (&self.archive, self.archive.pages(), page.digest());
-        let entries: Vec<_> = page.keys().map(|key| (archive.hash(key), number as u32)).collect();
+        let (archive, (number, _), digest) = (&self.archive, self.archive.end(), page.digest());
+        let entries: Vec<_> = page.keys().map(|key| entry(archive.hash(key), number as u32)).collect();
         let mut index = archive.index.write();
         index.recent.extend(entries);
         (index.pages, index.digest) = (number + 1, digest);
@@ -82,12 +133,12 @@ impl Keeper {
             return Ok(());
         }
         let entries: Vec<_> = archive.index.read().recent.iter().copied().collect();
-        let shape = Shape { salt: archive.salt, entries: entries.len() as u64 };
-        let entries = Box::new(entries.into_iter().map(Ok));
-        let mut writer = RunWriter::new(archive, pages, shape, entries)?;
-        while !writer.write(&*archive.disk, BUCKETS_PER_STEP)? {}
+        let count = entries.len() as u64;
+        let mut writer =
+            RunWriter::new(archive, (pages, digest), count, Box::new(entries.into_iter().map(Ok)))?;
+        while !writer.file.step()? {}
         let mut index = archive.index.write();
-        Arc::make_mut(&mut index.runs).push(Arc::new(writer.run));
+        Arc::make_mut(&mut index.runs).push(Arc::new(writer.into_run()));
         let _freed_without_the_lock = std::mem::take(&mut index.recent);
         drop(index);
         Ok(())
@@ -97,22 +148,23 @@ impl Keeper {
     pub(super) fn merge(&mut self) -> Result<(), StoreError> {
         let (archive, runs) = (self.archive.clone(), self.archive.index.read().runs.clone());
         for pair in runs.windows(2).filter(|pair| are_halves(&pair[0], &pair[1])) {
-            let pages = pair[0].pages.start..pair[1].pages.end;
-            let mut writer = match self.merges.iter().position(|merge| merge.run.pages == pages) {
+            let (pages, left, right) = (pair[0].pages.start..pair[1].pages.end, &pair[0].file, &pair[1].file);
+            let mut writer = match self.merges.iter().position(|merge| merge.pages == pages) {
                 Some(place) => self.merges.remove(place),
                 None => {
-                    let shape =
-                        Shape { entries: pair[0].shape.entries + pair[1].shape.entries, ..pair[0].shape };
-                    let entries = merge(pair[0].clone().entries(), pair[1].clone().entries());
-                    RunWriter::new(&archive, pages, shape, entries)?
+                    let entries = merge(left.clone().all(), right.clone().all());
+                    RunWriter::new(
+                        &archive,
+                        (pages, right.label().anchor),
+                        left.count() + right.count(),
+                        entries,
+                    )?
                 }
             };
-            match writer.write(&*archive.disk, BUCKETS_PER_STEP) {
-                Ok(true) => self.replace(pair, writer.run)?,
+            match writer.file.step() {
+                Ok(true) => self.replace(pair, writer.into_run())?,
                 Ok(false) => self.merges.push(writer),
-                Err(error) if error.is_damage() => {
-                    pair.iter().for_each(|run| _ = archive.discard(run, &error))
-                }
+                Err(error) if error.is_damage() => pair.iter().for_each(|run| _ = archive.fail(run, &error)),
                 Err(error) => return Err(error),
             }
         }
@@ -120,13 +172,12 @@ impl Keeper {
     }
 
     fn replace(&self, halves: &[Arc<Run>], whole: Run) -> Result<(), StoreError> {
-        let mut index = self.archive.index.write();
+        let Archive { index, disk, book, .. } = &*self.archive;
+        let mut index = index.write();
         let place = index.runs.partition_point(|run| run.pages.start < whole.pages.start);
         Arc::make_mut(&mut index.runs).splice(place..place + 2, [Arc::new(whole)]);
         drop(index);
-        halves
-            .iter()
-            .try_for_each(|half| self.archive.disk.remove(&Run::name(self.archive.book, &half.pages)))
+        halves.iter().try_for_each(|half| disk.remove(&Run::name(book, &half.pages)))
     }
 }
 
@@ -136,28 +187,26 @@ fn are_halves(left: &Run, right: &Run) -> bool {
     right.pages.end - right.pages.start == length && left.pages.start.is_multiple_of(2 * length)
 }
 
-/// The runs that cover the pages from the first on, with their salt. All others are removed.
+/// The runs that cover the file's pages from the first on, with their salt. All others are removed.
 fn sound_runs(
     disks: &Disks,
     book: &str,
     network: &NetworkId,
     slots: &Slots,
 ) -> Result<(Index, u64), StoreError> {
-    let (disk, mut index, mut salt) = (&*disks.data, Index::default(), None);
-    for pages in Run::list(disk, book)? {
-        let sound = || {
-            let run = Run::open(&disks.data, network, book, pages.clone()).ok()?;
-            let last = slots.read::<NamePage>(pages.end - 1).map(|last| last.digest());
-            let digest = last.or_else(|_| slots.read::<NamePage>(pages.end).map(|next| next.before)).ok()?;
-            (*salt.get_or_insert(run.shape.salt) == run.shape.salt).then_some((run, digest))
-        };
-        match (pages.start == index.pages).then(sound).flatten() {
-            Some((run, digest)) => {
-                (index.pages, index.digest) = (pages.end, digest);
-                Arc::make_mut(&mut index.runs).push(Arc::new(run));
-            }
-            None => disk.remove(&Run::name(book, &pages))?,
+    let (mut runs, mut salt) = (Vec::<Arc<Run>>::new(), None);
+    for pages in Run::list(&*disks.data, book)? {
+        if !pages.is_empty()
+            && pages.start == runs.last().map_or(0, |run| run.pages.end)
+            && let Some(run) = unless_damaged(Run::open(&disks.data, network, book, pages.clone()))?
+            && digest_in(slots, pages.end - 1)? == Some(run.file.label().anchor)
+            && *salt.get_or_insert(run.file.label().salt) == run.file.label().salt
+        {
+            runs.push(Arc::new(run));
+        } else {
+            tracing::info!(book, ?pages, "removing an index of names that is of no use");
+            disks.data.remove(&Run::name(book, &pages))?;
         }
     }
-    Ok((index, salt.unwrap_or(disks.fresh_token)))
+    Ok((Index::of(runs), salt.unwrap_or(disks.fresh_token)))
 }

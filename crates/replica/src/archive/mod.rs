@@ -10,7 +10,6 @@ mod keeper;
 mod old_names;
 mod repair;
 mod run;
-mod slots;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,12 +20,13 @@ pub(crate) use keeper::Keeper;
 pub(crate) use old_names::OldNames;
 use parking_lot::{Mutex, RwLock};
 pub(crate) use repair::Repair;
-use run::{Entry, Run};
-use slots::{SLOT_HEAD_BYTES, Slots};
+use run::{Entry, Run, entry, page_of};
 use switchyard_crypto::HashDomain;
 use switchyard_ledger::{NAME_PAGE_BYTES_MAX, NameKey, NamePage, NameRecord, Shelf, Unreadable};
 use switchyard_store::{Disk, Meter, StoreError};
 use switchyard_types::*;
+
+use crate::slots::{SLOT_HEAD_BYTES, Slots, unless_damaged};
 
 /// Holds the pages of the ledger's book.
 pub(crate) const PAGES_FILE: &str = "names";
@@ -37,9 +37,9 @@ pub(crate) struct Archive {
     disk: Arc<dyn Disk>,
     network: NetworkId,
     /// The name of the file of pages.
-    book: &'static str,
+    book: String,
     slots: Slots,
-    /// Keeps clients from choosing names that all fall into one bucket.
+    /// Keeps clients from choosing names that pass the filters.
     salt: u64,
     /// Never held across I/O.
     index: RwLock<Index>,
@@ -59,15 +59,41 @@ struct Index {
     pages: u64,
     /// That of the last page.
     digest: Digest,
+    /// So many of the last pages wait for a start's replay to confirm them, and do not count as held.
+    doubted: u64,
 }
 
 impl Index {
+    fn of(runs: Vec<Arc<Run>>) -> Self {
+        let (pages, digest) =
+            runs.last().map(|run| (run.pages.end, run.file.label().anchor)).unwrap_or_default();
+        Self { runs: Arc::new(runs), pages, digest, ..Self::default() }
+    }
+
     fn pages_in_runs(&self) -> u64 {
         self.runs.last().map_or(0, |run| run.pages.end)
     }
 }
 
+/// The digest of a page in the file. The page after it gives that too.
+fn digest_in(slots: &Slots, number: u64) -> Result<Option<Digest>, StoreError> {
+    match unless_damaged(slots.read::<NamePage>(number))? {
+        Some(page) => Ok(Some(page.digest())),
+        None => Ok(unless_damaged(slots.read::<NamePage>(number + 1))?.map(|next| next.before)),
+    }
+}
+
 impl Archive {
+    /// How many pages are indexed, and the digest of the last.
+    fn end(&self) -> (u64, Digest) {
+        let index = self.index.read();
+        (index.pages, index.digest)
+    }
+
+    fn read(&self, number: u64) -> Result<Option<NamePage>, StoreError> {
+        unless_damaged(self.slots.read(number))
+    }
+
     fn hash(&self, key: &NameKey) -> u64 {
         u64::from_le_bytes(
             *INDEX.hash_value(&(self.salt, key)).0.first_chunk().expect("a digest has 32 bytes"),
@@ -93,7 +119,9 @@ impl Archive {
     /// One of the pages that are held. Damage is noted, so that it gets repaired.
     fn page(&self, number: u64) -> Result<NamePage, Unreadable> {
         self.slots.read(number).map_err(|error| {
-            if self.damaged.lock().insert(number) {
+            if !error.is_damage() {
+                tracing::error!(%error, "cannot read a page of names");
+            } else if self.damaged.lock().insert(number) {
                 tracing::warn!(%error, "found a damaged page of names, and will fetch it from peers");
             }
             Unreadable
@@ -116,19 +144,51 @@ impl Archive {
     }
 
     /// Whether it holds the first so many `pages` of the book in which the last of them has this `digest`.
-    pub fn holds(&self, pages: u64, digest: Digest) -> bool {
-        let differs = || self.stored(pages - 1).is_some_and(|last| last.digest() != digest);
-        pages == 0 || pages <= self.pages() && !differs()
+    pub fn holds(&self, pages: u64, digest: Digest) -> Result<bool, StoreError> {
+        Ok(pages == 0 || pages <= self.pages() && digest_in(&self.slots, pages - 1)? == Some(digest))
     }
 
-    /// Removes a run that cannot be read. The next start makes it again.
-    fn discard(&self, run: &Run, error: &StoreError) -> Unreadable {
+    /// A run could not be read. If it is damaged it is removed, and the next start makes it again.
+    fn fail(&self, run: &Run, error: &StoreError) -> Unreadable {
+        if !error.is_damage() {
+            tracing::error!(%error, "cannot read an index of names");
+            return Unreadable;
+        }
         tracing::warn!(%error, "found a damaged index of names, and will make it again");
-        if let Err(error) = self.disk.remove(&Run::name(self.book, &run.pages)) {
+        if let Err(error) = self.disk.remove(&Run::name(&self.book, &run.pages)) {
             tracing::error!(%error, "cannot remove a damaged index of names");
         }
         self.restart_when_whole();
         Unreadable
+    }
+
+    /// Each page among the first so many `pages` that may hold one of `keys`, with that key's place, in the pages'
+    /// order. The disk is told of all the reads before the first is awaited, so that it makes them side by side.
+    fn candidates(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(u64, usize)>, Unreadable> {
+        let hashes: Vec<_> = keys.iter().map(|key| self.hash(key)).enumerate().collect();
+        let (index, mut found) = (self.index.read(), Vec::new());
+        for &(place, hash) in &hashes {
+            found.extend(
+                index.recent.range(entry(hash, 0)..=entry(hash, u32::MAX)).map(|its| (page_of(its), place)),
+            );
+        }
+        let (runs, mut reads) = (index.runs.clone(), Vec::new());
+        drop(index);
+        for run in runs.iter() {
+            reads.extend(
+                hashes.iter().filter(|(_, hash)| !run.filter.rules_out(*hash)).map(|key| (run, *key)),
+            );
+        }
+        reads.iter().skip(1).for_each(|(run, (_, hash))| run.file.prefetch(&entry(*hash, 0)));
+        for (run, (place, hash)) in reads {
+            for its in run.file.between(entry(hash, 0), entry(hash, u32::MAX)) {
+                found.push((page_of(&its.map_err(|error| self.fail(run, &error))?), place));
+            }
+        }
+        found.retain(|(number, _)| *number < pages);
+        found.sort_unstable();
+        found.chunk_by(|one, other| one.0 == other.0).skip(1).for_each(|same| self.slots.prefetch(same[0].0));
+        Ok(found)
     }
 
     /// Removes the runs from the first damaged page on, so that the next start holds only the pages before it.
@@ -136,7 +196,7 @@ impl Archive {
         let Some(first) = self.damaged.lock().first().copied() else { return Ok(()) };
         let runs = self.index.read().runs.clone();
         let mut lost = runs.iter().filter(|run| run.pages.end > first);
-        lost.try_for_each(|run| self.disk.remove(&Run::name(self.book, &run.pages)))
+        lost.try_for_each(|run| self.disk.remove(&Run::name(&self.book, &run.pages)))
     }
 
     pub fn restart_when_whole(&self) {
@@ -150,24 +210,15 @@ impl Archive {
 
 impl Shelf for Archive {
     fn pages(&self) -> u64 {
-        self.index.read().pages
+        let index = self.index.read();
+        index.pages - index.doubted
     }
 
-    fn find(&self, key: &NameKey, pages: u64) -> Result<Option<NameRecord>, Unreadable> {
-        let hash = self.hash(key);
-        let (runs, mut found): (_, Vec<_>) = {
-            let index = self.index.read();
-            let recent = index.recent.range((hash, 0)..=(hash, u32::MAX));
-            (index.runs.clone(), recent.map(|entry| entry.1).collect())
-        };
-        for run in runs.iter() {
-            run.find(hash, &mut found).map_err(|error| self.discard(run, &error))?;
+    fn find(&self, keys: &[NameKey], pages: u64) -> Result<Vec<(NameKey, NameRecord)>, Unreadable> {
+        let mut found = Vec::new();
+        for (number, place) in self.candidates(keys, pages)? {
+            found.extend(self.cached_page(number)?.find(&keys[place]).map(|record| (keys[place], record)));
         }
-        for number in found.into_iter().map(u64::from).filter(|number| *number < pages) {
-            if let Some(record) = self.cached_page(number)?.find(key) {
-                return Ok(Some(record));
-            }
-        }
-        Ok(None)
+        Ok(found)
     }
 }

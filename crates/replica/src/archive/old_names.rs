@@ -12,8 +12,9 @@ use switchyard_ledger::{NamePage, NameRecord, Shelf};
 use switchyard_store::{Disks, History, ReadError, StoreError};
 use switchyard_types::*;
 
+use super::Keeper;
 use super::run::Run;
-use super::{Keeper, Slots};
+use crate::slots::Slots;
 
 const FILE: &str = "old-names";
 const COVERED_FILE: &str = "old-names-covered";
@@ -145,7 +146,9 @@ impl OldNames {
         for block in commit.steps.iter().flat_map(Step::blocks) {
             for (key, record) in block.entries.iter().filter_map(|entry| NameRecord::of(entry, &block.header))
             {
-                if page.find(&key).is_some() || matches!(keeper.archive.find(&key, u64::MAX), Ok(Some(_))) {
+                if page.find(&key).next().is_some()
+                    || keeper.archive.find(&[key], u64::MAX).is_ok_and(|found| !found.is_empty())
+                {
                     continue;
                 }
                 while !page.add(&key, &record) {

@@ -26,9 +26,7 @@ pub(crate) struct SnapshotWriter {
 impl SnapshotWriter {
     /// Writes under the name `draft`, in place of whatever has it.
     pub fn new(disk: &Arc<dyn Disk>, draft: &'static str, network: &NetworkId) -> Result<Self, StoreError> {
-        disk.remove(draft)?;
-        let file = disk.create(draft)?;
-        file.write(0, &Preamble::encode(network))?;
+        let file = disk.draft(draft, network)?;
         Ok(Self { disk: disk.clone(), draft, file, ends: vec![Preamble::BYTES as u64], synced: 0 })
     }
 
@@ -53,9 +51,7 @@ impl SnapshotWriter {
         let table_start = self.end();
         self.push(encode(&self.ends))?;
         self.file.write(self.end(), &((self.end() - table_start) as u32).to_le_bytes())?;
-        self.file.sync()?;
-        self.disk.rename(self.draft, &SnapshotFile::name(manifest.proof.header.height))?;
-        self.disk.sync()
+        self.disk.publish(&*self.file, self.draft, &SnapshotFile::name(manifest.proof.header.height))
     }
 }
 

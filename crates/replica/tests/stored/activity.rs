@@ -75,10 +75,26 @@ fn a_damaged_index_hides_no_block_and_is_made_again() {
     let chain = Chain::new(3, 100);
     let (machine, process) = Machine::at_tip(&chain, SETTINGS);
     index(&process);
-    for (harm, offset) in HARMS.into_iter().flat_map(|harm| [(harm, 3), (harm, 7_300)]) {
+    for (harm, offset) in HARMS.into_iter().flat_map(|harm| [(harm, 4_100), (harm, 8_210)]) {
         harm(&machine, &machine.files(FILES)[1], offset);
         assert!(!(0..8).all(|account| is_exact(&process, AccountId(account))));
         index(&process);
         assert!((0..8).all(|account| is_exact(&process, AccountId(account))));
     }
+}
+
+#[test]
+fn the_index_of_a_chain_that_was_given_up_hides_no_block() {
+    let (given_up, chain) = (Chain::new(3, 150), Chain::parted_from(Chain::new(3, 0), 150));
+    let (old, process) = Machine::at_tip(&given_up, SETTINGS);
+    index(&process);
+    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+    // A recovery ends an epoch where the chains part. These do so a little later.
+    let parted = chain.epochs.handoffs()[0].header.height;
+    let later = old.files(FILES).into_iter().filter(|name| name[..20].parse::<Height>().unwrap() > parted);
+    assert!(later.map(|name| machine.restore(&old, &name)).count() > 2);
+    let process = machine.start().unwrap();
+    (0..8).for_each(|account| _ = is_exact(&process, AccountId(account)));
+    index(&process);
+    assert!((0..8).all(|account| is_exact(&process, AccountId(account))));
 }

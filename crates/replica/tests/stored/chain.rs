@@ -92,6 +92,14 @@ impl Chain {
         chain
     }
 
+    /// Goes on in another way than its seed would, with other names.
+    pub fn parted_from(mut chain: Self, commits: usize) -> Self {
+        chain.random = ChaCha8Rng::seed_from_u64(u64::MAX);
+        chain.names_used += 1_000_000;
+        (0..commits).for_each(|_| chain.grow());
+        chain
+    }
+
     pub fn watched(&self) -> Vec<AccountId> {
         (0..PAYERS).chain(self.test.accounts..self.test.accounts + 2).map(AccountId).collect()
     }

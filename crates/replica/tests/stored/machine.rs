@@ -84,6 +84,15 @@ impl<'a> Machine<'a> {
         file.sync().unwrap();
     }
 
+    /// Puts the `backup`'s file in the place of its own.
+    pub fn restore(&self, backup: &Machine, name: &str) {
+        let file = backup.data.open(name).unwrap().unwrap();
+        self.data.remove(name).unwrap();
+        let copy = self.data.create(name).unwrap();
+        copy.write(0, &file.read(0, file.size().unwrap() as usize).unwrap()).unwrap();
+        copy.sync().and_then(|()| self.data.sync()).unwrap();
+    }
+
     pub fn start(&self) -> Result<Process<'a>, ReplicaError> {
         Process::start(&self.disks(), self.chain, self.settings)
     }

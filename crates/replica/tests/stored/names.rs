@@ -12,7 +12,7 @@ use switchyard_replica::*;
 use switchyard_store::Disk;
 use switchyard_types::*;
 
-use crate::chain::{Chain, Turn};
+use crate::chain::{Chain, PROTOCOLS, Turn};
 use crate::machine::*;
 
 const PAGE_BYTES: u64 = 64 << 10;
@@ -82,15 +82,20 @@ fn executes_old_names(process: &mut Process) -> bool {
     else {
         unreachable!()
     };
+    let proposal = proposal_after_the_tip(step.proposal.batches.clone());
+    process.replica.executor.run(LedgerJob::Execute { proposal, batches: step.batches.clone() }).is_some()
+}
+
+fn proposal_after_the_tip(batches: Vec<BatchRef>) -> Proposal {
     let (parent, time) = (&CHAIN.tip.anchor, CHAIN.tip.header.time + Duration::from_secs(3600));
-    let proposal = ProposalContent {
+    let any = ProposalContent::clone(&CHAIN.commits[0].steps[0].proposal);
+    Proposal::new(ProposalContent {
         parent: parent.id,
         sequence: parent.sequence.next(),
         time,
-        ..ProposalContent::clone(&step.proposal)
-    };
-    let job = LedgerJob::Execute { proposal: Proposal::new(proposal), batches: step.batches.clone() };
-    process.replica.executor.run(job).is_some()
+        batches,
+        ..any
+    })
 }
 
 #[test]
@@ -183,6 +188,8 @@ fn an_executor_that_meets_damage_stands_still_until_it_is_mended() {
         let mut process = machine.start().unwrap();
         offsets.into_iter().for_each(|offset| machine.spoil(file, offset));
         assert!(!executes_old_names(&mut process));
+        let (proposal, batches) = (proposal_after_the_tip(Vec::new()), Vec::new());
+        assert!(process.replica.executor.run(LedgerJob::Execute { proposal, batches }).is_none());
         talk(&mut process, 5, |_, _| {});
         assert!(process.replica.chores.must_reopen());
         let mut process = machine.start().unwrap();
@@ -206,5 +213,66 @@ fn lost_names_are_made_again_from_a_whole_log_and_fetched_after_a_pruned_one() {
         assert_eq!(process.replica.recovered.amnesia.is_some(), settings.retain.is_some());
         download(&mut process, |_, _| {});
         assert_whole(&machine.run_to(usize::MAX), 7);
+    }
+}
+
+/// The files of names are from a chain that has gone another way after the same first half.
+#[test]
+fn no_page_and_no_index_outlives_the_chain_that_it_came_from() {
+    let given_up = Chain::parted_from(Chain::with_names(9, 40, 100), 60);
+    let (backup, _) = Machine::at_tip(&given_up, KEEPING);
+    let (half, all) = (Chain::with_names(9, 40, 100).turns.len(), CHAIN.turns.len());
+    let no_snapshots = Settings { snapshot_every_transfers: u64::MAX, ..KEEPING };
+    for (turns, settings) in [(half, KEEPING), (half, no_snapshots), (all, KEEPING), (all, no_snapshots)] {
+        for suffixes in [&["names", ".names-index"][..], &["names"], &[".names-index"]] {
+            let mut machine = Machine::new(&CHAIN, settings);
+            machine.run_to(turns);
+            let files = suffixes.iter().flat_map(|suffix| backup.files(suffix));
+            files.for_each(|name| machine.restore(&backup, &name));
+            let process = machine.run_to(all);
+            assert_whole(&process, 5);
+            for label in (1_010_000..1_010_100).map(|number: u32| (number % 8, number.to_string())) {
+                let scope = Scope::Account(AccountId(label.0));
+                assert_eq!(process.replica.reader.first_use(scope, &label.1, 0), Ok(None));
+            }
+            machine.crash(None);
+            assert_whole(&machine.run_to(all), 5);
+        }
+    }
+}
+
+#[test]
+fn pages_whose_sync_has_failed_are_written_again() {
+    let mut original = Machine::new(&CHAIN, FORGETTING);
+    original.run_to(CHAIN.turns.len() / 2);
+    for changes in 0..60 {
+        let mut machine = original.backup();
+        let mut process = machine.start().unwrap();
+        machine.data.fail_after(Some(changes));
+        assert!(machine.follow(&mut process, usize::MAX).is_err());
+        machine.data.fail_after(None);
+        machine.run_to(usize::MAX);
+        machine.crash(None);
+        let process = machine.run_to(usize::MAX);
+        assert_eq!(process.replica.recovered.amnesia, None, "after {changes} changes");
+        assert_whole(&process, 101);
+    }
+}
+
+#[test]
+fn no_file_is_removed_for_an_error_that_is_not_damage() {
+    let (original, _) = Machine::at_tip(&CHAIN, FORGETTING);
+    let kept = |machine: &Machine| ["names", ".names-index", ".snapshot"].map(|suffix| machine.files(suffix));
+    for reads in 0.. {
+        let machine = original.backup();
+        machine.data.fail_reads_after(Some(reads));
+        let opened =
+            open(&machine.disks(), &CHAIN.genesis, || CHAIN.accounts.iter().copied(), PROTOCOLS, FORGETTING);
+        let (scope, label, _) = &USES[0];
+        let found = opened.map(|replica| replica.reader.first_use(*scope, label, 0));
+        assert_eq!(kept(&machine), kept(&original), "after {reads} reads");
+        if let Ok(Ok(found)) = found {
+            return assert!(found.is_some());
+        }
     }
 }

@@ -29,6 +29,7 @@ struct Folder {
     next_inode: Inode,
     capacity: Option<usize>,
     changes_left: Option<u64>,
+    reads_left: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -41,8 +42,10 @@ struct NameChange {
 struct Contents {
     bytes: Vec<u8>,
     durable: Vec<u8>,
-    /// The two are equal before this offset.
+    /// Nothing before this offset waits for a sync.
     synced: usize,
+    /// A sync has failed on these sectors. As under Linux, they count as clean until they are written again.
+    forsaken: BTreeSet<usize>,
     /// Reads of these sectors fail until they are written again.
     bad_sectors: BTreeSet<usize>,
     /// Each open file has a clone, and keeps the contents readable after their name has gone.
@@ -71,8 +74,10 @@ impl MemoryDisk {
 
     /// A healthy disk that durably holds all that this one shows now.
     pub fn backup(&self) -> Self {
-        let mut copy = Folder { capacity: None, changes_left: None, ..self.0.lock().clone() };
-        copy.files.values_mut().for_each(Contents::sync);
+        let mut copy =
+            Folder { capacity: None, changes_left: None, reads_left: None, ..self.0.lock().clone() };
+        copy.files.values_mut().for_each(|contents| contents.durable.clone_from(&contents.bytes));
+        copy.files.values_mut().for_each(Contents::reload);
         copy.remount();
         Self(Arc::new(Mutex::new(copy)))
     }
@@ -92,8 +97,7 @@ impl MemoryDisk {
             if let Some(random) = &mut random {
                 contents.tear(random);
             }
-            contents.bytes.clone_from(&contents.durable);
-            contents.synced = contents.bytes.len();
+            contents.reload();
         }
     }
 
@@ -139,6 +143,11 @@ impl MemoryDisk {
         self.0.lock().changes_left = changes;
     }
 
+    /// Lets so many more opens and reads succeed, and fails all after them for a cause that is not damage.
+    pub fn fail_reads_after(&self, reads: Option<u64>) {
+        self.0.lock().reads_left = reads;
+    }
+
     fn file(&self, folder: &Folder, name: &str, inode: Inode) -> Box<dyn File> {
         let _handle = folder.files[&inode].handle.clone();
         Box::new(MemoryFile { disk: self.clone(), name: name.into(), inode, _handle })
@@ -153,6 +162,13 @@ impl Folder {
     fn admit(&mut self, action: &'static str, name: &str) -> Result<(), StoreError> {
         if let Some(left) = &mut self.changes_left {
             *left = left.checked_sub(1).ok_or_else(|| failed(action, name, ErrorKind::Other))?;
+        }
+        Ok(())
+    }
+
+    fn admit_read(&mut self, name: &str) -> Result<(), StoreError> {
+        if let Some(left) = &mut self.reads_left {
+            *left = left.checked_sub(1).ok_or_else(|| failed("read", name, ErrorKind::OutOfMemory))?;
         }
         Ok(())
     }
@@ -187,9 +203,26 @@ impl NameChange {
 
 impl Contents {
     fn sync(&mut self) {
-        self.durable.truncate(self.synced);
-        self.durable.extend_from_slice(&self.bytes[self.synced..]);
+        self.durable.resize(self.bytes.len(), 0);
+        let unsynced = sectors(self.synced, self.bytes.len() - self.synced);
+        for sector in unsynced.filter(|sector| !self.forsaken.contains(sector)) {
+            let range = sector * SECTOR_BYTES..self.bytes.len().min((sector + 1) * SECTOR_BYTES);
+            self.durable[range.clone()].copy_from_slice(&self.bytes[range]);
+        }
         self.synced = self.bytes.len();
+    }
+
+    fn fail_sync(&mut self) {
+        let differs = |offset: &usize| self.durable.get(*offset) != self.bytes.get(*offset);
+        self.forsaken
+            .extend((self.synced..self.bytes.len()).filter(differs).map(|offset| offset / SECTOR_BYTES));
+    }
+
+    /// Forgets all that is not durable.
+    fn reload(&mut self) {
+        self.bytes.clone_from(&self.durable);
+        self.synced = self.bytes.len();
+        self.forsaken.clear();
     }
 
     /// Makes durable either a prefix of the unsynced bytes or a random choice of their sectors.
@@ -214,7 +247,8 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, name: &str) -> Result<Option<Box<dyn File>>, StoreError> {
-        let folder = self.0.lock();
+        let mut folder = self.0.lock();
+        folder.admit_read(name)?;
         Ok(folder.names.get(name).map(|inode| self.file(&folder, name, *inode)))
     }
 
@@ -277,6 +311,7 @@ impl File for MemoryFile {
     }
 
     fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
+        self.disk.0.lock().admit_read(&self.name)?;
         self.access("read", |contents| {
             let rest = contents.bytes.get(offset as usize..).unwrap_or_default();
             let bytes = &rest[..length.min(rest.len())];
@@ -296,6 +331,7 @@ impl File for MemoryFile {
             contents.bytes.resize(contents.bytes.len().max(end), 0);
             contents.bytes[start..end].copy_from_slice(&bytes[..end - start]);
             contents.bad_sectors.retain(|sector| !sectors(start, end - start).contains(sector));
+            contents.forsaken.retain(|sector| !sectors(start, end - start).contains(sector));
             end - start == bytes.len()
         })?;
         if fitted { Ok(()) } else { Err(failed("write", &self.name, ErrorKind::StorageFull)) }
@@ -310,13 +346,30 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> Result<(), StoreError> {
-        self.change("sync", Contents::sync)
+        self.change("sync", Contents::sync).inspect_err(|_| _ = self.access("sync", Contents::fail_sync))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_a_sync_has_failed_on_is_stored_only_if_it_is_written_again() {
+        let disk = MemoryDisk::new();
+        let file = disk.create("segment").unwrap();
+        disk.sync().unwrap();
+        file.write(0, &[1; 2 * SECTOR_BYTES]).unwrap();
+        disk.fail_after(Some(0));
+        assert!(file.sync().is_err());
+        disk.fail_after(None);
+        file.write(0, &[1]).unwrap();
+        file.sync().unwrap();
+        let across = || disk.open("segment").unwrap().unwrap().read(SECTOR_BYTES as u64 - 1, 2).unwrap();
+        assert_eq!(across(), [1, 1]);
+        disk.crash(None);
+        assert_eq!(across(), [1, 0]);
+    }
 
     #[test]
     fn a_removed_file_stays_readable_while_it_is_open_and_the_power_is_on() {

@@ -11,8 +11,9 @@ use std::sync::Arc;
 pub use memory::MemoryDisk;
 pub use meter::Meter;
 pub use real::RealDisk;
+use switchyard_types::NetworkId;
 
-use crate::StoreError;
+use crate::{Preamble, StoreError};
 
 /// One folder of files. A change to its names is durable after [`Disk::sync`].
 pub trait Disk: Send + Sync {
@@ -28,13 +29,34 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> Result<(), StoreError>;
 }
 
+impl dyn Disk {
+    /// A new file with its preamble, in place of whatever has the `name`.
+    pub fn draft(&self, name: &str, network: &NetworkId) -> Result<Box<dyn File>, StoreError> {
+        self.remove(name)?;
+        let file = self.create(name)?;
+        file.write(0, &Preamble::encode(network))?;
+        Ok(file)
+    }
+
+    /// Makes the `file` that is called `draft` durable, and only then gives it its real `name`.
+    pub fn publish(&self, file: &dyn File, draft: &str, name: &str) -> Result<(), StoreError> {
+        file.sync()?;
+        self.rename(draft, name)?;
+        self.sync()
+    }
+}
+
 /// Until [`File::sync`], a crash may keep any part of a write.
 pub trait File: Send + Sync {
     fn size(&self) -> Result<u64, StoreError>;
     /// Short only at the end of the file. What the medium cannot give back is [`StoreError::Damaged`].
     fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, StoreError>;
+    /// Begins a read without waiting for it, so that many can be under way at once.
+    fn prefetch(&self, _offset: u64, _length: usize) {}
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError>;
     fn truncate(&self, size: u64) -> Result<(), StoreError>;
+    /// After a failure, reads may still show the unsynced bytes, but no later sync stores them unless they are
+    /// written again.
     fn sync(&self) -> Result<(), StoreError>;
 }
 

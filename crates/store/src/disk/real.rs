@@ -113,6 +113,12 @@ impl File for RealFile {
         Ok(bytes)
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, length: usize) {
+        let length = std::num::NonZeroU64::new(length as u64);
+        rustix::fs::fadvise(&self.handle, offset, length, rustix::fs::Advice::WillNeed).ok();
+    }
+
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
         self.handle.write_all_at(bytes, offset).map_err(failed("write", &self.path))
     }

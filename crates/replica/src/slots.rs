@@ -7,9 +7,9 @@ use switchyard_store::{Disk, File, Preamble, StoreError};
 use switchyard_types::*;
 
 /// The checksum and the length of the value.
-pub(super) const SLOT_HEAD_BYTES: usize = 8;
+pub(crate) const SLOT_HEAD_BYTES: usize = 8;
 
-pub(super) struct Slots {
+pub(crate) struct Slots {
     disk: Arc<dyn Disk>,
     network: NetworkId,
     name: String,
@@ -25,7 +25,33 @@ fn checksum(number: u64, value: &[u8]) -> u32 {
     hasher.finalize()
 }
 
+/// None in place of damage. Any other error says nothing against the data, so nothing may be given up for it.
+pub(crate) fn unless_damaged<T>(result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+    match result {
+        Err(error) if error.is_damage() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 impl Slots {
+    /// A new file, which [`Self::publish`] gives the `name`.
+    pub fn draft(
+        disk: &Arc<dyn Disk>,
+        name: &str,
+        network: &NetworkId,
+        slot_bytes: usize,
+    ) -> Result<Self, StoreError> {
+        let name = format!("{name}.draft");
+        let file = disk.draft(&name, network)?.into();
+        Ok(Self { disk: disk.clone(), network: *network, name, file, slot_bytes })
+    }
+
+    pub fn publish(&mut self, name: &str) -> Result<(), StoreError> {
+        self.disk.publish(self.created()?, &self.name, name)?;
+        self.name = name.into();
+        Ok(())
+    }
+
     /// A damaged preamble does no harm, since each slot has its own checksum.
     pub fn open(
         disk: &Arc<dyn Disk>,
@@ -42,6 +68,22 @@ impl Slots {
 
     fn offset(&self, number: u64) -> u64 {
         (number + 1) * self.slot_bytes as u64
+    }
+
+    pub fn prefetch(&self, number: u64) {
+        self.file.get().inspect(|file| file.prefetch(self.offset(number), self.slot_bytes));
+    }
+
+    /// Removes the slots from `number` on.
+    pub fn truncate(&self, number: u64) -> Result<(), StoreError> {
+        self.file.get().map_or(Ok(()), |file| file.truncate(self.offset(number)))
+    }
+
+    #[expect(dead_code)]
+    /// How many slots the file has room for, sound or not.
+    pub fn count(&self) -> Result<u64, StoreError> {
+        let bytes = self.file.get().map_or(Ok(0), |file| file.size())?;
+        Ok(bytes.div_ceil(self.slot_bytes as u64).saturating_sub(1))
     }
 
     /// A slot that was never written is damaged too.
@@ -71,8 +113,7 @@ impl Slots {
         if let Some(file) = self.file.get() {
             return Ok(&**file);
         }
-        let file = self.disk.create(&self.name)?;
-        file.write(0, &Preamble::encode(&self.network))?;
+        let file = self.disk.draft(&self.name, &self.network)?;
         self.disk.sync()?;
         Ok(&**self.file.get_or_init(|| file))
     }
