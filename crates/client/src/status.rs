@@ -39,6 +39,7 @@ pub struct PeerOverview {
     pub validator: ValidatorId,
     pub live: bool,
     pub voting: bool,
+    pub height: Height,
     pub protocols: Vec<String>,
 }
 

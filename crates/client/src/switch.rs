@@ -55,24 +55,44 @@ impl Support {
 }
 
 impl Client {
-    /// Asks every validator about its peers.
+    /// Asks every validator about its peers. It first waits for the end of an epoch that is ending.
     pub async fn support(&self, switch: &Switch, newest: &Header) -> Result<Support, Error> {
-        let needed = self.epoch_after(newest).await?.sealers_needed(switch.model);
+        let needed =
+            self.epoch_after(&self.await_new_keys(newest).await?).await?.sealers_needed(switch.model);
         Ok(self.survey(needed, |peer| peer.protocols.contains(&switch.protocol)).await)
     }
 
-    /// The same for going on without `absent`, as while its key is being replaced.
+    /// The same for going on without `absent`, as while its key is being replaced, through any pending switch.
     pub async fn support_without(&self, absent: ValidatorId, newest: &Header) -> Result<Support, Error> {
-        let needed = self.epoch_after(newest).await?.quorum();
+        let newest = self.await_new_keys(newest).await?;
+        let signers = self.epoch_after(&newest).await?;
+        let needed =
+            signers.sealers_needed(newest.pending_switch.map_or(signers.model, |switch| switch.model));
         Ok(self.survey(needed, |peer| peer.validator != absent).await)
+    }
+
+    /// A header from after any new keys that `newest` has ordered. Their validators vote until then, and no longer.
+    async fn await_new_keys(&self, newest: &Header) -> Result<Header, Error> {
+        let (deadline, mut header) = (Instant::now() + self.timeout, newest.clone());
+        while header.epoch_ending && header.epoch == newest.epoch && header.next_epoch.is_none() {
+            if Instant::now() >= deadline {
+                let detail = "an earlier order has yet to end the epoch, and may change who votes".into();
+                return Err(Error::Behind { detail });
+            }
+            sleep(STATUS_LAG_MAX / 5).await;
+            header = self.latest_header().await?;
+        }
+        Ok(header)
     }
 
     async fn epoch_after(&self, newest: &Header) -> Result<Signers, Error> {
         self.epoch(newest.next_epoch.as_ref().map_or(newest.epoch, |next| next.number)).await
     }
 
-    /// Enough must be able twice in a row.
+    /// Enough must be able twice in a row. What a validator said under older keys does not count.
     async fn survey(&self, needed: usize, can_run: impl Fn(&PeerOverview) -> bool) -> Support {
+        let era_began =
+            self.epochs().handoffs().iter().rfind(|last| last.begins_era()).map(|last| last.header.height);
         let hasty = self.with_timeout(SURVEY_WAIT_MAX.min(self.timeout));
         let (began, mut was_enough) = (Instant::now(), false);
         loop {
@@ -80,6 +100,9 @@ impl Client {
             let mut views: Vec<_> = views.into_iter().flatten().collect();
             let size = self.network().committee().size();
             views.iter_mut().for_each(|view| view.peers.retain(|peer| peer.validator.index() < size));
+            for peer in views.iter_mut().flat_map(|view| &mut view.peers) {
+                peer.voting &= Some(peer.height) >= era_began;
+            }
             let support = Support::of(&views, needed, &can_run);
             let is_settled = if support.is_enough() { was_enough } else { began.elapsed() > STATUS_LAG_MAX };
             if is_settled {

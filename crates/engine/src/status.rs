@@ -10,6 +10,9 @@ pub enum Phase {
     Recovering {
         reports: usize,
         reports_needed: usize,
+        /// Its operator's word that the disk is current would end the wait.
+        #[serde(default)]
+        may_vouch: bool,
     },
     /// May have forgotten a vote, so it only follows until a new epoch readmits it.
     Following {
@@ -17,6 +20,10 @@ pub enum Phase {
     },
     Voting,
 }
+
+/// What an operator is told while [`Phase::Recovering`] has `may_vouch`.
+pub const VOUCH_ADVICE: &str = "If no other validator can start on its own disk, and this one's was never restored \
+     or copied, its operator may start it once with --vouch";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {

@@ -75,6 +75,11 @@ impl Committee {
         sealers.max(self.quorum(FaultModel::Byzantine))
     }
 
+    /// How many must seal a block that is ordered under the model `running`, and followed by the model `next`.
+    pub fn sealers_needed(self, running: FaultModel, next: FaultModel) -> usize {
+        if next > running { self.exit_quorum() } else { self.quorum(running) }
+    }
+
     pub fn validators(self) -> impl Iterator<Item = ValidatorId> + Clone {
         (0..self.size as u16).map(ValidatorId)
     }

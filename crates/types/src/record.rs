@@ -1,5 +1,6 @@
 //! What the engine writes to its log, and what it needs back at a start.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,10 +9,23 @@ use crate::*;
 
 /// How far a validator's signing has come. It rises with every checkpoint, and a log that ends short of
 /// a mark known elsewhere is an old log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
     pub epoch: EpochNumber,
     pub serial: u64,
+}
+
+/// The serial comes first, since a recovery may go back to an earlier epoch.
+impl Ord for Mark {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.serial, self.epoch).cmp(&(other.serial, other.epoch))
+    }
+}
+
+impl PartialOrd for Mark {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// All that a validator must remember of its own signing. Only the newest matters.

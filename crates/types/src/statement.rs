@@ -155,10 +155,9 @@ impl Signers {
 
     /// How many must seal a block after which the fault model is `next`.
     pub fn sealers_needed(&self, next: FaultModel) -> usize {
-        if next > self.model && self.version >= FormatVersion::V2 {
-            self.committee().exit_quorum()
-        } else {
-            self.committee().quorum(next.max(self.model))
+        match self.version {
+            FormatVersion::V1 => self.committee().quorum(next.max(self.model)),
+            _ => self.committee().sealers_needed(self.model, next),
         }
     }
 

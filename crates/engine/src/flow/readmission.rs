@@ -55,10 +55,13 @@ impl Core {
                 return;
             }
             if self.guard.has_signed(&seen) {
+                self.pass_serial(seen.mark.serial);
                 return self.follow(format!("validator {from} has seen it sign beyond the end of its log"));
             }
         }
-        self.recovery.take_report(from, report.intact, report.position);
+        if report.intact {
+            self.recovery.take_report(from, report.position);
+        }
     }
 
     /// Halts if a recovery has given up this chain. A peer on another chain is neither a voter nor ahead.
@@ -92,10 +95,11 @@ impl Core {
     }
 
     pub(super) fn finish_recovery(&mut self) {
-        if self.recovery.is_complete(self.now, self.chain.epochs.current(), self.chain.position())
-            && self.peers.knows_time()
-        {
+        let (epoch, position) = (self.chain.epochs.current(), self.chain.position());
+        if self.recovery.is_complete(self.now, epoch, position) && self.peers.knows_time() {
             self.start_voting();
+        } else if self.recovery.take_turn_to_suggest_vouching(self.now, epoch, position) {
+            tracing::warn!("too few peers with their own disks have reported to let it vote. {VOUCH_ADVICE}");
         }
     }
 
@@ -120,9 +124,16 @@ impl Core {
     /// `commit` has ended an epoch.
     pub(super) fn rejoin_if_named(&mut self, commit: &Commit) {
         if self.recovery.is_readmitted(commit, self.chain.epochs.current()) {
+            self.pass_serial(self.peers.network_time(self.now).0);
             self.start_voting();
             self.outbox.want_checkpoint();
         }
+    }
+
+    /// Makes the marks to come outrank those that a lost disk has signed, on this chain or one that was given up.
+    /// No disk writes a checkpoint each microsecond, so the time is beyond them all. A wrong clock costs a rejoin.
+    fn pass_serial(&mut self, serial: u64) {
+        self.mark.serial = self.mark.serial.max(serial);
     }
 
     /// Has a validator without its disk add its seal to the last block of a crash epoch. That block may need

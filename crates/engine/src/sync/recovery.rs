@@ -20,12 +20,11 @@ pub struct Recovery {
     state: State,
     started: Time,
     vouched: bool,
+    has_suggested_vouching: bool,
     /// How far the log reached at the start.
     pub logged: Mark,
     /// The position of each peer that has reported with its own disk intact.
     reports: Vec<Option<Position>>,
-    /// Those whose last report was that they may have forgotten votes.
-    forgetful: ValidatorSet,
     next_rejoin: Time,
     /// This start, as a rejoin names it.
     start: Rejoin,
@@ -35,9 +34,19 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn new(now: Time, committee: Committee, start: Rejoin, logged: Mark, vouched: bool) -> Self {
-        let (forgetful, next_rejoin, readmitting) = Default::default();
+        let (has_suggested_vouching, next_rejoin, readmitting) = Default::default();
         let (state, reports) = (State::Asking, vec![None; committee.size()]);
-        Self { state, started: now, vouched, logged, reports, forgetful, next_rejoin, start, readmitting }
+        Self {
+            state,
+            started: now,
+            vouched,
+            has_suggested_vouching,
+            logged,
+            reports,
+            next_rejoin,
+            start,
+            readmitting,
+        }
     }
 
     pub fn is_asking(&self) -> bool {
@@ -68,14 +77,9 @@ impl Recovery {
     }
 
     /// The lowest position counts: a peer may have crashed since, and lost a certificate that it alone held.
-    pub fn take_report(&mut self, peer: ValidatorId, intact: bool, position: Position) {
-        if intact {
-            self.forgetful.remove(peer);
-            let known = self.reports[peer.index()].get_or_insert(position);
-            *known = position.min(*known);
-        } else {
-            self.forgetful.insert(peer);
-        }
+    pub fn take_report(&mut self, peer: ValidatorId, position: Position) {
+        let known = self.reports[peer.index()].get_or_insert(position);
+        *known = position.min(*known);
     }
 
     pub fn follow(&mut self, reason: String) {
@@ -131,15 +135,22 @@ impl Recovery {
         needed.min(validators - 1)
     }
 
-    /// Fewer reports also do once every peer has answered, if no more disks are lost than the protocol can
-    /// spare. Nobody is then left who could expose this disk, and to wait would be to wait for ever. Were it
-    /// rolled back all the same, that would be one fault more than the protocol tolerates.
+    /// That every peer has answered is not enough: all the witnesses of a rollback may have lost their disks.
     pub fn is_complete(&self, now: Time, epoch: &Epoch, position: Position) -> bool {
-        let (validators, lost) = (self.reports.len(), self.forgetful.len());
-        let sound = || self.reports_covered(position).filter(|&peer| !self.forgetful.contains(peer)).count();
+        self.is_asking() && self.reports_covered(position).count() >= self.reports_needed(now, epoch)
+    }
+
+    /// True once, when the validator has waited a while for a report that its operator's word could replace.
+    pub fn take_turn_to_suggest_vouching(&mut self, now: Time, epoch: &Epoch, position: Position) -> bool {
+        let is_due = !self.is_young(now) && self.may_vouch(now, epoch, position);
+        is_due && !std::mem::replace(&mut self.has_suggested_vouching, true)
+    }
+
+    fn may_vouch(&self, now: Time, epoch: &Epoch, position: Position) -> bool {
+        let enough_with_word = epoch.quorum() - 1..self.reports_needed(now, epoch);
         self.is_asking()
-            && (self.reports_covered(position).count() >= self.reports_needed(now, epoch)
-                || (1 + sound() + lost == validators && lost <= validators - epoch.quorum()))
+            && epoch.config.model == FaultModel::Crash
+            && enough_with_word.contains(&self.reports_covered(position).count())
     }
 
     pub fn phase(&self, now: Time, epoch: &Epoch, position: Position) -> Phase {
@@ -147,6 +158,7 @@ impl Recovery {
             State::Asking => Phase::Recovering {
                 reports: self.reports_covered(position).count(),
                 reports_needed: self.reports_needed(now, epoch),
+                may_vouch: self.may_vouch(now, epoch, position),
             },
             State::Following(reason) => Phase::Following { reason: reason.clone() },
             State::Voting { .. } => Phase::Voting,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::Phase;
+use switchyard_engine::{Phase, VOUCH_ADVICE};
 use switchyard_gateway::Health;
 use switchyard_types::{Switch, ValidatorId};
 
@@ -98,9 +98,10 @@ fn reasons(me: ValidatorId, snapshot: Option<&Snapshot>) -> Vec<String> {
     };
     let mut reasons = Vec::from_iter(fault(snapshot));
     match &engine.phase {
-        Phase::Recovering { reports, reports_needed } if reports < reports_needed => {
+        Phase::Recovering { reports, reports_needed, may_vouch } if reports < reports_needed => {
+            let advice = if *may_vouch { format!(". {VOUCH_ADVICE}") } else { String::new() };
             reasons.push(format!(
-                "recovering: {reports} of the {reports_needed} peers that it needs have reported"
+                "recovering: {reports} of the {reports_needed} peers that it needs have reported{advice}"
             ));
         }
         Phase::Recovering { .. } => {

@@ -13,8 +13,10 @@ pub(crate) struct Saved {
     proposals: BTreeMap<ProposalId, (EpochNumber, Sequence)>,
     executions: BTreeSet<ProposalId>,
     height: Height,
-    /// A start need not find these, even if the record that says so was never confirmed.
-    pub abandoned: BTreeSet<ProposalId>,
+    /// A start need not find a proposal that was abandoned after it was last logged,
+    forgettable: BTreeSet<ProposalId>,
+    /// even if the record that says so has yet to be confirmed.
+    pub abandoned: Vec<ProposalId>,
 }
 
 impl Saved {
@@ -26,7 +28,9 @@ impl Saved {
         match record {
             Record::Proposal { epoch, proposal, .. } => {
                 self.proposals.insert(proposal.id(), (*epoch, proposal.sequence));
+                self.forgettable.remove(&proposal.id());
             }
+            Record::Abandoned(ids) => self.forgettable.extend(self.abandoned.drain(..ids.len())),
             Record::Execution(execution) => {
                 self.executions.insert(execution.proposal);
             }
@@ -44,6 +48,7 @@ impl Saved {
         let epoch = recovered.epochs.current().config.number;
         let is_lost = |(id, place): (&ProposalId, &(EpochNumber, Sequence))| {
             *place > (epoch, tip.anchor.sequence)
+                && !self.forgettable.contains(id)
                 && !self.abandoned.contains(id)
                 && uncertified.iter().all(|(found, _)| found.id() != *id)
         };
@@ -62,6 +67,7 @@ impl Saved {
     /// A start may also find what was written and never confirmed. The validator now relies on that too.
     pub fn adopt(&mut self, recovered: &Recovered) {
         let epoch = recovered.epochs.current().config.number;
+        (self.forgettable, self.abandoned) = Default::default();
         self.checkpoint = recovered.checkpoint.clone();
         self.height = recovered.tip.header.height;
         self.proposals = recovered

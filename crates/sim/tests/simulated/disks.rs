@@ -159,11 +159,10 @@ fn four_validators_all_restart_with_one_disk_wiped() {
     });
 }
 
-/// Every peer answers machine 0, and none can tell it from a validator whose disk is current. They do tell it
-/// that more disks are lost than the protocol can spare, or else one of them stays silent.
+/// Every peer answers machine 0, and none can tell it from a validator whose disk is current.
 #[test]
 fn a_rolled_back_validator_waits_while_all_its_witnesses_are_wiped() {
-    for (validators, answers_are_all_in) in [(3, false), (4, false), (4, true), (5, false), (5, true)] {
+    for validators in [3, 4, 5] {
         run(Setup::new("raft", validators), |cluster| {
             let everyone = cluster.everyone();
             let (quorum, rest) = everyone.split_at(cluster.epoch().quorum());
@@ -171,23 +170,20 @@ fn a_rolled_back_validator_waits_while_all_its_witnesses_are_wiped() {
             cluster.isolate(rest);
             cluster.settle(0, quorum, SOON);
             cluster.restore_all(0, &backup);
-            let spare = validators - quorum.len();
-            let wiped = &everyone[1..quorum.len().max(if answers_are_all_in { spare + 2 } else { 0 })];
-            wiped.iter().for_each(|&witness| cluster.wipe_data(witness));
+            quorum[1..].iter().for_each(|&witness| cluster.wipe_data(witness));
             cluster.run_for(seconds(1));
             cluster.heal_network();
-            cluster.restart(0);
-            wiped.iter().skip(usize::from(!answers_are_all_in)).for_each(|&witness| cluster.restart(witness));
-            let rival = cluster.pay(validators - 1);
+            quorum.iter().for_each(|&machine| cluster.restart(machine));
+            let rival = cluster.pay(rest[0]);
             cluster.run_for(seconds(10));
             assert!(!cluster.is_voting(0) && !cluster.is_final(&rival));
         });
     }
 }
 
-/// Too few have sound disks to give a restarted validator its reports, but every peer has answered it.
+/// A plain restart looks the same from inside, so only the operator can end that wait.
 #[test]
-fn a_network_mends_itself_when_a_laggard_restarts_and_as_many_are_wiped_as_it_can_spare() {
+fn a_laggard_that_restarts_while_the_spare_disks_are_wiped_asks_for_its_operators_word() {
     for validators in [3, 5, 7] {
         run(Setup::new("raft", validators), |cluster| {
             let (everyone, laggard) = (cluster.everyone(), validators - 1);
@@ -195,6 +191,14 @@ fn a_network_mends_itself_when_a_laggard_restarts_and_as_many_are_wiped_as_it_ca
             cluster.settle(0, &everyone[..laggard], SOON);
             everyone[1..=validators / 2].iter().for_each(|&machine| cluster.wipe_data(machine));
             everyone.iter().for_each(|&machine| cluster.restart(machine));
+            cluster.run_for(seconds(10));
+            assert!(matches!(
+                cluster.status(laggard).unwrap().phase,
+                Phase::Recovering { may_vouch: true, .. }
+            ));
+            cluster.kill(laggard);
+            cluster.machines[laggard].vouched = true;
+            cluster.restart(laggard);
             cluster.expect_voting(&everyone, seconds(15));
             all_settle(cluster, &everyone);
         });

@@ -27,8 +27,15 @@ pub struct Diagnosis {
     pub explanation: String,
     /// Those that do not vote, or that the viewer cannot reach.
     pub missing: Vec<ValidatorId>,
-    /// How many more validators may fail before the network stalls.
+    /// How many more validators may fail before the network stalls, now or at the pending switch.
     pub may_fail: usize,
+    /// The seals that the last block before the pending switch takes.
+    pub switch_quorum: Option<usize>,
+}
+
+/// The pending switch, and the seals that the last block before it takes.
+fn passage(committee: Committee, view: &EngineStatus) -> Option<(&Switch, usize)> {
+    view.pending_switch.as_ref().map(|switch| (switch, committee.sealers_needed(view.model, switch.model)))
 }
 
 impl Diagnosis {
@@ -46,7 +53,9 @@ impl Diagnosis {
             }
             false => explain(viewer, committee, view),
         };
-        Self { state, explanation, missing, may_fail: view.voters.saturating_sub(view.quorum) }
+        let switch_quorum = passage(committee, view).map(|(_, needed)| needed);
+        let may_fail = view.voters.saturating_sub(switch_quorum.unwrap_or(view.quorum));
+        Self { state, explanation, missing, may_fail, switch_quorum }
     }
 }
 
@@ -54,8 +63,10 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
     let EngineStatus { voters, quorum, height, network_height, .. } = *view;
     let waited = Duration::from_micros(view.waiting_us);
     let short = quorum.saturating_sub(voters);
+    let is_at_impasse = passage(committee, view)
+        .is_some_and(|(switch, needed)| voters < needed && switch.height <= height.next().next());
     match &view.phase {
-        Phase::Recovering { reports, reports_needed } => {
+        Phase::Recovering { reports, reports_needed, .. } => {
             let progress = format!(
                 "validator {viewer} is recovering: it has {reports} of the {reports_needed} peers' reports that it \
                  needs, and block {height} of {}",
@@ -73,6 +84,7 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
             State::Behind,
             format!("validator {viewer} is catching up, at block {height} of {network_height}"),
         ),
+        _ if is_at_impasse => (State::Stalled, cause_of_stall(committee, view)),
         _ if waited >= STALL_MIN => (
             State::Stalled,
             format!("nothing has been certified for {waited:.1?}: {}", cause_of_stall(committee, view)),
@@ -85,10 +97,8 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
 /// Why nothing is certified although this epoch has its quorum.
 fn cause_of_stall(committee: Committee, view: &EngineStatus) -> String {
     let EngineStatus { voters, round, .. } = *view;
-    let quorum_of = |switch: &Switch| committee.quorum(switch.model);
-    match (&view.pending_switch, view.leader) {
-        (Some(switch), _) if voters < quorum_of(switch) => {
-            let (protocol, needed) = (&switch.protocol, quorum_of(switch));
+    match (passage(committee, view), view.leader) {
+        (Some((Switch { protocol, .. }, needed)), _) if voters < needed => {
             format!(
                 "the last block before the switch to {protocol} takes {needed} validators, and {voters} vote"
             )
@@ -146,13 +156,29 @@ mod tests {
         assert_eq!(diagnose(|view| view.voters = 24).state, State::Stalled);
     }
 
+    fn leave_raft_at(view: &mut EngineStatus, height: u64) {
+        let (protocol, height) = ("pbft".into(), Height(height));
+        view.pending_switch = Some(Switch { protocol, model: FaultModel::Byzantine, height });
+    }
+
     #[test]
     fn a_switch_that_needs_a_larger_quorum_is_named_as_the_cause() {
-        let stalled = diagnose(|view| {
-            view.waiting_us = 10_000_000;
-            let switch = Switch { protocol: "pbft".into(), model: FaultModel::Byzantine, height: Height(11) };
-            view.pending_switch = Some(switch);
+        for (voters, height, waiting_us) in [(30, 11, 10_000_000), (40, 11, 0), (40, 14, 10_000_000)] {
+            let stalled = diagnose(|view| {
+                (view.voters, view.waiting_us) = (voters, waiting_us);
+                leave_raft_at(view, height);
+            });
+            assert_eq!((stalled.state, stalled.may_fail), (State::Stalled, 0));
+            assert!(stalled.explanation.contains(&format!("pbft takes 41 validators, and {voters} vote")));
+        }
+    }
+
+    #[test]
+    fn the_margin_is_that_of_a_pending_switch() {
+        let idle = diagnose(|view| {
+            view.voters = 43;
+            leave_raft_at(view, 5000);
         });
-        assert!(stalled.explanation.contains("switch to pbft takes 33 validators, and 30 vote"));
+        assert_eq!((idle.state, idle.may_fail), (State::Idle, 2));
     }
 }

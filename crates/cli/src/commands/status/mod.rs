@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use switchyard_client::{Client, Error};
-use switchyard_engine::{Counters, PeerStatus, Phase};
+use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 
@@ -95,8 +95,16 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         let reason = answers.values().find_map(|answer| answer.as_ref().err()).expect("one was asked");
         return Err(Failure::not_now("unavailable", format!("no validator answers: {reason}")));
     };
-    let status =
+    let mut status =
         Status::new(&client, corrected(viewer, &views), &answers, checked_evidence(&client, &views).await);
+    let may_vouch = |view: &&&View| matches!(view.engine.phase, Phase::Recovering { may_vouch: true, .. });
+    for view in views.iter().filter(may_vouch) {
+        status
+            .warnings
+            .entry(format!("it waits for reports. {VOUCH_ADVICE}"))
+            .or_default()
+            .push(view.validator);
+    }
     let exit = match status.diagnosis.state {
         State::Idle | State::Settling => Exit::Done,
         State::Stalled | State::Behind => Exit::NotNow,
@@ -234,7 +242,7 @@ impl Row {
         });
         let (state, detail) = match (own.map(|own| &own.engine.phase), live) {
             _ if own.is_some_and(|own| own.node.hung) => ("hung", trouble),
-            (Some(Phase::Recovering { reports, reports_needed }), _) => {
+            (Some(Phase::Recovering { reports, reports_needed, .. }), _) => {
                 ("recovering", Some(format!("{reports} of the {reports_needed} reports that it needs")))
             }
             (Some(Phase::Following { reason }), _) => ("following", Some(reason.clone())),

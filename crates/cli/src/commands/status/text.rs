@@ -19,6 +19,8 @@ pub fn render(status: &Status) -> String {
         FaultModel::Crash => "survives crashes only",
         FaultModel::Byzantine => "survives liars",
     };
+    let for_switch = diagnosis.switch_quorum.filter(|needed| needed != quorum);
+    let for_switch = for_switch.map_or(String::new(), |needed| format!(", or {needed} for the switch"));
     let (leader, may_fail, size) = (or_dash(status.leader), diagnosis.may_fail, status.validators.len());
     let [buffered, cap] =
         [status.buffered_bytes, status.buffer_cap_bytes].map(|bytes| bytes as f64 / f64::from(1 << 20));
@@ -27,7 +29,9 @@ pub fn render(status: &Status) -> String {
         format!("state     {state}: {}", diagnosis.explanation),
         format!("height    {height}, in epoch {epoch}"),
         format!("protocol  {protocol} ({model}), round {round}, leader {leader}"),
-        format!("quorum    {voters} of {size} vote and it takes {quorum}; {may_fail} more may fail"),
+        format!(
+            "quorum    {voters} of {size} vote and it takes {quorum}{for_switch}; {may_fail} more may fail"
+        ),
         format!("buffers   {buffered:.1} of {cap:.0} MiB"),
     ];
     if !diagnosis.missing.is_empty() {
