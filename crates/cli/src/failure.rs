@@ -77,6 +77,10 @@ impl Failure {
         Self::unknown("output_lost", message)
     }
 
+    pub fn exit(&self) -> Exit {
+        self.exit
+    }
+
     /// Adds a field to the JSON form.
     #[must_use]
     pub fn with(mut self, field: &str, value: impl Serialize) -> Self {

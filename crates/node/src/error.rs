@@ -58,7 +58,7 @@ impl NodeError {
             | Self::Listen { cause, .. }
             | Self::Storage(ReplicaError::Store(StoreError::Io { cause, .. })) => !matches!(
                 cause.kind(),
-                NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidData
+                NotFound | PermissionDenied | ReadOnlyFilesystem | IsADirectory | NotADirectory | InvalidData
             ),
             Self::Storage(ReplicaError::Store(
                 StoreError::OtherNetwork { .. } | StoreError::UnknownVersion { .. },

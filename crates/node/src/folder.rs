@@ -1,6 +1,7 @@
 //! A validator's folder: its first set-up, and the files that it reads at each start.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use switchyard_client::FileError;
@@ -16,11 +17,22 @@ use crate::{ApiTls, CONFIG_FILE, Config, NodeError, founding};
 pub fn set_up(folder: &Path, config: &Config, genesis: &Genesis) -> Result<(), NodeError> {
     switchyard_client::create_folder(folder)?;
     let Config { data, mark_folder, genesis: genesis_file, .. } = config.clone().within(folder);
-    let disks = Disks::real(&data, &mark_folder)?;
+    let disks = open_disks(&data, &mark_folder)?;
     switchyard_replica::set_up(&disks, genesis)?;
     founding::keep(&genesis_file, genesis, &disks)?;
     // The configuration comes last, so a folder that has one is whole.
     config.create(&folder.join(CONFIG_FILE))
+}
+
+/// The data shows every payment and balance, so only its owner can enter a new data folder.
+fn open_disks(data: &Path, mark_folder: &Path) -> Result<Disks, NodeError> {
+    let is_new = !data.exists();
+    let disks = Disks::real(data, mark_folder)?;
+    if is_new {
+        fs::set_permissions(data, Permissions::from_mode(0o700))
+            .map_err(NodeError::file("keep others out of the folder", data))?;
+    }
+    Ok(disks)
 }
 
 /// This process's sole use of a key and a data folder. The locks end with the process, however it ends.
@@ -33,7 +45,7 @@ pub(crate) struct Tenancy {
 impl Tenancy {
     pub fn claim(config: &Config) -> Result<Self, NodeError> {
         let _key_lock = lock(&config.key)?;
-        let disks = Disks::real(&config.data, &config.mark_folder)?;
+        let disks = open_disks(&config.data, &config.mark_folder)?;
         fs::write(&config.pid, format!("{}\n", std::process::id()))
             .map_err(NodeError::file("write the pid file", &config.pid))?;
         Ok(Self { disks, pid_file: config.pid.clone(), _key_lock })

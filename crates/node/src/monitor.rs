@@ -30,6 +30,7 @@ use crate::{Config, LogLevel};
 
 /// Beyond this, lines are dropped rather than make a thread wait for a slow disk.
 const LOG_LINES_MAX: usize = 4_096;
+const LAST_LINES_WAIT_MAX: Duration = Duration::from_secs(1);
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -185,8 +186,20 @@ impl Monitor {
     }
 }
 
-/// One JSON object a line, on standard error. Dropping the guard writes the last lines.
-pub fn start_logging(level: LogLevel) -> WorkerGuard {
+/// Dropping it writes the last lines, unless nobody reads them.
+pub struct Log(Option<WorkerGuard>);
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        // The guard complains on standard output if its queue is full, and that may be blocked as well.
+        let (guard, (running, ended)) = (self.0.take(), std::sync::mpsc::channel::<()>());
+        std::thread::Builder::new().spawn(move || drop((guard, running))).ok();
+        ended.recv_timeout(LAST_LINES_WAIT_MAX).ok();
+    }
+}
+
+/// One JSON object a line, on standard error.
+pub fn start_logging(level: LogLevel) -> Log {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_MAX).thread_name("logger");
     let (writer, guard) = queue.finish(std::io::stderr());
     let level = match level {
@@ -197,5 +210,5 @@ pub fn start_logging(level: LogLevel) -> WorkerGuard {
     let subscriber = tracing_subscriber::fmt().json().flatten_event(true).with_max_level(level);
     // A program that embeds the validator may have set its own.
     subscriber.with_writer(writer).try_init().ok();
-    guard
+    Log(Some(guard))
 }

@@ -1,4 +1,5 @@
 //! Follows what changes around a running validator: its peers' addresses, its TLS files, and the room on its disks.
+//! At each look it tells systemd's watchdog, if there is one, that the validator is not hung.
 
 use std::io;
 use std::path::Path;
@@ -6,6 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
+use sd_notify::NotifyState;
 use switchyard_gateway::Tls;
 use switchyard_types::Genesis;
 use tokio::sync::watch;
@@ -63,6 +65,9 @@ impl Live {
                 certificate: self.tls.as_ref().map(|tls| tls.borrow().validity.clone()),
                 file_trouble: trouble.clone(),
             });
+            if !monitor.health().hung {
+                sd_notify::notify(&[NotifyState::Ready, NotifyState::Watchdog]).ok();
+            }
         };
         look();
         std::thread::Builder::new().name("watcher".into()).spawn(move || {

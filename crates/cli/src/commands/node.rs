@@ -1,9 +1,17 @@
 use std::path::PathBuf;
+use std::thread::{sleep, spawn};
+use std::time::Duration;
 
+use signal_hook::consts::{SIGINT, SIGQUIT, SIGTERM};
+use signal_hook::iterator::Signals;
 use switchyard_node::NodeError;
 
-use crate::failure::Failure;
+use crate::failure::{Exit, Failure};
 use crate::report::Report;
+
+/// Longer than an orderly stop waits for a hung disk.
+const STOP_WAIT_MAX: Duration = Duration::from_secs(6);
+const LAST_WORDS_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// Run one validator
 #[derive(clap::Args)]
@@ -19,8 +27,19 @@ pub struct Args {
 
 /// The validator starts its own threads and runtime.
 pub fn run(args: Args) -> Result<Report, Failure> {
-    switchyard_node::run(&args.config, args.vouch)?;
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGQUIT]).map_err(NodeError::from)?;
+    spawn(move || signals.forever().next().map(|_| exit_after(STOP_WAIT_MAX, Exit::Done)));
+    let ending = switchyard_node::run(&args.config, args.vouch).map_err(Failure::from);
+    let status = ending.as_ref().map_or_else(Failure::exit, |()| Exit::Done);
+    spawn(move || exit_after(LAST_WORDS_WAIT_MAX, status));
+    ending?;
     Ok(Report::new("", serde_json::json!({ "stopped": true })))
+}
+
+/// Ends the process whatever its other threads wait for, such as a reader of standard error.
+fn exit_after(patience: Duration, status: Exit) {
+    sleep(patience);
+    signal_hook::low_level::exit(status as i32)
 }
 
 impl From<NodeError> for Failure {

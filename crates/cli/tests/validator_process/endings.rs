@@ -1,6 +1,7 @@
 //! How a validator ends, and whether its systemd unit then starts it again.
 
 use std::borrow::Cow;
+use std::os::fd::OwnedFd;
 
 use switchyard_client::Network;
 use switchyard_engine::wire::Message;
@@ -104,4 +105,43 @@ fn a_validator_that_has_seen_a_fork_does_not_start_again_even_without_its_data()
     validator.assert_refuses(2, "halted on a fork");
     fs::remove_dir_all(validator.home.join("data")).unwrap();
     validator.assert_refuses(2, "halted on a fork");
+}
+
+#[test]
+fn it_ends_although_nobody_reads_what_it_writes() {
+    let validator = Validator::among(1);
+    let start = |preamble: &str| {
+        let (unread, full) = std::os::unix::net::UnixStream::pair().unwrap();
+        full.set_nonblocking(true).unwrap();
+        while (&full).write(&[0]).is_ok() {}
+        full.set_nonblocking(false).unwrap();
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{preamble} exec \"$0\" node --config config.toml --json >&2"), BINARY]);
+        (Running(shell.current_dir(&validator.home).stderr(OwnedFd::from(full)).spawn().unwrap()), unread)
+    };
+    let (mut failing, _unread) = start("ulimit -f 1;");
+    assert_eq!(eventually(|| failing.0.try_wait().unwrap()).code(), Some(1));
+    let (mut running, _unread) = start("");
+    validator.await_page("/readyz", "200 OK");
+    running.signal(Signal::TERM);
+    assert_eq!(eventually(|| running.0.try_wait().unwrap()).code(), Some(0));
+}
+
+#[test]
+fn a_read_only_folder_is_not_tried_again() {
+    let cause = std::io::ErrorKind::ReadOnlyFilesystem.into();
+    assert!(!NodeError::File { action: "write", path: "data".into(), cause }.may_pass());
+}
+
+#[test]
+fn it_reports_to_the_watchdog_of_its_unit() {
+    let validator = Validator::among(1);
+    let systemd = std::os::unix::net::UnixDatagram::bind(validator.home.join("notify")).unwrap();
+    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+    let _running = validator.start("export NOTIFY_SOCKET=\"$PWD/notify\";");
+    for _ in 0..3 {
+        let mut report = [0; 64];
+        let length = systemd.recv(&mut report).unwrap();
+        assert_eq!(&report[..length], b"READY=1\nWATCHDOG=1\n");
+    }
 }
