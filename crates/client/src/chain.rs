@@ -23,6 +23,8 @@ pub(crate) struct Sealed {
     pub hash: Digest,
     pub finality: Arc<Verified<Finality>>,
     place: usize,
+    /// Its certificate is by keys that the checkpoint has retired, so it counts only on the validators' word.
+    pub is_before_checkpoint: bool,
 }
 
 impl Sealed {
@@ -39,6 +41,8 @@ struct Recent {
 
 pub(crate) struct Chain {
     epochs: RwLock<EpochChain>,
+    /// The epochs up to the checkpoint, as one who had no checkpoint would believe them.
+    retired: EpochChain,
     recent: RwLock<Recent>,
     /// Held while a certificate is checked. Every stream brings one for the same block at about the same
     /// time, and all but the first then find the header proved. It blocks for that fraction of a millisecond:
@@ -50,7 +54,12 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub fn new(network: &Network) -> Self {
+        let mut retired = EpochChain::new(&network.genesis);
+        for handoff in network.checkpoint.iter().flat_map(|checkpoint| checkpoint.handoffs().iter()) {
+            retired.extend(handoff).expect("the checkpoint was proved in this way");
+        }
         Self {
+            retired,
             epochs: RwLock::new(
                 network.checkpoint.clone().unwrap_or_else(|| EpochChain::new(&network.genesis)),
             ),
@@ -96,6 +105,27 @@ impl Chain {
         }
         let checked = finality.check(&self.epochs.read())?;
         self.remember(checked)
+    }
+
+    /// As `prove_decoded`, but also takes headers from before the checkpoint, and marks them.
+    pub async fn prove_for_receipts(
+        &self,
+        finality: Finality,
+        source: &Api,
+    ) -> Result<Vec<Arc<Sealed>>, Setback> {
+        if finality.headers.last().is_none_or(|last| last.epoch >= self.retired.current().config.number) {
+            return self.prove_decoded(finality, source).await;
+        }
+        let finality = Arc::new(finality.check(&self.retired)?);
+        let seal = |(place, header): (usize, &Header)| {
+            Arc::new(Sealed {
+                hash: header.hash(),
+                finality: finality.clone(),
+                place,
+                is_before_checkpoint: true,
+            })
+        };
+        Ok(finality.headers.iter().enumerate().map(seal).collect())
     }
 
     /// Proves the header at `height` by an encoded [`Finality`].
@@ -147,7 +177,12 @@ impl Chain {
         let mut recent = self.recent.write();
         let mut proved = Vec::new();
         for (place, header) in finality.headers.iter().enumerate() {
-            let sealed = Arc::new(Sealed { hash: header.hash(), finality: finality.clone(), place });
+            let sealed = Arc::new(Sealed {
+                hash: header.hash(),
+                finality: finality.clone(),
+                place,
+                is_before_checkpoint: false,
+            });
             match recent.by_height.get(&header.height) {
                 Some(known) if known.hash == sealed.hash => {}
                 Some(_) => return Err(Setback::lie(format!("another block {} is certified", header.height))),

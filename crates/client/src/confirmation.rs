@@ -1,10 +1,12 @@
 //! A receipt that this client has checked.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use switchyard_types::*;
 
 use crate::chain::Sealed;
+use crate::race::Verdict;
 use crate::setback::Setback;
 
 /// A submission and its outcomes, proved to be in a final block. [`crate::Client::export`] makes the
@@ -73,5 +75,22 @@ impl Confirmation {
     /// How many validators signed its certificate.
     pub fn signatures(&self) -> usize {
         self.sealed.finality.certificate.signatures.len()
+    }
+}
+
+/// Takes the first receipt that is proved. One from before the checkpoint must instead come from so many
+/// `witnesses`, in answers that they have signed with their present keys.
+pub(crate) fn judge_receipts(witnesses: usize) -> impl FnMut(Confirmation) -> Verdict<Confirmation> {
+    let mut vouchers = HashMap::<Digest, ValidatorSet>::new();
+    move |receipt| {
+        if !receipt.sealed.is_before_checkpoint {
+            return Verdict::Done(receipt);
+        }
+        let agreeing = vouchers.entry(receipt.block_hash()).or_default();
+        agreeing.insert(receipt.validator);
+        match witnesses.saturating_sub(agreeing.len()) {
+            0 => Verdict::Done(receipt),
+            more => Verdict::Needs(more),
+        }
     }
 }

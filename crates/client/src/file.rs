@@ -6,6 +6,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use tempfile::NamedTempFile;
+
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{}: {reason}", path.display())]
 pub struct FileError {
@@ -35,19 +37,45 @@ pub enum Placement {
     ReplaceSecret,
 }
 
-/// The file appears whole or not at all, and is on the disk when this returns.
+/// A file that is being written. It appears whole or not at all.
+pub struct Draft {
+    path: PathBuf,
+    placement: Placement,
+    file: NamedTempFile,
+}
+
+impl Draft {
+    /// A file that it replaces passes on its permissions, so a private one stays private.
+    pub fn create(path: &Path, placement: Placement) -> io::Result<Self> {
+        let is_secret = matches!(placement, Placement::Secret | Placement::ReplaceSecret);
+        let kept = path.metadata().ok().filter(|_| !is_secret).map(|replaced| replaced.permissions());
+        let mode = Permissions::from_mode(if is_secret || kept.is_some() { 0o600 } else { 0o666 });
+        let file = tempfile::Builder::new().permissions(mode).tempfile_in(folder_of(path))?;
+        kept.map_or(Ok(()), |kept| file.as_file().set_permissions(kept))?;
+        Ok(Self { path: path.into(), placement, file })
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(bytes)
+    }
+
+    /// The file is in place, and on the disk, when this returns.
+    pub fn finish(self) -> io::Result<()> {
+        self.file.as_file().sync_all()?;
+        match self.placement {
+            Placement::Replace | Placement::ReplaceSecret => self.file.persist(&self.path)?,
+            Placement::New | Placement::Secret => self.file.persist_noclobber(&self.path)?,
+        };
+        sync_folder_of(&self.path)
+    }
+}
+
+/// Writes a whole [`Draft`].
 pub fn write_file(path: &Path, contents: impl AsRef<[u8]>, placement: Placement) -> Result<(), FileError> {
     let write = || {
-        let is_secret = matches!(placement, Placement::Secret | Placement::ReplaceSecret);
-        let mode = Permissions::from_mode(if is_secret { 0o600 } else { 0o666 });
-        let mut draft = tempfile::Builder::new().permissions(mode).tempfile_in(folder_of(path))?;
-        draft.write_all(contents.as_ref())?;
-        draft.as_file().sync_all()?;
-        match placement {
-            Placement::Replace | Placement::ReplaceSecret => draft.persist(path)?,
-            Placement::New | Placement::Secret => draft.persist_noclobber(path)?,
-        };
-        sync_folder_of(path)
+        let mut draft = Draft::create(path, placement)?;
+        draft.push(contents.as_ref())?;
+        draft.finish()
     };
     write().map_err(|error| FileError::new(path, error))
 }

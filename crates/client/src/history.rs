@@ -11,7 +11,9 @@ use switchyard_api::{
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
+use crate::confirmation::judge_receipts;
 use crate::link::Link;
+use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
 use crate::{Client, Confirmation, Error};
 
@@ -89,7 +91,9 @@ impl Client {
 
     /// Finds the receipt of a submission by its id or its name.
     pub async fn receipt(&self, scope: Scope, lookup: &Lookup) -> Result<Confirmation, Error> {
-        self.read(self.validator_for(scope), |link| receipt(link, scope, lookup.clone())).await
+        let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
+        let ask = |validator| receipt(self.link(validator).clone(), scope, lookup.clone());
+        self.race(plan, ask, judge_receipts(self.witnesses())).await
     }
 
     /// Proves the chain of epochs as far as `epoch`, and says whose signatures count in it.
@@ -129,7 +133,7 @@ async fn height_before(link: Arc<Link>, time: Timestamp) -> Result<Height, Setba
 
 pub(crate) async fn check_receipt(link: &Link, reply: ReceiptReply) -> Result<Confirmation, Setback> {
     let Receipt { finality, inclusion, .. } = decode(&reply.receipt)?;
-    let proved = link.chain.prove_decoded(finality, &link.api).await?;
+    let proved = link.chain.prove_for_receipts(finality, &link.api).await?;
     Confirmation::check(link.validator, inclusion, &proved)
 }
 

@@ -33,7 +33,7 @@ pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use confirmation::Confirmation;
 pub use error::Error;
-pub use file::{FileError, Placement, create_folder, write_file};
+pub use file::{Draft, FileError, Placement, create_folder, write_file};
 pub use follow::Follower;
 pub use genesis_file::{read_genesis, write_genesis};
 pub use history::FinalBlock;

@@ -19,7 +19,7 @@ pub(crate) async fn run(
     let mut newest_first = VecDeque::new();
     while let Some(reply) = replies.message().await? {
         for finality in &reply.finalities {
-            newest_first.push_front(link.chain.prove(finality, &link.api).await?);
+            newest_first.push_front(link.chain.prove_for_receipts(decode(finality)?, &link.api).await?);
             newest_first.truncate(STREAM_FINALITIES_KEPT);
         }
         for answer in reply.answers {

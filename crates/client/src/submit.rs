@@ -13,9 +13,10 @@ use switchyard_types::*;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
+use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
-use crate::race::{Kind, Plan, Verdict};
+use crate::race::{Kind, Plan};
 use crate::setback::Setback;
 use crate::{Client, Confirmation, Error, now};
 
@@ -31,7 +32,7 @@ const SERIES_BYTES_AHEAD: usize = 2 << 20;
 struct Outgoing {
     content: Content,
     bytes: Bytes,
-    /// Somebody has refused it for good. Only signed refusals count, so later attempts ask for those.
+    /// Somebody has given an answer that counts only if it is signed, so later attempts ask for signed ones.
     is_disputed: AtomicBool,
 }
 
@@ -57,6 +58,7 @@ impl Outgoing {
         };
         let confirmation = match streamed {
             None | Some(Err(Setback::Hearsay { .. })) => Box::pin(self.signed_answer(&link)).await?,
+            Some(Ok(old)) if old.sealed.is_before_checkpoint => Box::pin(self.signed_answer(&link)).await?,
             Some(answer) => answer?,
         };
         let confirmation = Some(confirmation).filter(|receipt| receipt.is_for(&self.content));
@@ -162,7 +164,7 @@ impl Client {
             let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
             outgoing.clone().answer(self.link(validator).clone(), ticket)
         };
-        self.race(plan, ask, Verdict::Done).await
+        self.race(plan, ask, judge_receipts(self.witnesses())).await
     }
 }
 

@@ -32,6 +32,16 @@ pub struct Name {
     pub job: [u8; 16],
 }
 
+impl Name {
+    /// The name that the commands give `action` under `label`. For a payment file, `action` holds all its
+    /// transfers in order, and this names each payer's first part.
+    pub fn of_job(label: impl Into<String>, action: &Action) -> Self {
+        const JOB: switchyard_crypto::HashDomain = switchyard_crypto::HashDomain::new("switchyard 1 job");
+        let job = *JOB.hash_value(action).0.first_chunk().expect("a digest has 32 bytes");
+        Self { label: label.into(), part: 0, job }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Action {
     /// Signed by the key that owns every debited account.

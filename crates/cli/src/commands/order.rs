@@ -10,8 +10,11 @@ use super::{operator, switch, validator};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
+use crate::user::carried;
 use crate::user::order_file::OrderFile;
-use crate::user::signing::{self, OperatorOptions};
+use crate::user::receipts::Summary;
+use crate::user::sending::{earlier_run, send, send_signed};
+use crate::user::signing::OperatorOptions;
 use crate::user::values;
 
 /// Send an order that was signed offline with --sign-to
@@ -90,9 +93,38 @@ impl OrderOptions {
         let (member, key) =
             self.operator.current_operator(&client, implied(&client.network().genesis)).await?;
         let order = make(client.network_id(), member);
+        let label = self.name.or_else(|| motion_label(member, &order));
+        if let Some(done) = done_before(&client, label.as_deref(), member, &order).await? {
+            return Ok(done);
+        }
         check(&client, member, &order, risks).await?;
-        Ok(signing::send(&client, &key, self.name, Action::Member { member, order }).await?.1.report())
+        Ok(send(&client, &key, label, Action::Member { member, order }).await?.report())
     }
+}
+
+/// A motion is carried at most once, so it names itself. Its result then outlasts its block.
+fn motion_label(member: ValidatorId, order: &MemberOrder) -> Option<String> {
+    carried::motion_of(order)?;
+    Some(format!(
+        "motion-{}",
+        hex::encode(Name::of_job("", &Action::Member { member, order: order.clone() }).job)
+    ))
+}
+
+/// An order that has taken effect may since have lapsed or expired, so this comes before any check.
+async fn done_before(
+    client: &Client,
+    label: Option<&str>,
+    member: ValidatorId,
+    order: &MemberOrder,
+) -> Result<Option<Report>, Failure> {
+    let action = Action::Member { member, order: order.clone() };
+    if let Some(label) = label
+        && let Some(first) = earlier_run(client, label, &action).await?
+    {
+        return Ok(Some(first.report()));
+    }
+    Ok(carried::find(client, order).await?.map(Summary::report))
 }
 
 /// Refuses an order that the ledger would refuse, or that would stall the network.
@@ -120,10 +152,10 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
     let client = net.connect()?;
     let file = OrderFile::load(&path, client.network_id())?;
     let (scope, order) = (Scope::Member(file.member), file.order(&path)?);
-    // A motion that this very order has carried would fail its check.
-    let was_sent = client.first_uses(&file.name, &[(scope, 0)]).await?.uses[0].is_some();
-    if !was_sent {
-        check(&client, file.member, &order, risks).await?;
+    if let Some(done) = done_before(&client, Some(&file.name), file.member, &order).await? {
+        return Ok(done);
     }
-    Ok(signing::send_signed(&client, scope, was_sent, || file.submission_for_now(&path)).await?.1.report())
+    file.submission_for_now(&path)?;
+    check(&client, file.member, &order, risks).await?;
+    Ok(send_signed(&client, scope, || file.submission_for_now(&path)).await?.report())
 }

@@ -47,9 +47,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let confirmation = match (client.receipt(scope, &lookup).await, &lookup) {
         (Err(pruned @ Error::Pruned { .. }), Lookup::Name { label, part }) => {
             let first = client.first_uses(label, &[(scope, *part)]).await?.uses.remove(0).ok_or(pruned)?;
-            return Ok(Summary::recalled(label, first, None)?.saved(&client, None, destination));
+            return Ok(Summary::recalled(label, first, None)?.saved(&client, destination));
         }
         (result, _) => result?,
     };
-    Ok(Summary::of(&confirmation).saved(&client, Some(&confirmation), destination))
+    Ok(Summary::of(confirmation).saved(&client, destination))
 }

@@ -7,7 +7,8 @@ use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::signing::{send, test_keys};
+use crate::user::sending::send;
+use crate::user::signing::test_keys;
 use crate::user::values;
 
 /// Sign a transfer, submit it, and check its receipt
@@ -51,6 +52,6 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     let reference = args.reference.unwrap_or_default();
     let transfer = Transfer { from: args.from, to: args.to, amount: args.amount, reference };
-    let (confirmation, summary) = send(&client, &key, args.name, Action::Transfers(vec![transfer])).await?;
-    Ok(summary.saved(&client, confirmation.as_ref(), destination))
+    let summary = send(&client, &key, args.name, Action::Transfers(vec![transfer])).await?;
+    Ok(summary.saved(&client, destination))
 }

@@ -1,11 +1,10 @@
 //! A file that a command writes: it appears whole or not at all, and never in place of one that is precious.
 
-use std::fs::{File, Permissions};
-use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use tempfile::NamedTempFile;
+use switchyard_client::{Draft, Placement};
 
 use crate::failure::Failure;
 
@@ -21,21 +20,27 @@ const SETTINGS: [&str; 3] = [
 /// Reserving it before anything is sent finds a bad path while that is still harmless.
 pub struct Destination {
     path: PathBuf,
-    draft: NamedTempFile,
+    draft: Draft,
 }
 
 impl Destination {
     pub fn reserve(path: &Path) -> Result<Self, Failure> {
+        Self::reserve_as(path, Placement::Replace)
+    }
+
+    pub fn reserve_as(path: &Path, placement: Placement) -> Result<Self, Failure> {
         if path.metadata().is_ok_and(|existing| !existing.is_file()) || path.to_string_lossy().ends_with('/')
         {
             return Err(Failure::file(path, "it is not a regular file"));
         }
         check_replaceable(path)?;
-        let draft = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(folder_of(path))
+        let draft = Draft::create(path, placement)
             .map_err(|error| Failure::file(path, format!("it cannot be written: {}", error.kind())))?;
         Ok(Self { path: path.into(), draft })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn write(mut self, text: &str) -> Result<(), Failure> {
@@ -44,24 +49,13 @@ impl Destination {
     }
 
     pub fn push(&mut self, text: &str) -> Result<(), Failure> {
-        self.draft
-            .write_all(text.as_bytes())
-            .map_err(|error| Failure::output_lost(self.path.display(), error))
+        self.draft.push(text.as_bytes()).map_err(|error| Failure::output_lost(self.path.display(), error))
     }
 
     /// Puts all that was pushed in place.
     pub fn finish(self) -> Result<(), Failure> {
-        let place = || {
-            self.draft.as_file().sync_all()?;
-            self.draft.persist(&self.path)?;
-            File::open(folder_of(&self.path))?.sync_all()
-        };
-        place().map_err(|error| Failure::output_lost(self.path.display(), error))
+        self.draft.finish().map_err(|error| Failure::output_lost(self.path.display(), error))
     }
-}
-
-fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Refuses a path at which a key, a certificate, a validator's data or a network's settings would be lost.

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use switchyard_client::Placement;
 
 use crate::failure::Failure;
 use crate::user::destination::Destination;
@@ -11,6 +12,7 @@ use crate::user::destination::Destination;
 pub trait Document: Serialize + DeserializeOwned {
     const FORMAT: &str;
     const VERSION: u32;
+    const PLACEMENT: Placement = Placement::Replace;
 
     fn read(path: &Path) -> Result<Self, Failure> {
         let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
@@ -34,7 +36,7 @@ pub trait Document: Serialize + DeserializeOwned {
     }
 
     fn write(&self, path: &Path) -> Result<(), Failure> {
-        Destination::reserve(path)?.write(&self.to_text())
+        Destination::reserve_as(path, Self::PLACEMENT)?.write(&self.to_text())
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use switchyard_client::now;
+use switchyard_client::{Placement, now};
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
 
@@ -16,7 +16,6 @@ use crate::failure::Failure;
 use crate::report::Report;
 use crate::user::document::Document;
 use crate::user::receipts::describe_order;
-use crate::user::signing::job_digest;
 use crate::user::values::show_time;
 
 const ID_STEP: Duration = Duration::from_secs(ID_LATE_MAX.as_secs() / 2);
@@ -40,6 +39,8 @@ pub struct OrderFile {
 impl Document for OrderFile {
     const FORMAT: &str = "switchyard order";
     const VERSION: u32 = 1;
+    /// Whoever holds it can send it.
+    const PLACEMENT: Placement = Placement::ReplaceSecret;
 }
 
 impl OrderFile {
@@ -65,10 +66,12 @@ impl OrderFile {
 
     fn content(&self, order: MemberOrder, step: u32) -> Content {
         let action = Action::Member { member: self.member, order };
-        let job = job_digest(&action);
-        let id =
-            SubmissionId::new(self.from + ID_STEP * step, job.first_chunk().expect("a job has 16 bytes"));
-        Content { id, name: Some(Name { label: self.name.clone(), part: 0, job }), action }
+        let name = Name::of_job(&self.name, &action);
+        let id = SubmissionId::new(
+            self.from + ID_STEP * step,
+            name.job.first_chunk().expect("a job has 16 bytes"),
+        );
+        Content { id, name: Some(name), action }
     }
 
     fn until(&self) -> Timestamp {
@@ -80,7 +83,7 @@ impl OrderFile {
         if file.network != *network {
             return Err(Failure::file(path, "the order is for a network with another genesis"));
         }
-        file.submission_for_now(path).map(|_| file)
+        file.submission(0, path).map(|_| file)
     }
 
     pub fn order(&self, path: &Path) -> Result<MemberOrder, Failure> {
@@ -98,9 +101,13 @@ impl OrderFile {
             );
             return Err(Failure::refused(if time < self.from { "early" } else { "expired" }, message));
         }
-        let step = (time - self.from).div_duration_f64(ID_STEP) as u32;
-        let (signature, content) = (self.signatures[step as usize], self.content(self.order(path)?, step));
-        let submission = Some(Submission { key: self.key, signature, content })
+        self.submission((time - self.from).div_duration_f64(ID_STEP) as u32, path)
+    }
+
+    fn submission(&self, step: u32, path: &Path) -> Result<Submission, Failure> {
+        let content = self.content(self.order(path)?, step);
+        let submission = (self.signatures.get(step as usize))
+            .map(|&signature| Submission { key: self.key, signature, content })
             .filter(|its| its.is_signed_for(&self.network));
         submission.ok_or_else(|| Failure::file(path, "it has been changed since it was signed"))
     }

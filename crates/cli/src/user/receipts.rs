@@ -1,6 +1,7 @@
 //! Receipts as files, and as people and scripts read them.
 
 use std::fmt::Write;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -34,66 +35,66 @@ pub struct Summary {
     pub text: String,
     pub json: Value,
     pub success: bool,
+    id: SubmissionId,
+    /// None if the receipt is pruned.
+    confirmation: Option<Confirmation>,
 }
 
 impl Summary {
     pub fn new(entry: &Entry, header: &Header, signatures: usize) -> Self {
         let warrant = format!("under {signatures} signatures");
         let place = (header.height, entry.index, header.time);
-        let mut summary =
-            Self::vouched(Some(entry), entry.submission.content.id, &entry.outcomes, place, &warrant);
+        let Content { id, name, action } = &entry.submission.content;
+        let label = name.as_ref().map(|name| &name.label[..]);
+        let mut summary = Self::vouched(label, Some(action), *id, &entry.outcomes, place, &warrant);
         (summary.json["epoch"], summary.json["signatures"]) = (json!(header.epoch), json!(signatures));
         summary
     }
 
     /// The first use of the name `label`, whose block is pruned. Only a `rerun` can show what it held.
-    pub fn recalled(label: &str, first: FirstUse, rerun: Option<&Submission>) -> Result<Self, Failure> {
+    pub fn recalled(label: &str, first: FirstUse, rerun: Option<&Action>) -> Result<Self, Failure> {
         let FirstUse { height, time, result, .. } = first;
         let Some(result) = result else {
             let message = format!(
-                "an earlier run under the name {label:?} is final in block {height}, whose result is pruned. It may \
-                 well have settled, so do not pay it again"
+                "an earlier run under the name {label:?} is final in block {height}, whose result is pruned. Only a \
+                 statement of that time shows whether it settled: do not pay it again without one"
             );
             return Err(Failure::refused("used", message).with("height", height));
         };
         let outcomes: Vec<_> = result.outcomes().collect();
-        let entry = rerun.map(|rerun| Entry {
-            submission: rerun.clone(),
-            index: result.index,
-            outcomes: outcomes.clone(),
-        });
         let place = (height, result.index, time);
-        let mut summary =
-            Self::vouched(entry.as_ref(), result.id, &outcomes, place, "on the validators' word");
-        summary.json["name"] = label.into();
-        Ok(summary)
+        Ok(Self::vouched(Some(label), rerun, result.id, &outcomes, place, "on the validators' word"))
     }
 
     fn vouched(
-        entry: Option<&Entry>,
+        label: Option<&str>,
+        action: Option<&Action>,
         id: SubmissionId,
         outcomes: &[Outcome],
         (height, index, time): (Height, u32, Timestamp),
         warrant: &str,
     ) -> Self {
-        let content = entry.map(|entry| &entry.submission.content);
         let refusal = outcomes.iter().find(|outcome| !outcome.is_success());
         let status = refusal.unwrap_or(&Outcome::Settled).name();
         let transfer = |(transfer, outcome): (&Transfer, &Outcome)| {
             let Transfer { from, to, amount, reference } = transfer;
             json!({"from": from, "to": to, "amount": amount, "reference": reference, "status": outcome.name()})
         };
+        let transfers =
+            action.map(|action| if let Action::Transfers(transfers) = action { &transfers[..] } else { &[] });
         let mut json = json!({
             "id": id.to_string(),
-            "name": content.and_then(|content| content.name.as_ref()).map(|name| &name.label),
+            "name": label,
             "status": status,
             "height": height,
             "index": index,
             "time": show_time(time),
-            "transfers": content.map(|content| content.transfers().iter().zip(outcomes).map(transfer).collect::<Vec<_>>()),
+            "transfers": transfers.map(|transfers| transfers.iter().zip(outcomes).map(transfer).collect::<Vec<_>>()),
         });
-        let mut text =
-            entry.map_or_else(|| format!("{status}: the receipt and its contents are pruned\n"), describe);
+        let mut text = action.map_or_else(
+            || format!("{status}: the receipt and its contents are pruned\n"),
+            |action| describe(action, outcomes),
+        );
         if let [Outcome::Opened(account)] = outcomes {
             json["account"] = json!(account);
             let _ = writeln!(text, "account {account}");
@@ -101,30 +102,49 @@ impl Summary {
         let time = show_time(time);
         let _ = writeln!(text, "id {id}");
         let _ = writeln!(text, "final in block {height} at index {index}, {time}, {warrant}");
-        Self { text, json, success: refusal.is_none() }
+        Self { text, json, success: refusal.is_none(), id, confirmation: None }
     }
 
-    pub fn of(confirmation: &Confirmation) -> Self {
-        Self::new(confirmation.entry(), confirmation.header(), confirmation.signatures())
+    pub fn of(confirmation: Confirmation) -> Self {
+        let summary = Self::new(confirmation.entry(), confirmation.header(), confirmation.signatures());
+        Self { confirmation: Some(confirmation), ..summary }
+    }
+
+    /// For a command that pays or orders: says whether it was an earlier run that did this.
+    pub fn of_run(mut self, is_repeat: bool) -> Self {
+        self.json["repeat"] = is_repeat.into();
+        if is_repeat {
+            self.text += "This is the result of an earlier run under this name. Nothing was done again.\n";
+        }
+        self
     }
 
     /// Also writes the receipt, if there is a place for it.
-    pub fn saved(
-        mut self,
-        client: &Client,
-        confirmation: Option<&Confirmation>,
-        to: Option<Destination>,
-    ) -> Report {
+    pub fn saved(mut self, client: &Client, to: Option<Destination>) -> Report {
         let Some(destination) = to else { return self.report() };
-        let Some(confirmation) = confirmation else {
-            note!("the receipt is pruned, so no file was written");
-            self.json["receipt_saved"] = json!(false);
-            return self.report();
+        let saved = match &self.confirmation {
+            Some(confirmation) => {
+                let file = ReceiptFile { receipt: hex::encode(encode(&client.export(confirmation))) };
+                destination.write(&file.to_text()).map(|()| true)
+            }
+            None => self.is_saved_at(destination.path()),
         };
-        let file = ReceiptFile { receipt: hex::encode(encode(&client.export(confirmation))) };
-        let saved = destination.write(&file.to_text());
-        self.json["receipt_saved"] = json!(saved.is_ok());
-        self.report().unless(saved)
+        self.json["receipt_saved"] = json!(matches!(saved, Ok(true)));
+        self.report().unless(saved.map(drop))
+    }
+
+    /// For a receipt that is pruned. Fails if another file at `path` could be taken for it.
+    fn is_saved_at(&self, path: &Path) -> Result<bool, Failure> {
+        if !path.exists() {
+            note!("the receipt is pruned, so no file was written");
+            return Ok(false);
+        }
+        let is_this = |receipt: Receipt| receipt.inclusion.entry.submission.content.id == self.id;
+        let bytes = ReceiptFile::read(path).ok().and_then(|file| hex::decode(file.receipt).ok());
+        let cause =
+            "this receipt is pruned, and the file that is there is not a copy of it. Name another file";
+        let found = bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).is_some_and(is_this);
+        if found { Ok(true) } else { Err(Failure::output_lost(path.display(), cause)) }
     }
 
     pub fn report(self) -> Report {
@@ -132,8 +152,8 @@ impl Summary {
     }
 }
 
-fn describe(entry: &Entry) -> String {
-    let lines: Vec<String> = match &entry.submission.content.action {
+fn describe(action: &Action, outcomes: &[Outcome]) -> String {
+    let lines: Vec<String> = match action {
         Action::Transfers(transfers) => {
             transfers.iter().take(LINES_SHOWN_MAX).map(describe_transfer).collect()
         }
@@ -144,11 +164,11 @@ fn describe(entry: &Entry) -> String {
         }
     };
     let mut text = String::new();
-    for (line, outcome) in lines.iter().zip(&entry.outcomes) {
+    for (line, outcome) in lines.iter().zip(outcomes) {
         let _ = writeln!(text, "{}: {line}", outcome.name());
     }
-    if entry.outcomes.len() > lines.len() {
-        let _ = writeln!(text, "and {} more, which --json lists", entry.outcomes.len() - lines.len());
+    if outcomes.len() > lines.len() {
+        let _ = writeln!(text, "and {} more, which --json lists", outcomes.len() - lines.len());
     }
     text
 }

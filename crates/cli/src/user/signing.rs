@@ -1,20 +1,11 @@
-//! Finding the key for a submission, and seeing one submission through.
+//! Finding the key for a submission.
 
 use std::path::PathBuf;
 
-use switchyard_client::{Cause, Client, Confirmation, Error, key_file};
-use switchyard_crypto::HashDomain;
+use switchyard_client::{Client, key_file};
 use switchyard_types::*;
 
 use crate::failure::Failure;
-use crate::user::receipts::Summary;
-
-const JOB: HashDomain = HashDomain::new("switchyard 1 job");
-
-/// What a name's `job` holds for `action`, which for a payment file is all its transfers in order.
-pub fn job_digest(action: &Action) -> [u8; 16] {
-    *JOB.hash_value(action).0.first_chunk().expect("a digest has 32 bytes")
-}
 
 /// The test network's keys, or the error for an option that only a test network can do without.
 pub fn test_keys(genesis: &Genesis, option: &str) -> Result<TestNetwork, Failure> {
@@ -87,86 +78,4 @@ pub fn check_member(genesis: &Genesis, member: ValidatorId) -> Result<ValidatorI
     let message =
         || format!("there is no member {member}: they count from 0, and this network has {members}");
     (member.index() < members).then_some(member).ok_or_else(|| Failure::input("usage", message()))
-}
-
-pub async fn send(
-    client: &Client,
-    key: &SecretKey,
-    label: Option<String>,
-    action: Action,
-) -> Result<(Option<Confirmation>, Summary), Failure> {
-    let name = label.map(|label| Name { label, part: 0, job: job_digest(&action) });
-    let scope = Content { id: SubmissionId([0; 16]), name: None, action: action.clone() }.scope();
-    send_signed(client, scope, false, || Ok(client.sign(key, name, action))).await
-}
-
-/// Waits for a validator that is ready, and only then has `sign` make the submission, so that its id has its
-/// life ahead. A rerun whose first block is pruned gets its result, but no receipt. `is_repeat` is for a
-/// caller that knows of an earlier run, which may have had the same id.
-pub async fn send_signed(
-    client: &Client,
-    scope: Scope,
-    is_repeat: bool,
-    sign: impl FnOnce() -> Result<Submission, Failure>,
-) -> Result<(Option<Confirmation>, Summary), Failure> {
-    let validator = client.ready(client.validator_for(scope)).await?;
-    let submission = sign()?;
-    let content = &submission.content;
-    let confirmation = match (client.submit(&submission, Some(validator)).await, &content.name) {
-        (Err(error), Some(name)) if error.is_refusal(Cause::Used) => {
-            return Ok((None, recall(client, &submission, &name.label).await?));
-        }
-        (result, _) => result.map_err(|error| explain(error, content))?,
-    };
-    let mut summary = Summary::of(&confirmation);
-    let repeat = is_repeat || confirmation.id() != content.id;
-    summary.json["repeat"] = repeat.into();
-    if repeat {
-        summary.text += "This is the receipt of an earlier run under this name. Nothing was done again.\n";
-    }
-    Ok((Some(confirmation), summary))
-}
-
-/// The result of the first run under the name of `rerun`.
-async fn recall(client: &Client, rerun: &Submission, label: &str) -> Result<Summary, Failure> {
-    let unread = |detail| explain(Error::Unknown { last: Some(Cause::Used), detail }, &rerun.content);
-    let found = client.first_uses(label, &[(rerun.content.scope(), 0)]).await;
-    let first = found.map_err(|error| unread(error.to_string()))?.uses.remove(0);
-    let first = first.ok_or_else(|| unread("the name is not found".into()))?;
-    let mut summary = Summary::recalled(label, first, Some(rerun))?;
-    summary.json["repeat"] = true.into();
-    summary.text += "This is the result of an earlier run under this name, whose receipt is pruned. Nothing was done again.\n";
-    Ok(summary)
-}
-
-fn explain(error: Error, content: &Content) -> Failure {
-    let id = content.id;
-    let scope = match content.scope() {
-        Scope::Account(account) => format!("--from {account}"),
-        Scope::Member(member) => format!("--member {member}"),
-    };
-    let failure = match (&error, &content.name) {
-        (Error::Unknown { .. }, Some(_)) => Failure::unknown(
-            "unknown",
-            format!(
-                "{error}. It may have settled. Run the same command again: its name keeps it from settling twice"
-            ),
-        ),
-        (Error::Unknown { .. }, None) => Failure::unknown(
-            "unknown",
-            format!(
-                "{error}. It may have settled, or may until a minute after it was signed. Do not send it anew: \
-                 look for it with `switchyard receipt {scope} --id {id}`"
-            ),
-        ),
-        (Error::Refused { cause: Cause::Conflict, .. }, Some(name)) => Failure::refused(
-            "conflict",
-            format!(
-                "the name {:?} has been used for other contents, so nothing was done: choose a new name",
-                name.label
-            ),
-        ),
-        _ => error.into(),
-    };
-    failure.with("id", id.to_string())
 }

@@ -8,16 +8,17 @@ fn is_digits(text: &str) -> bool {
 }
 
 pub fn amount(text: &str) -> Result<u64, String> {
+    Some(balance(text)?).filter(|amount| *amount > 0).ok_or_else(|| "an amount is at least 1".into())
+}
+
+/// An amount that may be zero.
+pub fn balance(text: &str) -> Result<u64, String> {
     if !is_digits(text) {
         return Err(format!(
             "{text:?} is not an amount: amounts are whole minor units in digits only, so 10.50 is written 1050"
         ));
     }
-    match text.parse() {
-        Ok(0) => Err("an amount is at least 1".into()),
-        Ok(amount) => Ok(amount),
-        Err(_) => Err(format!("{text} is too large: an amount is at most {}", u64::MAX)),
-    }
+    text.parse().map_err(|_| format!("{text} is too large: an amount is at most {}", u64::MAX))
 }
 
 /// A sum of amounts for JSON, as text if it is too large for a whole number there.

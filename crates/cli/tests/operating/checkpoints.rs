@@ -21,3 +21,26 @@ fn a_checkpoint_keeps_later_receipts_and_drops_those_of_a_pilot() {
     folder.run("verify --genesis genesis.json --checkpoint later later").fails(2, "not a checkpoint");
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
+
+#[test]
+fn a_payment_from_before_the_checkpoint_is_found_on_the_word_of_enough_validators() {
+    let Net { folder, processes } = &mut Net::start(10);
+    folder.write("wages.csv", "from,to,amount\n2,3,1\n4,3,11\n");
+    let transfer = "transfer --from 0 --to 1 --amount 1 --name rent";
+    let (first, job) = (folder.run(transfer).done(), "submit wages.csv --name wages");
+    let lines = folder.run(job).json["lines"].clone();
+    folder.run("keygen --out new.key").done();
+    folder.run("validator rekey --member 3 --new-key new.key").done();
+    folder.await_status(|status| status["epoch"] == 2);
+    assert_eq!(folder.run("checkpoint --out checkpoint.json").done()["epoch"], 2);
+
+    let by_id = format!("receipt --from 0 --id {}", first["id"].as_str().unwrap());
+    for line in [transfer, "receipt --from 0 --name rent", &by_id] {
+        assert_eq!(folder.run(&format!("{line} --receipt saved")).done()["id"], first["id"], "{line}");
+        folder.run("verify --genesis genesis.json saved").done();
+    }
+    assert_eq!(folder.run(job).json["lines"], lines);
+
+    (1..4).for_each(|validator| processes.kill(switchyard_types::ValidatorId(validator)));
+    folder.run(&format!("{by_id} --timeout 2")).fails(3, "it takes the word of 2");
+}

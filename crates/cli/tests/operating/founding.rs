@@ -70,6 +70,40 @@ fn accounts_are_read_as_a_spreadsheet_saves_them() {
 }
 
 #[test]
+fn opening_balances_that_can_be_read_in_two_ways_are_refused() {
+    let folder = Folder::new();
+    let key = keygen(&folder, "account");
+    let add_file = |name: &str, text: &str, options: &str| {
+        folder.write("accounts.csv", &text.replace("KEY", &key));
+        add(&folder, name, &format!("--network-name example --accounts accounts.csv {options}"))
+    };
+    for (number, (text, options, words)) in [
+        ("key,balance,name\nKEY,250,000\n", "", "may be 250 or 250,000"),
+        ("key,balance,name\nKEY,250,000\n", "--expect-total 250000", "may be 250 or 250,000"),
+        ("key,balance,frozen\nKEY,250,true\n", "", "--ignore-column \"frozen\""),
+        ("key,balance,currency\nKEY,250,JPY\n", "", "--ignore-column \"currency\""),
+        ("account,key,balance\n7,KEY,250\n", "", "--ignore-column \"account\""),
+        ("id,key,balance\n7,KEY,250\n", "", "--ignore-column \"id\""),
+        ("key,balance,balance\nKEY,250,5\n", "", "more than one column"),
+        ("key,balance,note\nKEY,1,\"a\nKEY,2,b\"\n", "", "another row"),
+        ("KEY;5\nkey,balance\nKEY,1\n", "", "above the header"),
+        ("key,balance,name\nKEY,1,a\nKEY,25", "", "cut short"),
+        ("key,balance\nKEY,1\n", "--expect-count 2", "there are 1 accounts"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        add_file(&format!("refused-{number}"), text, options).fails(2, words);
+    }
+    let options = "--ignore-column currency --expect-total 250";
+    assert_eq!(
+        add_file("alder", "key,balance,name,currency\nKEY,250,17,EUR\nKEY,0\n", options).done()["total"],
+        250
+    );
+    add(&folder, "birch", "--expect-total 5").fails(2, "--accounts");
+}
+
+#[test]
 fn only_a_first_set_up_claims_never_to_have_voted() {
     let folder = signed_by_its_one_member();
     let init = |options: &str| folder.run(&format!("init --net draft {options}"));

@@ -116,7 +116,7 @@ fn an_order_that_was_signed_offline_is_refused_if_changed_or_out_of_date() {
     };
     send("order", json!("010500000001")).fails(2, "changed since it was signed");
     send("name", json!("another")).fails(2, "changed since it was signed");
-    send("from", json!(0)).fails(1, "Sign it again");
+    send("from", json!(0)).fails(2, "changed since it was signed");
     send("name", signed["name"].clone()).done();
     assert_eq!(folder.run("balance 1").done()["frozen"], true);
 }
@@ -127,9 +127,9 @@ fn a_replaced_operator_key_approves_later_motions_and_the_old_one_does_not() {
     let public_key = folder.run("keygen --out new.key").done()["public_key"].as_str().unwrap().to_owned();
     folder.run(&format!("operator propose change.json --member 2 --public-key {public_key}")).done();
     approve(folder, "operator approve change.json");
-    folder.run("operator submit change.json").done();
+    let first = folder.run("operator submit change.json").done();
     folder.await_status(|status| status["epoch"] == 2);
-    folder.run("operator submit change.json").fails(1, "has been carried");
+    assert_eq!(folder.run("operator submit change.json").done()["id"], first["id"]);
 
     folder.run("switch propose switch.json --to hotstuff --in-blocks 20").done();
     folder.run("switch approve switch.json --member 2").fails(2, "not the operator key of member 2");

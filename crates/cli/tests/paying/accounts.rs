@@ -1,5 +1,8 @@
+use std::os::unix::fs::MetadataExt;
+
 use switchyard_types::ValidatorId;
 
+use crate::calendar::{Calendar, DAY};
 use crate::fixture::Net;
 use crate::{OPENING, balance, new_key};
 
@@ -48,4 +51,18 @@ fn a_key_opens_one_account_and_one_more_for_each_name() {
     let key = new_key(folder, "shop.key");
     let open = |name| folder.run(&format!("account open --member 2 --public-key {key} {name}")).done();
     assert_eq!(["", "", "--name second", ""].map(|name| open(name)["account"].clone()), [100, 100, 101, 100]);
+}
+
+#[test]
+fn an_offline_order_is_private_and_expires_only_if_it_never_took_effect() {
+    let mut calendar = Calendar::start(None);
+    for account in [1, 2] {
+        calendar.run(&format!("account freeze {account} --sign-to {account}.json --valid-hours 1")).done();
+    }
+    assert_eq!(calendar.net.folder.path("1.json").metadata().unwrap().mode() & 0o777, 0o600);
+    let first = calendar.run("order send 1.json").done();
+    calendar.pass(DAY);
+    let again = calendar.run("order send 1.json").done();
+    assert_eq!((&again["id"], &again["repeat"]), (&first["id"], &true.into()));
+    calendar.run("order send 2.json").fails(1, "Sign it again");
 }

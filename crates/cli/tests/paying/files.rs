@@ -1,4 +1,8 @@
-use switchyard_types::ValidatorId;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
+use switchyard_client::{Client, Network, Options};
+use switchyard_types::*;
 
 use crate::fixture::{Folder, Net, Ran, number};
 use crate::{OPENING, balance, new_key};
@@ -111,7 +115,56 @@ fn a_mended_results_file_pays_only_its_refused_lines() {
     folder.write("results.csv", &folder.read("results.csv").replace(",777777,", ",2,"));
     folder.run("submit results.csv --name second").fails(2, "--only-refused");
     folder.run("submit results.csv --name first --only-refused").fails(1, "other contents");
-    folder.run("submit results.csv --name second --only-refused").done();
-    assert_eq!(folder.run("receipt --from 1 --name second").done()["transfers"][0]["reference"], "=b");
+    let again = folder.run("submit results.csv --only-refused").done();
+    assert_eq!(again["name"], "first+refused");
+    assert_eq!(folder.run("receipt --from 1 --name first+refused").done()["transfers"][0]["reference"], "=b");
+    assert_eq!(folder.run("submit results.csv --name third --only-refused").done()["repeats"], 1);
+    folder.write("more.csv", &folder.read("results.csv").replace(",20,", ",21,"));
+    folder.run("submit more.csv --name fourth --only-refused").fails(1, "other contents");
+    folder.write("renamed.csv", &folder.read("results.csv").replace("first", "First"));
+    folder.run("submit renamed.csv --only-refused").fails(2, "put it back");
     assert_eq!(balance(folder, 2), OPENING + 30);
+}
+
+#[test]
+fn private_results_stay_private_and_a_statement_shows_no_claim() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    write_file(folder, [(1, 2, 10)]);
+    folder.write("results.csv", "");
+    std::fs::set_permissions(folder.path("results.csv"), Permissions::from_mode(0o640)).unwrap();
+    folder.run("submit pay.csv --results results.csv").done();
+    let mode = |file| folder.path(file).metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!([mode("results.csv"), mode("validator-0/data")], [0o640, 0o700]);
+    let statement = folder.run("statement --account 1 --since 2020-01-01 --until now --out rows.csv").done();
+    assert_eq!((number(&statement["debits"]), number(&statement["refusals"])), (1, 0));
+}
+
+/// As two runs of release 0.4.0 could leave it.
+#[test]
+fn a_name_that_two_files_have_shared_out_is_finished_and_reported_for_each() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let files = [[(1, 2, 10), (3, 2, 10), (4, 2, 10)], [(3, 5, 7), (1, 5, 7), (6, 5, 7)]];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        for lines in files {
+            let transfers = lines.map(|(from, to, amount)| Transfer {
+                from: AccountId(from),
+                to: AccountId(to),
+                amount,
+                reference: String::new(),
+            });
+            let name = Name::of_job("wages", &Action::Transfers(transfers.to_vec()));
+            let key = client.network().genesis.test.unwrap().key(TestKey::Account(transfers[0].from));
+            let first_line = client.sign(&key, Some(name), Action::Transfers(transfers[..1].to_vec()));
+            client.submit(&first_line, None).await.unwrap();
+        }
+    });
+    for lines in files {
+        write_file(folder, lines);
+        let ran = folder.run("submit pay.csv --name wages");
+        ran.fails(1, "other contents");
+        let statuses = [0, 1, 2].map(|line| ran.json["lines"][line]["status"].clone());
+        assert_eq!(statuses, ["settled", "conflict", "settled"]);
+    }
+    assert_eq!([2, 5].map(|payee| balance(folder, payee) - OPENING), [20, 14]);
 }

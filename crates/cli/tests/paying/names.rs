@@ -43,6 +43,8 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
     ];
     let firsts = commands.each_ref().map(|line| calendar.run(line));
     assert_eq!(firsts.each_ref().map(|first| first.exit), [0, 1, 0]);
+    calendar.run(&format!("{} --receipt own.json", commands[0])).done();
+    calendar.run("transfer --from 8 --to 9 --amount 1 --receipt other.json").done();
     calendar.write_file("wages.csv", wages());
     let mut job = calendar.spawn("submit wages.csv --name wages --results cut.csv");
     while calendar.balance(3) == OPENING {}
@@ -90,6 +92,12 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
         assert_eq!(calendar.balance(2), OPENING + 1050);
     };
     check_reruns(&calendar, "");
+    let rerun_with = |file| calendar.run(&format!("{} --receipt {file}", commands[0]));
+    assert_eq!(
+        ["own.json", "new.json"].map(|file| rerun_with(file).done()["receipt_saved"].clone()),
+        [true, false]
+    );
+    rerun_with("other.json").fails(4, "not a copy of it");
 
     calendar.write_file(
         "changed.csv",
@@ -207,5 +215,27 @@ fn of_two_files_started_at_once_under_one_name_only_one_pays() {
             exits => panic!("{exits:?}"),
         }
         assert_eq!([4, 5].map(|payee| calendar.balance(payee) - OPENING), paid);
+    }
+}
+
+#[test]
+fn two_files_at_once_never_both_pay_however_their_payers_overlap() {
+    let calendar = Calendar::start(None);
+    for (round, (first, second)) in
+        [(10..2000, 9..2000), (10..1000, 500..1500), (10..500, 499..1000), (10..11, 9..11)]
+            .into_iter()
+            .enumerate()
+    {
+        let before = [4, 5].map(|payee| calendar.balance(payee));
+        let sizes = [first.len() as u64, second.len() as u64];
+        calendar.write_file("0.csv", first.map(|payer| (payer, 4, 1)));
+        calendar.write_file("1.csv", second.map(|payer| (payer, 5, 1)));
+        let jobs = [0, 1].map(|file| calendar.spawn(&format!("submit {file}.csv --name wages-{round}")));
+        let ran = jobs.map(Ran::of);
+        assert!(ran.iter().any(|job| job.json["error"] == "conflict"), "both paid in round {round}");
+        for file in 0..2 {
+            let paid = calendar.balance(4 + file as u32) - before[file];
+            assert_eq!(paid, if ran[file].exit == 0 { sizes[file] } else { 0 }, "in round {round}");
+        }
     }
 }

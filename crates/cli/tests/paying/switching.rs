@@ -16,6 +16,7 @@ fn approvals_from_several_copies_schedule_a_switch_that_can_be_cancelled() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     let state = || folder.run("switch show a.json b.json").done()["state"].clone();
     folder.run("switch propose a.json --to raft --at-height 1000000").done();
+    folder.run("switch propose rival.json --to hotstuff --at-height 1000000").done();
     folder.write("b.json", &folder.read("a.json"));
     approve(folder, "a.json", &[0, 1]);
     approve(folder, "b.json", &[1]);
@@ -25,14 +26,20 @@ fn approvals_from_several_copies_schedule_a_switch_that_can_be_cancelled() {
     folder.write("edited.json", &folder.read("a.json").replace("\"height\": 1000000", "\"height\": 50"));
     folder.run("switch submit edited.json").fails(1, "not for this motion");
 
-    folder.run("switch submit a.json b.json").done();
+    let first = folder.run("switch submit a.json b.json").done();
     assert_eq!(state(), "pending");
     folder.run("switch now --to hotstuff --in-blocks 5").fails(1, "is pending");
     folder.run("switch cancel cancel.json").done();
     approve(folder, "cancel.json", &[1, 2, 3]);
     folder.run("switch submit cancel.json").done();
     assert_eq!(state(), "lapsed");
-    folder.run("switch submit a.json b.json").fails(1, "since this motion was written");
+    for again in ["", "--member 2", "--name once-more"] {
+        let again = folder.run(&format!("switch submit a.json b.json {again}")).done();
+        assert_eq!((&again["id"], &again["repeat"]), (&first["id"], &true.into()));
+    }
+    assert_eq!(state(), "lapsed");
+    approve(folder, "rival.json", &[0, 1, 2]);
+    folder.run("switch submit rival.json").fails(1, "since this motion was written");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use serde_json::json;
 use switchyard_client::Network;
@@ -8,10 +8,13 @@ use switchyard_types::*;
 use crate::failure::Failure;
 use crate::protocols;
 use crate::report::Report;
-use crate::user::sheet::{Row, Sheet};
+use crate::user::accounts_file::{AccountsFile, OpeningAccount};
+use crate::user::money_file::{self, Checks};
+use crate::user::values;
 
 /// Add a member and its opening accounts, from their public keys. The first call starts the genesis
 #[derive(clap::Args)]
+#[command(mut_group("Checks", |checks| checks.requires("accounts")))]
 pub struct Args {
     /// The folder with the draft
     #[arg(long, value_name = "DIR")]
@@ -31,17 +34,14 @@ pub struct Args {
     /// The member's opening accounts, with the columns key,balance. All money starts here
     #[arg(long, value_name = "CSV")]
     accounts: Option<PathBuf>,
+    #[command(flatten)]
+    checks: Checks,
     /// The network's name, which the first call must give
     #[arg(long, value_name = "NAME")]
     network_name: Option<String>,
     /// The network's first protocol [default: panel]
     #[arg(long)]
     protocol: Option<String>,
-}
-
-struct OpeningAccount {
-    key: PublicKey,
-    balance: u64,
 }
 
 pub fn run(args: Args) -> Result<Report, Failure> {
@@ -58,7 +58,9 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         ));
     }
     let (member, first_account) = (ValidatorId(genesis.members.len() as u16), genesis.accounts.len());
-    let accounts = args.accounts.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
+    let read = |path| money_file::read(path, &mut AccountsFile, &args.checks);
+    let file = args.accounts.as_deref().map(read).transpose()?;
+    let (accounts, total) = file.map(|file| (file.records, file.total)).unwrap_or_default();
     let opened = |account: &OpeningAccount| Account {
         member,
         key: account.key,
@@ -78,8 +80,8 @@ pub fn run(args: Args) -> Result<Report, Failure> {
         1 => format!("account {first_account}"),
         count => format!("accounts {first_account} to {}", first_account + count - 1),
     };
-    let json = json!({ "member": member, "first_account": first_account, "accounts": accounts.len() });
-    Ok(Report::new(format!("{name} is member {member}, with {holding}"), json))
+    let json = json!({ "member": member, "first_account": first_account, "accounts": accounts.len(), "total": values::wide(total) });
+    Ok(Report::new(format!("{name} is member {member}, with {holding} and {total} in all"), json))
 }
 
 /// The folder's draft, or a new one without members.
@@ -108,28 +110,4 @@ fn draft(args: &Args) -> Result<Network, Failure> {
         omitted: None,
     };
     Ok(Network::new(genesis, Vec::new()))
-}
-
-fn read_accounts(path: &Path) -> Result<Vec<OpeningAccount>, Failure> {
-    let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
-    let at_line = |line, cause| Failure::file(path, format!("line {line}: {cause}"));
-    let sheet =
-        Sheet::new(&bytes, &["key", "balance"]).map_err(|problem| at_line(problem.line, problem.cause))?;
-    let mut rows = sheet.rows();
-    let has_key = |title: &Row| title.cells.iter().any(|cell| cell.trim().parse::<PublicKey>().is_ok());
-    if let Some(title) = rows.by_ref().take(sheet.titles).find(has_key) {
-        return Err(at_line(title.line, "an account stands above the header".into()));
-    }
-    let header = rows.next().expect("the header has been found");
-    let [key, balance] =
-        ["key", "balance"].map(|name| header.places(name).next().expect("the header has it"));
-    let account = |row: &Row| {
-        row.check_quotations()?;
-        let balance = row.cell(balance).parse().ok().filter(|_| row.cells.len() == header.cells.len());
-        let hint =
-            "each row needs a cell for each column, with a public key and a balance in whole minor units";
-        let (key, balance) = row.cell(key).parse().ok().zip(balance).ok_or(hint)?;
-        Ok::<_, String>(OpeningAccount { key, balance })
-    };
-    rows.map(|row| account(&row).map_err(|cause| at_line(row.line, cause))).collect()
 }

@@ -21,7 +21,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    Add(add::Args),
+    Add(Box<add::Args>),
     /// Sign the finished genesis as a founder
     Sign {
         #[command(flatten)]
@@ -48,7 +48,7 @@ pub struct Draft {
 
 pub fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Add(args) => add::run(args),
+        Step::Add(args) => add::run(*args),
         Step::Sign { draft, key } => sign(&draft, &key),
         Step::Check(draft) => check(&draft),
         Step::Shorten(folder) => shorten::run(&folder),

@@ -5,6 +5,7 @@ use switchyard_client::Movement;
 use switchyard_types::*;
 
 use crate::failure::Failure;
+use crate::user::job::is_claim;
 use crate::user::table::{Table, Untrusted};
 use crate::user::values::{show_time, wide};
 
@@ -64,7 +65,7 @@ impl<'a> Books<'a> {
         let (payer, payee) = (place(movement.transfer.from), place(movement.transfer.to));
         let amount = i128::from(movement.transfer.amount);
         if !movement.outcome.is_success() {
-            if payer.or(payee).is_some() {
+            if payer.or(payee).is_some() && !is_claim(movement.transfer) {
                 self.refusals += 1;
                 self.write("refused", movement);
             }

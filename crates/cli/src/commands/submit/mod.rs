@@ -1,3 +1,4 @@
+mod again;
 mod results;
 
 use std::collections::HashMap;
@@ -14,11 +15,10 @@ use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::job::{Job, Keys};
-use crate::user::payment_file::{self, Payments, Reading};
+use crate::user::money_file::{self, Checks, Records};
+use crate::user::payment_file::PaymentFile;
 use crate::user::signing::test_keys;
 use crate::user::values;
-
-const PROBLEMS_SHOWN_MAX: usize = 20;
 
 /// Pay every line of a CSV file, each exactly once
 #[derive(clap::Args)]
@@ -37,24 +37,33 @@ pub struct Args {
     /// Check the file, the keys and the name, print the count and the total, and send nothing
     #[arg(long)]
     dry_run: bool,
+    /// The file holds the results of a finished job: pay its refused lines, as mended there. It needs no --name
+    #[arg(long)]
+    only_refused: bool,
     #[command(flatten)]
-    reading: Reading,
+    checks: Checks,
     #[command(flatten)]
     net: NetOptions,
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let payments = read(&args.file, &args.reading)?;
-    let (total, Payments { transfers, lines }) = (payments.total(), payments);
+    let mut layout = PaymentFile::new(args.only_refused);
+    let Records { records: transfers, lines, total } =
+        money_file::read(&args.file, &mut layout, &args.checks)?;
+    if transfers.is_empty() {
+        let kind = if args.only_refused { "refused lines" } else { "payments" };
+        return Err(Failure::file(&args.file, format!("there are no {kind} below the header")));
+    }
     let client = args.net.connect()?;
-    let label = match args.name {
-        Some(label) => label,
-        None => test_keys(&client.network().genesis, "--name")
+    let label = match (layout.first_job, args.name) {
+        (Some(first), given) => again::label(&client, &first, &layout.payers, given).await?,
+        (None, Some(label)) => label,
+        (None, None) => test_keys(&client.network().genesis, "--name")
             .map(|_| format!("job-{}-{}", now(), std::process::id()))?,
     };
     let destination = args.results.as_deref().map(|path| reserve_results(path, &args.file)).transpose()?;
     let job = Arc::new(Job::new(client.clone(), label.clone(), transfers));
-    let keys = keys(&client, &args.key, &job).await?;
+    let keys = Arc::new(keys(&client, &args.key, &job).await?);
     client.ready(job.payers().next().and_then(|payer| client.validator_for(Scope::Account(payer)))).await?;
     let earlier = job.check_name().await?;
 
@@ -64,25 +73,16 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         let json = json!({"name": label, "count": count, "total": values::wide(total), "dry_run": true});
         return Ok(Report::new(format!("{plan}; nothing was sent"), json));
     }
+    if earlier.is_empty() {
+        job.claim(&keys).await?;
+    }
     note!("paying {plan}");
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} lines").expect("a valid template");
     let progress = ProgressBar::new(lines.len() as u64).with_style(style);
-    let results = job.run(keys, earlier, &progress).await;
+    let results = job.run(&keys, earlier, &progress).await;
     progress.finish_and_clear();
-    Ok(results::report(&label, job.transfers(), &lines, results, destination))
-}
-
-fn read(path: &Path, reading: &Reading) -> Result<Payments, Failure> {
-    let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
-    payment_file::parse(&bytes, reading).map_err(|problems| {
-        let shown = &problems[..problems.len().min(PROBLEMS_SHOWN_MAX)];
-        let list: String =
-            shown.iter().map(|problem| format!("\n  line {}: {}", problem.line, problem.cause)).collect();
-        Failure::file(path, format!("{} problem(s), so nothing was sent{list}", problems.len()))
-            .with("line", problems[0].line)
-            .with("problems", shown)
-    })
+    Ok(results::report(&job, &lines, results, destination))
 }
 
 fn reserve_results(path: &Path, payments: &Path) -> Result<Destination, Failure> {

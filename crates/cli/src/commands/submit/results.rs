@@ -2,13 +2,13 @@
 
 use serde::Serialize;
 use serde_json::json;
-use switchyard_client::Cause;
+use switchyard_client::{Cause, Error};
 use switchyard_types::*;
 
-use crate::failure::Exit;
+use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::job::{Results, Verdict};
+use crate::user::job::{Job, Results, Verdict};
 use crate::user::table::{Table, Untrusted};
 use crate::user::values;
 
@@ -33,67 +33,115 @@ impl Line {
     }
 }
 
-pub fn report(
-    label: &str,
-    transfers: &[Transfer],
-    lines: &[usize],
-    results: Results,
-    destination: Option<Destination>,
-) -> Report {
-    let Results { verdicts, stopped_by } = results;
-    let count = |wanted: fn(&Verdict) -> bool| verdicts.iter().filter(|verdict| wanted(verdict)).count();
-    let is_settled = |verdict: &Verdict| matches!(verdict, Verdict::Final { outcome: Outcome::Settled, .. });
-    let settled = count(is_settled);
-    let repeats = count(|verdict| matches!(verdict, Verdict::Final { repeat: true, .. }));
-    let (unknown, not_sent) = (
-        count(|verdict| matches!(verdict, Verdict::Unknown)),
-        count(|verdict| matches!(verdict, Verdict::NotSent)),
-    );
-    let used = count(|verdict| matches!(verdict, Verdict::Used));
-    let refused = verdicts.len() - settled - unknown - not_sent - used;
-    let amounts = transfers.iter().map(|transfer| u128::from(transfer.amount));
-    let paid = amounts.clone().zip(&verdicts).filter(|(_, verdict)| is_settled(verdict));
-    let (total, paid): (u128, u128) = (amounts.sum(), paid.map(|(amount, _)| amount).sum());
-    let mut message = format!("{settled} settled, {refused} refused; {paid} of {total} is paid");
-    if repeats > 0 {
-        message += &format!("; {repeats} lines were final from an earlier run");
-    }
-    if used > 0 {
-        message += &format!("; {used} more are final, but their results are pruned: do not pay them again");
-    }
-    let mut json = json!({
-        "name": label, "count": verdicts.len(), "total": values::wide(total), "settled_total": values::wide(paid),
-        "settled": settled, "refused": refused, "unknown": unknown, "not_sent": not_sent, "repeats": repeats,
-        "used": used,
-    });
-    let exit = match stopped_by {
-        None if refused + used == 0 => Exit::Done,
-        None => Exit::Refused,
-        Some(error) => {
-            message += &format!("; {unknown} unknown, {not_sent} not sent. The job stopped: {error}. ");
-            let (code, exit, advice) = match error.is_refusal(Cause::Conflict) {
-                true => ("conflict", Exit::Refused, "This name has been used for other contents".into()),
-                false if error.is_refusal(Cause::OutOfNames) => {
-                    ("out_of_names", Exit::Refused, format!("Run it again then with --name {label}"))
-                }
-                false if not_sent == verdicts.len() => {
-                    ("unavailable", Exit::NotNow, "Nothing was sent".into())
-                }
-                false => (
-                    "unknown",
-                    Exit::Unknown,
-                    format!("Run it again with --name {label}: no line is paid twice"),
-                ),
+/// How many lines had one kind of result, and what they add up to.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    lines: usize,
+    amount: u128,
+}
+
+#[derive(Default)]
+struct Totals {
+    settled: Sum,
+    refused: Sum,
+    used: Sum,
+    unknown: Sum,
+    not_sent: Sum,
+    total: u128,
+    repeats: usize,
+    conflicts: usize,
+}
+
+impl Totals {
+    fn of(transfers: &[Transfer], verdicts: &[Verdict]) -> Self {
+        let mut totals = Self::default();
+        for (transfer, verdict) in transfers.iter().zip(verdicts) {
+            let sum = match verdict {
+                Verdict::Final { outcome: Outcome::Settled, .. } => &mut totals.settled,
+                Verdict::Final { .. } | Verdict::Refused(_) => &mut totals.refused,
+                Verdict::Used => &mut totals.used,
+                Verdict::Unknown => &mut totals.unknown,
+                Verdict::NotSent => &mut totals.not_sent,
             };
-            message += &advice;
-            (json["error"], json["message"]) = (json!(code), json!(message));
-            exit
+            *sum = Sum { lines: sum.lines + 1, amount: sum.amount + u128::from(transfer.amount) };
+            totals.total += u128::from(transfer.amount);
+            totals.repeats += usize::from(matches!(verdict, Verdict::Final { repeat: true, .. }));
+            totals.conflicts += usize::from(matches!(verdict, Verdict::Refused(Cause::Conflict)));
         }
-    };
+        totals
+    }
+
+    /// What may or may not have been paid.
+    fn in_doubt(&self) -> u128 {
+        self.used.amount + self.unknown.amount
+    }
+
+    fn describe(&self) -> String {
+        let Self { settled, refused, used, total, repeats, .. } = self;
+        let paid = match self.in_doubt() {
+            0 => settled.amount.to_string(),
+            doubt => format!("between {} and {}", settled.amount, settled.amount + doubt),
+        };
+        let mut text =
+            format!("{} settled, {} refused; {paid} of {total} is paid", settled.lines, refused.lines);
+        if *repeats > 0 {
+            text += &format!("; {repeats} lines were final from an earlier run");
+        }
+        if used.lines > 0 {
+            text += &format!(
+                "; {} lines are final with unknown results: only a statement of that time shows which settled",
+                used.lines
+            );
+        }
+        text
+    }
+}
+
+/// The code, the exit status and the advice for a job that needs any.
+fn trouble(label: &str, totals: &Totals, stopped_by: Option<Error>) -> Option<(&'static str, Exit, String)> {
+    let (unknown, not_sent) = (totals.unknown.lines, totals.not_sent.lines);
+    if let Some(error) = stopped_by.filter(|_| unknown + not_sent > 0) {
+        let (code, exit) = match error.is_refusal(Cause::OutOfNames) {
+            true => ("out_of_names", Exit::Refused),
+            false if totals.not_sent.amount == totals.total => ("unavailable", Exit::NotNow),
+            false => ("unknown", Exit::Unknown),
+        };
+        let advice = format!(
+            "{unknown} unknown, {not_sent} not sent. The job stopped: {error}. Run it again with --name {label}: no \
+             line is paid twice"
+        );
+        return Some((code, exit, advice));
+    }
+    (totals.conflicts > 0).then(|| {
+        let advice = format!(
+            "the payers of {} lines have used this name for other contents: see what they paid under it before you \
+             pay those lines under a new name",
+            totals.conflicts
+        );
+        ("conflict", Exit::Refused, advice)
+    })
+}
+
+pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<Destination>) -> Report {
+    let Results { verdicts, stopped_by } = results;
+    let totals = Totals::of(job.transfers(), &verdicts);
+    let Totals { settled, refused, used, unknown, not_sent, total, repeats, .. } = totals;
+    let mut json = json!({
+        "name": job.label(), "count": verdicts.len(), "total": values::wide(total),
+        "settled_total": values::wide(settled.amount), "unknown_total": values::wide(totals.in_doubt()),
+        "settled": settled.lines, "refused": refused.lines, "unknown": unknown.lines, "not_sent": not_sent.lines,
+        "repeats": repeats, "used": used.lines,
+    });
+    let mut message = totals.describe();
+    let mut exit = if settled.lines == verdicts.len() { Exit::Done } else { Exit::Refused };
+    if let Some((code, status, advice)) = trouble(job.label(), &totals, stopped_by) {
+        (message, exit) = (format!("{message}; {advice}"), status);
+        (json["error"], json["message"]) = (json!(code), json!(message));
+    }
     note!("{message}");
     let lines: Vec<_> = lines.iter().zip(verdicts).map(|(line, verdict)| Line::new(*line, verdict)).collect();
-    let table = table(transfers, &lines);
-    let saved = destination.map(|destination| destination.write(&table));
+    let table = table(job, &lines);
+    let saved = destination.map(|destination| save(destination, &table, used.lines));
     if matches!(saved, Some(Ok(()))) {
         return Report::new("", json).exit(exit);
     }
@@ -101,13 +149,35 @@ pub fn report(
     Report::new(table, json).exit(exit).unless(saved.unwrap_or(Ok(())))
 }
 
-fn table(transfers: &[Transfer], lines: &[Line]) -> String {
+/// An older file may be the only record of the lines that are now `used`.
+fn save(destination: Destination, table: &str, used: usize) -> Result<(), Failure> {
+    let knows_more = |older: Vec<u8>| String::from_utf8_lossy(&older).matches(",used,").count() < used;
+    if used > 0 && std::fs::read(destination.path()).is_ok_and(knows_more) {
+        let cause =
+            "the file that is there may hold results that no validator has any more. Name another file";
+        return Err(Failure::output_lost(destination.path().display(), cause));
+    }
+    destination.write(table)
+}
+
+fn table(job: &Job, lines: &[Line]) -> String {
     let mut table =
-        Table::new(&["line", "from", "to", "amount", "reference", "status", "height", "index", "id"]);
+        Table::new(&["line", "from", "to", "amount", "reference", "status", "height", "index", "id", "name"]);
     for (Transfer { from, to, amount, reference }, Line { line, status, height, index, id }) in
-        transfers.iter().zip(lines)
+        job.transfers().iter().zip(lines)
     {
-        table.push((line, from, to, amount, Untrusted(reference), status, height, index, id));
+        table.push((
+            line,
+            from,
+            to,
+            amount,
+            Untrusted(reference),
+            status,
+            height,
+            index,
+            id,
+            Untrusted(job.label()),
+        ));
     }
     table.into_text()
 }

@@ -1,136 +1,103 @@
-//! Reads a payment file as a spreadsheet saves it, and refuses whatever could be read in two ways.
+//! A list of payments as a file, or the results of one whose refused lines are to be paid.
 
-mod columns;
-mod split_amounts;
 #[cfg(test)]
 mod tests;
 
-use switchyard_types::Transfer;
+use std::collections::BTreeSet;
 
-use self::columns::{Columns, REQUIRED};
-use self::split_amounts::SplitAmounts;
-use crate::user::sheet::{Problem, Row, Sheet, at};
+use switchyard_types::{AccountId, Transfer};
 
-/// No run of its job can pay a line with one of these results, so it is safe to send under a new name.
-const REFUSED_FOR_GOOD: [&str; 4] = ["insufficient_funds", "unknown_account", "frozen", "unknown_payer"];
+use crate::user::money_file::{Columns, Layout, Row};
+use crate::user::table::undefused;
+use crate::user::values;
 
-/// What the payer says about the file.
-#[derive(clap::Args, Default)]
-pub struct Reading {
-    /// A column that has no bearing on what is paid, by its name or its number from 1. Repeat it for several
-    #[arg(long = "ignore-column", value_name = "NAME")]
-    ignored: Vec<String>,
-    /// The file holds the results of a finished job: pay its refused lines, as mended there, under a new name
-    #[arg(long)]
+/// No run of its job can pay a line with one of these results, so it is safe to send under another name.
+const REFUSED_FOR_GOOD: [&str; 3] = ["insufficient_funds", "unknown_account", "frozen"];
+
+pub struct PaymentFile {
     only_refused: bool,
-    /// Send nothing unless there are this many payments
-    #[arg(long, value_name = "N")]
-    expect_count: Option<usize>,
-    /// Send nothing unless the amounts add up to this, in minor units
-    #[arg(long, value_name = "AMOUNT")]
-    expect_total: Option<u128>,
+    /// The name of the job whose results the file holds.
+    pub first_job: Option<String>,
+    /// The payers in those results, of settled lines too.
+    pub payers: BTreeSet<AccountId>,
 }
 
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Payments {
-    pub transfers: Vec<Transfer>,
-    /// The line of the file, from 1, on which each transfer stands.
-    pub lines: Vec<usize>,
-}
-
-impl Payments {
-    pub fn total(&self) -> u128 {
-        self.transfers.iter().map(|transfer| u128::from(transfer.amount)).sum()
+impl PaymentFile {
+    pub fn new(only_refused: bool) -> Self {
+        Self { only_refused, first_job: None, payers: BTreeSet::new() }
     }
-}
 
-/// Fails with every problem in the file.
-pub fn parse(bytes: &[u8], reading: &Reading) -> Result<Payments, Vec<Problem>> {
-    let sheet = Sheet::new(bytes, &REQUIRED).map_err(|problem| vec![problem])?;
-    let mut rows = sheet.rows();
-    let titles = rows.by_ref().take(sheet.titles);
-    let problems = titles.filter_map(|row| row.check_title().map_err(at(row.line)).err()).collect();
-    let header = rows.next().expect("the header has been found");
-    let header_line = header.line;
-    let columns = Columns::of(header, reading).map_err(|cause| vec![at(header_line)(cause)])?;
-    let mut body = Body {
-        columns,
-        payments: Payments::default(),
-        problems,
-        splits: SplitAmounts::default(),
-        widest: None,
-    };
-    for row in rows {
-        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line)) {
-            body.problems.push(at(row.line)(cause));
+    /// Whether a row of results is to be paid.
+    fn is_refused(&mut self, columns: &Columns, row: &Row) -> Result<bool, String> {
+        let name = columns.get(row, "name", |name| values::name(&undefused(name)))?;
+        if *self.first_job.get_or_insert_with(|| name.clone()) != name {
+            return Err("name: the lines must all be those of one job".into());
         }
+        self.payers.insert(columns.get(row, "from", values::account)?);
+        columns.get(row, "status", |status| match status {
+            "settled" => Ok(false),
+            _ if REFUSED_FOR_GOOD.contains(&status) => Ok(true),
+            _ => Err(format!(
+                "{status:?} does not show that the line is unpaid for good: finish its job first, with its own \
+                 file and name, or delete the line"
+            )),
+        })
     }
-    body.finish(reading)
 }
 
-/// The rows below the header, as far as they have been read.
-struct Body<'a> {
-    columns: Columns<'a>,
-    payments: Payments,
-    problems: Vec<Problem>,
-    splits: SplitAmounts,
-    /// The most cells in a row.
-    widest: Option<usize>,
-}
+impl Layout for PaymentFile {
+    type Record = Transfer;
 
-impl Body<'_> {
-    /// `is_unended` is for a last row without a line break.
-    fn take(&mut self, row: &Row, is_unended: bool) -> Result<(), String> {
-        row.check_quotations()?;
-        let usual_width = self.widest.unwrap_or(usize::MAX).min(self.columns.named_width());
-        if is_unended && row.cells.len() < usual_width {
-            return Err(
-                "the file may have been cut short here: if this line is whole, end it with a line break"
+    const RECORDS: &str = "payments";
+    const REQUIRED: &[&str] = &["from", "to", "amount"];
+    const IS_NUMBERED: bool = false;
+
+    /// Two accounts and an amount, however that is written and whatever parts them.
+    fn resembles_a_row(text: &str) -> bool {
+        let has_words = text.contains(char::is_alphabetic);
+        let pieces = text.split(|c| ",;|\t\r\n".contains(c) || (c == ' ' && !has_words));
+        let numbers: Vec<_> = pieces.filter(|piece| piece.contains(|c: char| c.is_ascii_digit())).collect();
+        let is_plain = |piece: &&&str| !piece.contains(|c: char| c.is_alphabetic() || "-/:".contains(c));
+        numbers.len() >= 3 && numbers.iter().filter(is_plain).count() >= 2
+    }
+
+    fn take_header(&mut self, header: &Row) -> Result<&'static [&'static str], String> {
+        let has = |name| header.places(name).next().is_some();
+        match self.only_refused {
+            false if has("status") && has("height") => Err(
+                "these are the results of a job or a statement, whose settled lines would be paid again: to \
+                 send only a job's refused lines, give --only-refused"
                     .into(),
-            );
-        }
-        self.widest = self.widest.max(Some(row.cells.len()));
-        match self.columns.status.map(|status| row.cell(status)) {
-            Some("settled") => return Ok(()),
-            Some(status) if !REFUSED_FOR_GOOD.contains(&status) => {
-                return Err(format!(
-                    "the status {status:?} does not show that the line is unpaid for good: finish its job first, \
-                     with its own file and name"
-                ));
+            ),
+            false => Ok(&["reference"]),
+            true if has("status") && has("name") => Ok(&["reference", "status", "name", "height"]),
+            true => {
+                Err("--only-refused needs the results of a job, with the columns status and name. Run that \
+                 job again to have them written anew: it pays no line twice"
+                    .into())
             }
-            // A cut amount would have pushed something else into the status.
-            Some(_) => {}
-            None => self.splits.see(&self.columns, row),
         }
-        self.payments.transfers.push(self.columns.transfer(row)?);
-        self.payments.lines.push(row.line);
-        self.problems.extend(self.columns.unknown_in(row).into_iter().map(at(self.columns.header.line)));
-        Ok(())
     }
 
-    fn finish(self, reading: &Reading) -> Result<Payments, Vec<Problem>> {
-        let Self { columns, payments, mut problems, splits, .. } = self;
-        let (count, total, at_header) = (payments.lines.len(), payments.total(), at(columns.header.line));
-        // Were any amount cut, the total would fall short.
-        if reading.expect_total != Some(total) {
-            problems.extend(splits.problems());
+    /// In results, a cut would push something else into the status.
+    fn can_hide_a_cut(&self) -> bool {
+        !self.only_refused
+    }
+
+    fn take_row(&mut self, columns: &Columns, row: &Row) -> Result<Option<(Transfer, u64)>, String> {
+        if self.only_refused && !self.is_refused(columns, row)? {
+            return Ok(None);
         }
-        if problems.is_empty() {
-            let kind = if reading.only_refused { "refused lines" } else { "payments" };
-            let causes = [
-                (count == 0).then(|| format!("there are no {kind} below the header")),
-                reading
-                    .expect_count
-                    .filter(|expected| *expected != count)
-                    .map(|expected| format!("there are {count} {kind}, and --expect-count is {expected}")),
-                reading.expect_total.filter(|expected| *expected != total).map(|expected| {
-                    format!("the amounts add up to {total}, and --expect-total is {expected}")
-                }),
-            ];
-            problems.extend(causes.into_iter().flatten().map(at_header));
-        }
-        problems.sort_by_key(|problem| problem.line);
-        problems.dedup_by(|a, b| a.line == b.line && a.line != columns.header.line);
-        if problems.is_empty() { Ok(payments) } else { Err(problems) }
+        let reference = |cell: &str| match self.only_refused {
+            true => values::reference(&undefused(cell)),
+            false => values::reference(cell),
+        };
+        let from = columns.get(row, "from", values::account)?;
+        let to = columns.get(row, "to", values::account)?;
+        let amount = columns.get(row, "amount", values::amount)?;
+        Ok(Some((
+            Transfer { from, to, amount, reference: columns.get(row, "reference", reference)? },
+            amount,
+        )))
     }
 }

@@ -1,23 +1,28 @@
 use switchyard_types::AccountId;
 
 use super::*;
+use crate::user::money_file::{self, Checks, Problem, Records};
 
 const HEADER: &str = "from,to,amount,reference\n";
-const RESULTS: &str = "line,from,to,amount,reference,status,height,index,id\n";
+const RESULTS: &str = "line,from,to,amount,reference,status,height,index,id,name\n";
 
 fn transfer(from: u32, to: u32, amount: u64, reference: &str) -> Transfer {
     Transfer { from: AccountId(from), to: AccountId(to), amount, reference: reference.into() }
 }
 
-#[track_caller]
-fn amounts(file: &str, reading: &Reading) -> Vec<u64> {
-    let payments = parse(file.as_bytes(), reading).unwrap_or_else(|problems| panic!("{file}: {problems:?}"));
-    payments.transfers.iter().map(|transfer| transfer.amount).collect()
+fn parse(file: &[u8], checks: &Checks) -> Result<Records<Transfer>, Vec<Problem>> {
+    money_file::parse(file, &mut PaymentFile::new(false), checks)
 }
 
 #[track_caller]
-fn assert_refused(file: impl AsRef<[u8]>, reading: &Reading, line: usize, cause: &str) {
-    let (parsed, file) = (parse(file.as_ref(), reading), String::from_utf8_lossy(file.as_ref()));
+fn amounts(file: &str, checks: &Checks) -> Vec<u64> {
+    let payments = parse(file.as_bytes(), checks).unwrap_or_else(|problems| panic!("{file}: {problems:?}"));
+    payments.records.iter().map(|transfer| transfer.amount).collect()
+}
+
+#[track_caller]
+fn assert_refused(file: impl AsRef<[u8]>, checks: &Checks, line: usize, cause: &str) {
+    let (parsed, file) = (parse(file.as_ref(), checks), String::from_utf8_lossy(file.as_ref()));
     let is_expected = |problems: &Vec<Problem>| problems[0].line == line && problems[0].cause.contains(cause);
     assert!(parsed.as_ref().is_err_and(is_expected), "{file}: {parsed:?}");
 }
@@ -32,14 +37,14 @@ fn files_as_spreadsheets_save_them_read_alike() {
         ("from,to,amount,reference\n1,2,30,\"ré, nt\"\n4,5,6\n".as_bytes(), [2, 3]),
         ("from,to,amount,reference\n1,2,30,\"ré, nt\"\n4,5,6,".as_bytes(), [2, 3]),
         ("\u{feff}From , TO,Amount,Reference\r\n\r\n 1, 2 ,30,\"ré, nt\"\r\n,,,\r\n4,5,6,\r\n".as_bytes(), [3, 5]),
-        ("Payroll;;\n\nnote;amount;to;from;reference\n\"a\nb\";30;2;1;ré, nt\n;6;5;4;\n".as_bytes(), [4, 6]),
+        ("Payroll of 5 January 2027 at 12:30;2027-01-05;\n\nnote;amount;to;from;reference\n\"a\nb\";30;2;1;ré, nt\n;6;5;4;\n".as_bytes(), [4, 6]),
         ("from,to,amount,reference\r1,2,30,\"ré, nt\",\r4,5,6,,\r".as_bytes(), [2, 3]),
         (",from,to,amount,reference,Payee name,currency\n0,1,2,30,\"ré, nt\",Al,\n1,4,5,6,,Bo,\n".as_bytes(), [2, 3]),
         ("from,to,amount,reference,notes\n1,2,30,\"ré, nt\",\"Flat 1,\n12, \"\"Mill\"\" Lane\"\n4,5,6,,5\" pipe\n".as_bytes(), [2, 4]),
         (&utf16, [2, 3]),
     ] {
         let transfers = vec![transfer(1, 2, 30, "ré, nt"), transfer(4, 5, 6, "")];
-        assert_eq!(parse(file, &Reading::default()), Ok(Payments { transfers, lines: lines.into() }));
+        assert_eq!(parse(file, &Checks::default()), Ok(Records { records: transfers, lines: lines.into(), total: 36 }));
     }
 }
 
@@ -49,15 +54,19 @@ fn a_malformed_file_is_refused_with_its_line_and_cause() {
         (&b"from,to,amount\n1,2,3\n1,2,10.50\n"[..], 3, "whole minor units"),
         (b"from,to,amount\n1,2,1,000\n", 2, "4 cells"),
         (b"from,to,amount,reference\n1,2,1,000,\n", 2, "may be 1 or 1,000"),
-        (b"from,to,amount,\n1,2,10,50\n", 2, "may be 10 or 10,50"),
+        (b"from,to,amount,\n1,2,10,50\n", 1, "column 4 has no name"),
         (b"from,to,amount,Amount\n1,2,3,4\n", 1, "more than one column"),
         (b"7,8,9\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
+        (b"0,1,\"1,000\"\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
+        (b"0;1;1000\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
+        (b"Wages\n0,1,7 EUR,rent\nfrom,to,amount\n1,2,3\n", 2, "above the header"),
+        (b"0 1 1000\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
+        (b"from,to,amount,note\n0,1,5,\"a\n0,2,7 EUR,b\"\n", 2, "another row"),
         (b"1,2,3\n", 1, "no header"),
-        (b"from,to,amount\n", 1, "no payments"),
         (b"from,to,amount\n1,2\n", 2, "amount:"),
         (b"from,to,amount,reference\n\n1,2,3,r\xe9\n", 3, "not UTF-8"),
     ] {
-        assert_refused(file, &Reading::default(), line, cause);
+        assert_refused(file, &Checks::default(), line, cause);
     }
 }
 
@@ -75,11 +84,11 @@ fn no_quotation_marks_in_any_column_hide_a_line() {
             let note = |line: u32| notes[choice / notes.len().pow(line) % notes.len()];
             let rows: String = (0..4).map(|line| row(vec!["1", "2", "3000"], note(line))).collect();
             let file = row(vec!["from", "to", "amount"], "note") + &rows;
-            let paid = parse(file.as_bytes(), &Reading::default()).map(|payments| payments.lines);
+            let paid = parse(file.as_bytes(), &Checks::default()).map(|payments| payments.lines);
             assert!(paid.is_err() || paid == Ok(vec![2, 3, 4, 5]), "{file}");
         }
     }
-    assert_refused("from,to,amount,\"note\n1,2,3,x\"\n4,5,6,y\n", &Reading::default(), 1, "another payment");
+    assert_refused("from,to,amount,\"note\n1,2,3,x\"\n4,5,6,y\n", &Checks::default(), 1, "another row");
 }
 
 #[test]
@@ -94,34 +103,43 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("0,1,10,25\n0,2,1200,50\n0,3,7,75\n", 2),
         ("0,1,5000,1001\n0,1,10,50\n0,1,5000,1003\n", 3),
         ("0,1,5000,101\n0,1,250,000\n", 3),
+        ("0,1,2,100\n0,2,2,200\n0,3,2,300\n0,4,2,400\n0,5,2,500\n", 2),
+        ("0,1,19,98\n0,2,49,99\n", 2),
+        ("0,1,5000,417\n0,2,1,500\n", 3),
+        ("0,1,250, 000\n", 2),
+        ("0,1,250 ,000\n", 2),
+        ("0,1,1250,000\n", 2),
+        ("0,1,250,000 SEK\n", 2),
+        ("0,1,250,50zł\n", 2),
+        ("0,1,250,-\n", 2),
+        ("0,1,250,-- kr\n", 2),
     ] {
-        assert_refused(format!("{HEADER}{rows}"), &Reading::default(), line, "the amount may be");
+        assert_refused(format!("{HEADER}{rows}"), &Checks::default(), line, "the amount may be");
     }
     for file in ["amount,from,to,note\n250,000,1,2\n", "note,from,to,amount,memo\n\"a,b\",0,1,250,000\n"] {
-        assert_refused(file, &Reading::default(), 2, "may be 250 or 250,000");
+        assert_refused(file, &Checks::default(), 2, "may be 250 or 250,000");
     }
 }
 
 #[test]
-fn references_that_are_numbers_pay() {
+fn references_that_cannot_be_part_of_an_amount_pay() {
     for rows in [
         "0,1,250,4711\n0,2,10,20270017\n",
-        "0,1,250,17\n0,2,10,18\n",
-        "0,1,250,001\n0,2,10,002\n",
-        "0,1,250,\"117\"\n0,2,10, 50\n",
-        "0,1,250,12 March\n0,2,10,2027-01\n",
+        "0,1,250,\"117\"\n0,2,\"10\",50\n",
+        "0,1,250,12/01/2027\n0,2,10,2027-01\n",
+        "0,1,250,3fa94c\n0,2,10,-x\n",
         "0,1,250\n0,2,10\n",
         "0,1,250\n0,2,10",
     ] {
-        assert_eq!(amounts(&format!("{HEADER}{rows}"), &Reading::default()), [250, 10]);
+        assert_eq!(amounts(&format!("{HEADER}{rows}"), &Checks::default()), [250, 10]);
     }
     for file in [
-        "from,to,amount,reference\n0,1,250,734\n0,2,1000,118\n",
-        "from,to,amount,reference\n0,1,1,11\n0,1,1,14\n0,1,1,22\n0,1,1,37\n0,1,1246,60\n",
+        "from,to,amount,reference\n0,1,250,x\n0,2,1000,118\n",
         "from;to;amount;reference\n0;1;250;000\n0;2;1000;50\n",
-        "amount,from,to,reference\n250,10,1,4711\n1000,10,2,58\n",
+        "amount,from,to\n250,10,1\n1000,10,2\n",
+        "amount,from,to,reference\n250,10,1,rent\n1000,10,2,\n",
     ] {
-        assert_eq!(amounts(file, &Reading::default()).iter().sum::<u64>(), 1250);
+        assert_eq!(amounts(file, &Checks::default()).iter().sum::<u64>(), 1250);
     }
 }
 
@@ -129,7 +147,7 @@ fn references_that_are_numbers_pay() {
 fn an_expected_total_settles_a_doubt_and_catches_the_rest() {
     let file = format!("{HEADER}7,1,10,50\n");
     let expecting =
-        |count, total| Reading { expect_count: Some(count), expect_total: Some(total), ..Reading::default() };
+        |count, total| Checks { expect_count: Some(count), expect_total: Some(total), ..Checks::default() };
     assert_eq!(amounts(&file, &expecting(1, 10)), [10]);
     assert_refused(&file, &expecting(1, 1050), 2, "the amount may be");
     assert_refused(&file, &expecting(2, 10), 1, "--expect-count is 2");
@@ -145,35 +163,60 @@ fn a_last_row_that_was_cut_short_is_refused() {
         ("\"1\",\"3\",\"30", 2, "not closed"),
         ("1,3,30,\"re", 2, "not closed"),
     ] {
-        assert_refused(format!("{HEADER}{rows}"), &Reading::default(), line, cause);
+        assert_refused(format!("{HEADER}{rows}"), &Checks::default(), line, cause);
     }
 }
 
 #[test]
 fn a_column_that_may_change_what_is_paid_must_be_ignored_by_name() {
-    for name in
-        ["currency", "value_date", "status", "Payment Reference", "refrence", "Währung", "To account", ""]
-    {
-        let file = format!("from,to,amount,note,{name}\n1,2,30,x,\n1,2,40,x,y\n");
-        assert_refused(&file, &Reading::default(), 1, "--ignore-column");
+    for name in [
+        "currency",
+        "value_date",
+        "status",
+        "Payment Reference",
+        "refrence",
+        "Währung",
+        "To account",
+        "",
+        "first payment",
+        "extra payment",
+        "payee account",
+        "payee",
+        "cost",
+        "invoice total",
+        "name 2",
+    ] {
+        let file = format!("from,to,amount,note,{name}\n1,2,30,x,\n1,2,40,x,77\n");
+        assert_refused(&file, &Checks::default(), 1, "--ignore-column");
         let ignored = vec![if name.is_empty() { "5".into() } else { name.to_uppercase() }];
-        assert_eq!(amounts(&file, &Reading { ignored, ..Reading::default() }), [30, 40]);
+        assert_eq!(amounts(&file, &Checks { ignored, ..Checks::default() }), [30, 40]);
     }
 }
 
 #[test]
 fn of_a_jobs_results_only_lines_refused_for_good_are_read() {
-    let only_refused = Reading { only_refused: true, ..Reading::default() };
-    let file = format!("{RESULTS}2,1,2,30,,settled,5,0,x\n3,1,2,40,'=17,frozen,5,1,x\n");
-    let payments = Payments { transfers: vec![transfer(1, 2, 40, "=17")], lines: vec![3] };
-    assert_eq!(parse(file.as_bytes(), &only_refused), Ok(payments));
+    let only_refused = |file: &str| {
+        let mut layout = PaymentFile::new(true);
+        let read = money_file::parse(file.as_bytes(), &mut layout, &Checks::default());
+        read.map(|read| (read.records, layout.first_job)).map_err(|mut problems| problems.remove(0).cause)
+    };
+    let file = format!(
+        "{RESULTS}2,1,2,30,,settled,5,0,x,wages\n3,1,2,40,'=17,frozen,5,1,x,wages\n4,1,2,50,18,frozen,5,2,x,wages\n"
+    );
+    assert_eq!(
+        only_refused(&file),
+        Ok((vec![transfer(1, 2, 40, "=17"), transfer(1, 2, 50, "18")], Some("wages".into())))
+    );
     assert_refused(
         &file,
-        &Reading { ignored: vec!["status".into()], ..Reading::default() },
+        &Checks { ignored: vec!["status".into()], ..Checks::default() },
         1,
         "--only-refused",
     );
-    for status in ["unknown", "not_sent", "expired", "conflict", ""] {
-        assert_refused(format!("{file}4,1,2,50,,{status},,,\n"), &only_refused, 4, "finish its job");
+    for status in ["unknown", "not_sent", "expired", "conflict", "unknown_payer", "used", ""] {
+        let cause = only_refused(&format!("{file}4,1,2,50,,{status},,,,wages\n")).unwrap_err();
+        assert!(cause.contains("finish its job"), "{cause}");
     }
+    assert!(only_refused(&format!("{file}4,1,2,50,,frozen,6,0,y,rent\n")).unwrap_err().contains("one job"));
+    assert!(only_refused(&file.replace(",name\n", "\n")).unwrap_err().contains("Run that job again"));
 }

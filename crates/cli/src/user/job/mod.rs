@@ -7,6 +7,9 @@
 //! A rerun sends the parts again, and gets their first receipts. Where those are pruned, it takes the results
 //! that the ledger keeps with the name.
 
+mod claim;
+mod earlier;
+
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,13 +19,12 @@ use indicatif::ProgressBar;
 use switchyard_client::{Cause, Client, Confirmation, Error};
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 use switchyard_types::*;
-use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use self::claim::CLAIMS_IN_TURN;
+pub use self::claim::is_claim;
+pub use self::earlier::Earlier;
 use crate::connect::refusal_code;
-use crate::failure::Failure;
-use crate::user::signing::job_digest;
-use crate::user::values::show_time;
 
 /// With a round trip of 200 ms, this many allow 160,000 payers a second.
 const PAYERS_IN_FLIGHT_MAX: usize = 32_768;
@@ -55,6 +57,11 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// Whether running the job again may change it.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Unknown | Self::NotSent)
+    }
+
     pub fn status(self) -> &'static str {
         match self {
             Self::Final { outcome, .. } => outcome.name(),
@@ -66,20 +73,21 @@ impl Verdict {
     }
 }
 
-pub struct Job {
-    client: Client,
-    label: String,
-    digest: [u8; 16],
-    transfers: Vec<Transfer>,
-    /// Each payer's places in `transfers`. The lowest payer comes first, and the rest in the order of
-    /// their first line.
-    payers: Vec<Vec<usize>>,
-    has_a_receipt: Notify,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Pay,
+    Claim,
 }
 
-/// By payer, the verdicts of the first lines, where those are final and have no receipts any more.
-#[derive(Default)]
-pub struct Earlier(HashMap<usize, Vec<Verdict>>);
+pub struct Job {
+    client: Client,
+    /// That of each payer's first part.
+    name: Name,
+    transfers: Vec<Transfer>,
+    /// Each payer's places in `transfers`, in the order of their first lines.
+    payers: Vec<Vec<usize>>,
+    purpose: Purpose,
+}
 
 /// How far one payer came.
 struct Paid {
@@ -119,17 +127,21 @@ fn finals(
 
 impl Job {
     pub fn new(client: Client, label: String, transfers: Vec<Transfer>) -> Self {
+        Self::of(client, Name::of_job(label, &Action::Transfers(transfers.clone())), transfers, Purpose::Pay)
+    }
+
+    fn of(client: Client, name: Name, transfers: Vec<Transfer>, purpose: Purpose) -> Self {
         let (mut payers, mut places) = (Vec::<Vec<usize>>::new(), HashMap::new());
         for (line, transfer) in transfers.iter().enumerate() {
             let place = *places.entry(transfer.from).or_insert(payers.len());
             payers.resize_with(payers.len().max(place + 1), Vec::new);
             payers[place].push(line);
         }
-        if let Some((_, lowest)) = places.into_iter().min() {
-            payers[..=lowest].rotate_right(1);
-        }
-        let digest = job_digest(&Action::Transfers(transfers.clone()));
-        Self { client, label, digest, transfers, payers, has_a_receipt: Notify::new() }
+        Self { client, name, transfers, payers, purpose }
+    }
+
+    pub fn label(&self) -> &str {
+        &self.name.label
     }
 
     pub fn transfers(&self) -> &[Transfer] {
@@ -148,69 +160,18 @@ impl Job {
         self.payers[payer].chunks(SUBMISSION_TRANSFERS_MAX)
     }
 
-    /// Looks the name up for every payer, and fails if one has used it for another list.
-    ///
-    /// The ledger alone keeps a payer from paying twice. This keeps a changed list's new payers from paying at all.
-    pub async fn check_name(&self) -> Result<Earlier, Failure> {
-        let firsts: Vec<_> = (0..self.payers.len()).map(|payer| self.part(payer, 0)).collect();
-        let found = self.client.first_uses(&self.label, &firsts).await?;
-        if let Some(other) = found.uses.iter().flatten().find(|first| first.job != job_mark(&self.digest)) {
-            return Err(self.conflict(other.time));
-        }
-        let is_pruned =
-            |payer: &usize| found.uses[*payer].as_ref().is_some_and(|first| first.height < found.oldest);
-        Ok(self.recall((0..self.payers.len()).filter(is_pruned).collect()).await?)
-    }
-
-    fn conflict(&self, time: Timestamp) -> Failure {
-        let (label, time) = (&self.label, show_time(time));
-        let message = format!(
-            "the name {label:?} was used at {time} for other contents, so nothing was sent. Finish that job \
-             with its own file, and give new payments a new name"
-        );
-        Failure::refused("conflict", message)
-    }
-
-    /// The results of those of the `payers`' parts whose blocks are pruned.
-    async fn recall(&self, payers: Vec<usize>) -> Result<Earlier, Error> {
-        let parts_of =
-            |&payer: &usize| (0..self.parts_of(payer).len()).map(move |part| self.part(payer, part));
-        let parts: Vec<_> = payers.iter().flat_map(parts_of).collect();
-        let found = self.client.first_uses(&self.label, &parts).await?;
-        let (mut uses, mut earlier) = (&found.uses[..], Earlier::default());
-        for payer in payers {
-            let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
-            let pruned = own.iter().zip(self.parts_of(payer)).map_while(|(first, lines)| {
-                self.verdicts_of(first.as_ref().filter(|first| first.height < found.oldest)?, lines.len())
-            });
-            earlier.0.insert(payer, pruned.flatten().collect());
-        }
-        Ok(earlier)
-    }
-
-    /// None unless `first` is that of a part of this job with so many `lines`.
-    fn verdicts_of(&self, first: &FirstUse, lines: usize) -> Option<Vec<Verdict>> {
-        let verdicts: Vec<_> = match &first.result {
-            Some(result) => finals(result.outcomes(), (first.height, result.index), result.id, true)
-                .take(lines + 1)
-                .collect(),
-            None => vec![Verdict::Used; lines],
-        };
-        (first.job == job_mark(&self.digest) && verdicts.len() == lines).then_some(verdicts)
-    }
-
-    /// Starts no further payer after a conflict, or after an outcome that is unknown.
-    ///
-    /// The lowest payer goes alone until a part is final. Of two lists that are started at once under one name and
-    /// have that payer in common, only one then pays anything.
-    pub async fn run(self: &Arc<Self>, keys: Keys, mut earlier: Earlier, progress: &ProgressBar) -> Results {
-        let keys = Arc::new(keys);
+    /// Starts no further payer after an outcome that is unknown. Whatever befalls the run, its results hold all
+    /// that was final `earlier`.
+    pub async fn run(
+        self: &Arc<Self>,
+        keys: &Arc<Keys>,
+        earlier: Earlier,
+        progress: &ProgressBar,
+    ) -> Results {
         let sign = |first: usize| {
             let (job, keys) = (self.clone(), keys.clone());
             let payers = first..self.payers.len().min(first + PAYERS_SIGNED_TOGETHER);
-            let begun =
-                |payer| Paid { payer, verdicts: earlier.0.remove(&payer).unwrap_or_default(), error: None };
-            let group: Vec<_> = payers.map(begun).collect();
+            let group: Vec<_> = payers.map(|payer| earlier.start(payer)).collect();
             spawn_blocking(move || {
                 group.into_iter().map(|paid| (job.sign(&keys, &paid), paid)).collect::<Vec<_>>()
             })
@@ -222,17 +183,21 @@ impl Job {
             pin!(groups.flat_map(|group| stream::iter(group.expect("signing cannot fail"))).fuse());
         let mut results =
             Results { verdicts: vec![Verdict::NotSent; self.transfers.len()], stopped_by: None };
+        for (payer, verdicts) in &earlier.verdicts {
+            self.payers[*payer]
+                .iter()
+                .zip(verdicts)
+                .for_each(|(line, known)| results.verdicts[*line] = *known);
+        }
         let (mut paying, mut lines_in_flight) = (JoinSet::new(), 0);
-        let mut payers_max = 1;
+        let mut in_turn = if self.purpose == Purpose::Claim { CLAIMS_IN_TURN } else { 0 };
         loop {
+            let payers_max = if in_turn > 0 { 1 } else { PAYERS_IN_FLIGHT_MAX };
             let has_room = paying.len() < payers_max && lines_in_flight < LINES_IN_FLIGHT_MAX;
             tokio::select! {
                 biased;
-                () = self.has_a_receipt.notified(), if payers_max == 1 && !paying.is_empty() => {
-                    payers_max = PAYERS_IN_FLIGHT_MAX;
-                }
                 Some(paid) = paying.join_next() => {
-                    payers_max = PAYERS_IN_FLIGHT_MAX;
+                    in_turn = in_turn.saturating_sub(1);
                     let paid: Paid = paid.expect("paying cannot fail");
                     lines_in_flight -= self.payers[paid.payer].len();
                     self.record(paid, &mut results);
@@ -254,7 +219,7 @@ impl Job {
             Keys::ByPayer(keys) => &*keys[&account],
         };
         let sign = |(lines, part): (&[usize], u32)| {
-            let name = Name { label: self.label.clone(), part, job: self.digest };
+            let name = Name { part, ..self.name.clone() };
             let transfers = lines.iter().map(|line| self.transfers[*line].clone()).collect();
             self.client.sign(key, Some(name), Action::Transfers(transfers))
         };
@@ -275,7 +240,6 @@ impl Job {
                 let (place, repeat) = ((receipt.height(), receipt.index()), ids.next() != Some(receipt.id()));
                 paid.verdicts.extend(finals(receipt.outcomes().iter().copied(), place, receipt.id(), repeat));
                 progress.inc(receipt.outcomes().len() as u64);
-                self.has_a_receipt.notify_one();
             };
             let Err(error) = self.client.submit_in_order(&parts, None, confirmed).await else { break };
             // The name makes it safe to sign anew. An id that expires while still young means a slow clock.
@@ -293,17 +257,6 @@ impl Job {
         paid
     }
 
-    /// Adds the verdicts of the payer's next part, which is final in a block that has been pruned.
-    async fn recall_next(&self, paid: &mut Paid) -> Result<(), Error> {
-        let part = paid.next_part();
-        let lines = self.parts_of(paid.payer).nth(part).expect("it was just sent").len();
-        let found = self.client.first_uses(&self.label, &[self.part(paid.payer, part)]).await;
-        let verdicts = found.ok().and_then(|found| self.verdicts_of(found.uses[0].as_ref()?, lines));
-        let detail = "a part is final from an earlier run, but its result could not be read".into();
-        paid.verdicts.extend(verdicts.ok_or(Error::Unknown { last: Some(Cause::Used), detail })?);
-        Ok(())
-    }
-
     fn record(&self, Paid { payer, verdicts, error }: Paid, results: &mut Results) {
         let rest = match &error {
             Some(Error::Refused { cause: Cause::OutOfNames, .. }) => Verdict::NotSent,
@@ -311,15 +264,16 @@ impl Job {
             Some(Error::Unknown { .. }) => Verdict::Unknown,
             _ => Verdict::NotSent,
         };
-        // A conflict after a payer's first part means that version 1 has forgotten the parts before.
         let concerns_one_payer = match rest {
-            Verdict::Refused(Cause::Conflict) => !verdicts.is_empty(),
+            Verdict::Refused(Cause::Conflict) => self.purpose == Purpose::Pay,
             _ => matches!(rest, Verdict::Refused(Cause::UnknownPayer | Cause::Unauthorised)),
         };
-        for (line, verdict) in
-            self.payers[payer].iter().zip(verdicts.into_iter().chain(std::iter::repeat(rest)))
-        {
-            results.verdicts[*line] = verdict;
+        let (reached, unreached) = self.payers[payer].split_at(verdicts.len());
+        reached.iter().zip(verdicts).for_each(|(line, verdict)| results.verdicts[*line] = verdict);
+        for line in unreached {
+            if results.verdicts[*line].is_open() {
+                results.verdicts[*line] = rest;
+            }
         }
         if error.is_some() && !results.is_halted() && !concerns_one_payer {
             results.stopped_by = error;

@@ -90,11 +90,6 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row<'_>> {
     std::iter::from_fn(next).filter(|row| row.cells.iter().any(|cell| !cell.trim().is_empty()))
 }
 
-/// Whether `cell` is a number, however it is written.
-fn is_numeric(cell: &str) -> bool {
-    cell.contains(|c: char| c.is_ascii_digit()) && !cell.contains(char::is_alphabetic)
-}
-
 impl Row<'_> {
     /// The columns that a header gives this name.
     pub fn places(&self, name: &str) -> impl Iterator<Item = usize> {
@@ -105,25 +100,25 @@ impl Row<'_> {
         self.cells.get(column).unwrap_or_default().trim()
     }
 
-    /// Whether only a comma, with no space or quotation mark, parts this cell from the next.
-    pub fn runs_into_next(&self, column: usize) -> bool {
+    /// Whether a comma, and no quotation mark, parts this cell from the next.
+    pub(super) fn runs_into_next(&self, column: usize) -> bool {
         // Quoted cells keep their text in order, so the cells before tell how many commas come first.
         let commas: usize = self.cells.iter().take(column).map(|cell| 1 + cell.matches(',').count()).sum();
         let mut pieces = self.text.split(',').skip(commas);
         self.delimiter == ','
-            && pieces.next().is_some_and(|own| own.ends_with(|c: char| c.is_ascii_digit()))
-            && pieces.next().is_some_and(|next| next.starts_with(|c: char| c.is_ascii_digit()))
+            && pieces.next().is_some_and(|own| !own.contains('"'))
+            && pieces.next().is_some_and(|next| !next.starts_with('"'))
     }
 
-    /// A row above the header is passed over, unless it looks like a payment.
-    pub fn check_title(&self) -> Result<(), String> {
-        self.check_quotations()?;
-        let numbers = self.cells.iter().filter(|cell| cell.trim().parse::<f64>().is_ok()).count();
-        if numbers < 3 { Ok(()) } else { Err("a payment stands above the header".into()) }
+    /// A row above the header is passed over, unless it may belong below.
+    pub(super) fn check_title(&self, resembles_a_row: fn(&str) -> bool) -> Result<(), String> {
+        self.check_quotations(resembles_a_row)?;
+        let cause = "this may be a row of the table, but it stands above the header: move it, or delete it";
+        if resembles_a_row(self.text) { Err(cause.into()) } else { Ok(()) }
     }
 
-    /// A cell may run over several lines only if it is quoted properly and hides no payment.
-    pub fn check_quotations(&self) -> Result<(), String> {
+    /// A cell may run over several lines only if it is quoted properly and hides no row.
+    pub(super) fn check_quotations(&self, resembles_a_row: fn(&str) -> bool) -> Result<(), String> {
         let remedy =
             "to keep a quotation mark as text, write it twice inside a quoted cell, as in \"\"\"Acme\"";
         for cell in self.cells.iter().filter(|cell| cell.contains(['\r', '\n'])) {
@@ -133,15 +128,13 @@ impl Row<'_> {
             if !after.is_some_and(|after| after.starts_with(edges)) {
                 return Err(format!("a quotation mark is not closed at the end of its cell: {remedy}"));
             }
-            // A hidden payment leaves its two accounts and its amount inside the cell.
-            let numbers = cell.split(edges).filter(|piece| is_numeric(piece)).count();
             let is_ditto =
                 cell.trim_start_matches(' ').starts_with(edges) && cell.matches(self.delimiter).count() >= 2;
-            if numbers >= 3 || is_ditto {
+            if resembles_a_row(cell) || is_ditto {
                 let last = self.line + line_breaks(self.text.trim_end_matches(['\r', '\n']));
                 return Err(format!(
-                    "quotation marks join this line and what looks like another payment, as far as line \
-                     {last}: put each payment on one line, and {remedy}"
+                    "quotation marks join this line and what looks like another row, as far as line \
+                     {last}: put each row on one line, and {remedy}"
                 ));
             }
         }

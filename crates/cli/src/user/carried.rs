@@ -1,0 +1,57 @@
+//! Finds the order that carried a motion, whichever member gave it and under whatever name.
+
+use switchyard_client::{Client, Error};
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::user::receipts::Summary;
+
+/// The number of the motion that `order` submits, and the motion without its approvals.
+pub fn motion_of(order: &MemberOrder) -> Option<(u64, Vec<u8>)> {
+    match order {
+        MemberOrder::Switch(approved) => Some((approved.motion.number, encode(&approved.motion))),
+        MemberOrder::ChangeOperator(approved) => Some((approved.motion.number, encode(&approved.motion))),
+        _ => None,
+    }
+}
+
+/// None if `order` submits no motion, or one that has not been carried.
+pub async fn find(client: &Client, order: &MemberOrder) -> Result<Option<Summary>, Failure> {
+    let Some(motion @ (number, _)) = &motion_of(order) else { return Ok(None) };
+    let Some(block) = block_that_ended(client, *number).await? else { return Ok(None) };
+    let carries = |entry: &&Entry| match &entry.submission.content.action {
+        Action::Member { order, .. } => {
+            entry.outcomes[0].is_success() && motion_of(order).as_ref() == Some(motion)
+        }
+        _ => false,
+    };
+    let Some(Entry { submission: Submission { content, .. }, .. }) = block.entries.iter().find(carries)
+    else {
+        return Ok(None);
+    };
+    Ok(Some(Summary::of(client.receipt(content.scope(), &Lookup::Id(content.id)).await?).of_run(true)))
+}
+
+/// The first block after which no motion of this `number` can be carried. Headers count the motions so far.
+async fn block_that_ended(client: &Client, number: u64) -> Result<Option<Block>, Failure> {
+    let newest = client.latest_header().await?;
+    if newest.motions <= number {
+        return Ok(None);
+    }
+    let (mut before, mut after, mut is_proved) = (0, newest.height.0, true);
+    while before + 1 < after {
+        let middle = before.midpoint(after);
+        match client.block(Height(middle)).await {
+            Ok(found) if found.block.header.motions > number => after = middle,
+            Ok(_) => (before, is_proved) = (middle, true),
+            Err(Error::Pruned { .. }) => (before, is_proved) = (middle, false),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    if !is_proved {
+        let message = "it is too late for this motion, and the blocks that would show whether it was carried are \
+                       pruned: `switchyard status` shows what is in force";
+        return Err(Failure::refused("pruned", message));
+    }
+    Ok(Some(client.block(Height(after)).await?.block))
+}

@@ -1,0 +1,111 @@
+//! What earlier runs under a job's name have made final.
+
+use std::collections::HashMap;
+
+use switchyard_client::{Cause, Error};
+use switchyard_types::*;
+
+use super::{Job, Paid, Verdict, finals};
+use crate::failure::Failure;
+use crate::user::sending::conflict;
+
+#[derive(Default)]
+pub struct Earlier {
+    /// By payer, the verdicts of its first lines, on the validators' word.
+    pub(super) verdicts: HashMap<usize, Vec<Verdict>>,
+    /// Lines in blocks before this are not sent again, since no validator could prove their receipts.
+    provable_from: Height,
+}
+
+impl Earlier {
+    pub fn is_empty(&self) -> bool {
+        self.verdicts.is_empty()
+    }
+
+    /// Where a run starts with `payer`.
+    pub(super) fn start(&self, payer: usize) -> Paid {
+        let is_beyond_proof = |verdict: &&Verdict| matches!(verdict, Verdict::Final { height, .. } if *height < self.provable_from);
+        let verdicts = self.verdicts.get(&payer).into_iter().flatten().take_while(is_beyond_proof);
+        Paid { payer, verdicts: verdicts.copied().collect(), error: None }
+    }
+}
+
+impl Job {
+    /// Looks up every part. Fails if the name has been used for another list, and for this one not at all.
+    pub async fn check_name(&self) -> Result<Earlier, Failure> {
+        let parts_of = |payer| (0..self.parts_of(payer).len()).map(move |part| self.part(payer, part));
+        let parts: Vec<_> = (0..self.payers.len()).flat_map(parts_of).collect();
+        let found = self.client.first_uses(&self.name.label, &parts).await?;
+        let checkpoint =
+            self.client.network().checkpoint.as_ref().map(|epochs| epochs.current().first_height);
+        let provable_from = found.oldest.max(checkpoint.unwrap_or_default());
+        let (mut uses, mut earlier) = (&found.uses[..], Earlier { provable_from, ..Earlier::default() });
+        for payer in 0..self.payers.len() {
+            let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
+            let verdicts = own.iter().zip(self.parts_of(payer));
+            let verdicts =
+                verdicts.map_while(|(first, lines)| self.verdicts_of(first.as_ref()?, lines.len()));
+            let verdicts: Vec<_> = verdicts.flatten().collect();
+            if !verdicts.is_empty() {
+                earlier.verdicts.insert(payer, verdicts);
+            }
+        }
+        match found.uses.iter().flatten().find(|first| first.job != job_mark(&self.name.job)) {
+            Some(other) if earlier.is_empty() => Err(conflict(&self.name.label, other)),
+            _ => Ok(earlier),
+        }
+    }
+
+    /// None unless `first` is that of a part of this job with so many `lines`.
+    fn verdicts_of(&self, first: &FirstUse, lines: usize) -> Option<Vec<Verdict>> {
+        let verdicts: Vec<_> = match &first.result {
+            Some(result) => finals(result.outcomes(), (first.height, result.index), result.id, true)
+                .take(lines + 1)
+                .collect(),
+            None => vec![Verdict::Used; lines],
+        };
+        (first.job == job_mark(&self.name.job) && verdicts.len() == lines).then_some(verdicts)
+    }
+
+    /// Adds the verdicts of the payer's next part, which is final in a block that has been pruned.
+    pub(super) async fn recall_next(&self, paid: &mut Paid) -> Result<(), Error> {
+        let part = paid.next_part();
+        let lines = self.parts_of(paid.payer).nth(part).expect("it was just sent").len();
+        let found = self.client.first_uses(&self.name.label, &[self.part(paid.payer, part)]).await;
+        let verdicts = found.ok().and_then(|found| self.verdicts_of(found.uses[0].as_ref()?, lines));
+        let detail = "a part is final from an earlier run, but its result could not be read".into();
+        paid.verdicts.extend(verdicts.ok_or(Error::Unknown { last: Some(Cause::Used), detail })?);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use switchyard_client::{Addresses, Client, Network, Options, now};
+
+    use super::*;
+    use crate::user::job::Keys;
+
+    #[tokio::test]
+    async fn a_rerun_that_gets_no_answer_still_reports_all_that_was_final() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let api = silent.local_addr().unwrap().to_string();
+        let test = TestNetwork { seed: 1, accounts: 8, opening_balance: 10 };
+        let genesis = test.genesis(Committee::new(1), "pbft", FaultModel::Byzantine, now());
+        let network =
+            Network::new(genesis, vec![Addresses { peer: String::new(), api, http: String::new() }]);
+        let client =
+            Client::new(network, Options { only: None, timeout: Duration::from_millis(100) }).unwrap();
+        let pay =
+            |from| Transfer { from: AccountId(from), to: AccountId(0), amount: 1, reference: String::new() };
+        let job = Arc::new(Job::new(client, "wages".into(), vec![pay(1), pay(2)]));
+        let known = finals([Outcome::Settled].into_iter(), (Height(5), 0), SubmissionId([1; 16]), true);
+        let earlier = Earlier { verdicts: [(0, known.collect())].into(), ..Earlier::default() };
+        let results =
+            job.run(&Arc::new(Keys::Derived(test)), earlier, &indicatif::ProgressBar::hidden()).await;
+        assert!(results.verdicts[0].status() == "settled" && results.verdicts[1].is_open());
+    }
+}

@@ -1,0 +1,159 @@
+//! Reads a table of amounts as a spreadsheet saves it, and refuses whatever could be read in two ways. Payment
+//! files and opening balances both pass through here.
+
+mod columns;
+mod descriptive;
+mod sheet;
+mod split_amounts;
+
+use std::path::Path;
+
+pub use self::columns::Columns;
+pub use self::sheet::{Problem, Row};
+use self::sheet::{Sheet, at};
+use crate::failure::Failure;
+
+const PROBLEMS_SHOWN_MAX: usize = 20;
+
+/// What the user says about the file.
+#[derive(clap::Args, Default)]
+pub struct Checks {
+    /// A column of the file that is to have no effect, by its name or its number from 1. Repeat it for several
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    pub ignored: Vec<String>,
+    /// Do nothing unless the file has this many amounts
+    #[arg(long, value_name = "N")]
+    pub expect_count: Option<usize>,
+    /// Do nothing unless the file's amounts add up to this, in minor units
+    #[arg(long, value_name = "AMOUNT")]
+    pub expect_total: Option<u128>,
+}
+
+/// One kind of file.
+pub trait Layout {
+    type Record;
+
+    /// What messages call its records.
+    const RECORDS: &str;
+    /// The columns that every row fills. The last holds the amount.
+    const REQUIRED: &[&str];
+    /// Whether a record's place in the file gives it a number, which no column can then choose.
+    const IS_NUMBERED: bool;
+
+    /// Whether `text`, which is no row of the table, may be meant as one.
+    fn resembles_a_row(text: &str) -> bool;
+
+    /// Returns the further columns that it reads.
+    fn take_header(&mut self, header: &Row) -> Result<&'static [&'static str], String>;
+
+    /// Whether a row whose amount is cut in two could pass for a whole one.
+    fn can_hide_a_cut(&self) -> bool {
+        true
+    }
+
+    /// The record and its amount, or None for a row that is passed over.
+    fn take_row(&mut self, columns: &Columns, row: &Row) -> Result<Option<(Self::Record, u64)>, String>;
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Records<T> {
+    pub records: Vec<T>,
+    /// The line of the file, from 1, on which each record stands.
+    pub lines: Vec<usize>,
+    pub total: u128,
+}
+
+pub fn read<L: Layout>(path: &Path, layout: &mut L, checks: &Checks) -> Result<Records<L::Record>, Failure> {
+    let bytes = std::fs::read(path).map_err(|error| Failure::file(path, error))?;
+    parse(&bytes, layout, checks).map_err(|problems| {
+        let shown = &problems[..problems.len().min(PROBLEMS_SHOWN_MAX)];
+        let list: String =
+            shown.iter().map(|problem| format!("\n  line {}: {}", problem.line, problem.cause)).collect();
+        Failure::file(path, format!("{} problem(s), so nothing was done{list}", problems.len()))
+            .with("line", problems[0].line)
+            .with("problems", shown)
+    })
+}
+
+/// Fails with every problem in the file.
+pub fn parse<L: Layout>(
+    bytes: &[u8],
+    layout: &mut L,
+    checks: &Checks,
+) -> Result<Records<L::Record>, Vec<Problem>> {
+    let sheet = Sheet::new(bytes, L::REQUIRED).map_err(|problem| vec![problem])?;
+    let mut rows = sheet.rows();
+    let check_title = |row: Row| row.check_title(L::resembles_a_row).map_err(at(row.line)).err();
+    let problems = rows.by_ref().take(sheet.titles).filter_map(check_title).collect();
+    let header = rows.next().expect("the header has been found");
+    let at_header = at(header.line);
+    let columns = Columns::of(header, layout, &checks.ignored).map_err(|cause| vec![at_header(cause)])?;
+    let read = Records { records: Vec::new(), lines: Vec::new(), total: 0 };
+    let mut body = Body { layout, columns, read, problems, doubts: Vec::new(), widest: None };
+    for row in rows {
+        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line)) {
+            body.problems.push(at(row.line)(cause));
+        }
+    }
+    body.finish(checks)
+}
+
+/// The rows below the header, as far as they have been read.
+struct Body<'a, L: Layout> {
+    layout: &'a mut L,
+    columns: Columns<'a>,
+    read: Records<L::Record>,
+    problems: Vec<Problem>,
+    /// Amounts that a comma may have cut.
+    doubts: Vec<Problem>,
+    /// The most cells in a row.
+    widest: Option<usize>,
+}
+
+impl<L: Layout> Body<'_, L> {
+    /// `is_unended` is for a last row without a line break.
+    fn take(&mut self, row: &Row, is_unended: bool) -> Result<(), String> {
+        row.check_quotations(L::resembles_a_row)?;
+        let usual_width = self.widest.unwrap_or(usize::MAX).min(self.columns.named_width());
+        if is_unended && row.cells.len() < usual_width {
+            return Err(
+                "the file may have been cut short here: if this line is whole, end it with a line break"
+                    .into(),
+            );
+        }
+        self.widest = self.widest.max(Some(row.cells.len()));
+        self.columns.check_width(row)?;
+        let Some((record, amount)) = self.layout.take_row(&self.columns, row)? else { return Ok(()) };
+        self.read.records.push(record);
+        self.read.lines.push(row.line);
+        self.read.total += u128::from(amount);
+        if self.layout.can_hide_a_cut() {
+            self.doubts.extend(split_amounts::doubt(&self.columns, row).map(at(row.line)));
+        }
+        self.problems.extend(self.columns.unknown_in(row).into_iter().map(at(self.columns.header.line)));
+        Ok(())
+    }
+
+    fn finish(self, checks: &Checks) -> Result<Records<L::Record>, Vec<Problem>> {
+        let Self { columns, read, mut problems, doubts, .. } = self;
+        let (count, total, kind) = (read.lines.len(), read.total, L::RECORDS);
+        // Were any amount cut, the total would fall short.
+        if checks.expect_total != Some(total) {
+            problems.extend(doubts);
+        }
+        if problems.is_empty() {
+            let causes = [
+                checks
+                    .expect_count
+                    .filter(|expected| *expected != count)
+                    .map(|expected| format!("there are {count} {kind}, and --expect-count is {expected}")),
+                checks.expect_total.filter(|expected| *expected != total).map(|expected| {
+                    format!("the amounts add up to {total}, and --expect-total is {expected}")
+                }),
+            ];
+            problems.extend(causes.into_iter().flatten().map(at(columns.header.line)));
+        }
+        problems.sort_by_key(|problem| problem.line);
+        if problems.is_empty() { Ok(read) } else { Err(problems) }
+    }
+}

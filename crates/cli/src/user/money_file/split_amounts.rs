@@ -1,0 +1,34 @@
+//! Finds amounts that a comma may have cut in two, as in `0,1,250,000`. Each row is judged alone: what other rows
+//! hold shows nothing about it.
+
+use super::{Columns, Row};
+
+/// Whether `amount,next` reads as one amount, with a decimal comma or groups of thousands, and perhaps a unit.
+fn reads_as_one(amount: &str, next: &str) -> bool {
+    let is_digit = |c: char| c.is_ascii_digit();
+    let word = next.split_whitespace().next().unwrap_or_default();
+    let rest = word.trim_start_matches(is_digit);
+    let after_cents = rest.strip_prefix('.').map_or(rest, |cents| cents.trim_start_matches(is_digit));
+    match word.len() - rest.len() {
+        // A dash stands for no cents, as in `250,-`.
+        0 => !word.is_empty() && word.chars().all(|c| "-–—=".contains(c)),
+        1 | 2 => !rest.contains(is_digit),
+        3 => (amount.len() <= 3 || word.starts_with("000")) && !after_cents.contains(is_digit),
+        _ => false,
+    }
+}
+
+/// Says how else the row can be read, if it can.
+pub fn doubt(columns: &Columns, row: &Row) -> Option<String> {
+    let place = columns.amount();
+    let (amount, next) = (row.cell(place), row.cell(place + 1));
+    // A cut moves every later account one place on.
+    let has_moved = |later: usize| row.cell(later + 1).parse::<u32>().is_ok();
+    let is_whole_if_cut = columns.required().all(|column| column <= place || has_moved(column));
+    (reads_as_one(amount, next) && is_whole_if_cut && row.runs_into_next(place)).then(|| {
+        format!(
+            "the amount may be {amount} or {amount},{next}: write it in minor units and digits only, or put \
+             \"{next}\" in quotation marks if it is a cell of its own, or give the file's --expect-total"
+        )
+    })
+}
