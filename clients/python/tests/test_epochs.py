@@ -1,16 +1,15 @@
 """Receipts of 49 validators whose epochs, keys or fault model have changed."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-import grpc
 import pytest
+from fakes import fakes, validator_key
 
-from switchyard import Client, Epochs, Genesis, Network, ProofError, check_receipt
-from switchyard.v1 import validator_pb2 as api
-from switchyard.v1 import validator_pb2_grpc as rpc
+from switchyard import Client, Epochs, Genesis, ProofError, check_receipt
+from switchyard.chain import Handoff
+from switchyard.crypto import Purpose, digest, signed_bytes
+from switchyard.encoding import decode, listed, uint
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/epochs.json").read_text(encoding="utf-8"))
 
@@ -51,16 +50,21 @@ def test_a_true_receipt_arrives_after_96_minutes_of_one_members_rejoins() -> Non
     genesis, receipt = load("pbft", "after 96 minutes of rejoins")
     submission = check_receipt(genesis, receipt).submission
 
-    class Honest(rpc.ValidatorServicer):
-        def Submit(self, request: Any, context: Any) -> api.ReceiptReply:
-            return api.ReceiptReply(receipt=receipt)
+    with fakes(genesis, [receipt] * 49) as network, Client(network, timeout_seconds=5) as client:
+        assert client.submit(submission).outcomes == ("settled",)
 
-    server = grpc.server(ThreadPoolExecutor(2))
-    rpc.add_ValidatorServicer_to_server(Honest(), server)  # type: ignore[abstract]
-    port = server.add_insecure_port("127.0.0.1:0")
-    server.start()
-    try:
-        with Client(Network(genesis, (f"127.0.0.1:{port}",) * 49), timeout_seconds=5) as client:
-            assert client.submit(submission).outcomes == ("settled",)
-    finally:
-        server.stop(0)
+
+def test_old_keys_cannot_hand_the_true_eras_id_to_other_keys() -> None:
+    genesis, true = load("raft", "handoff")
+    handoff = decode(true, Handoff.read)
+    header = true[: true.index(handoff.certificate.statement)]
+
+    def sealed(header: bytes) -> Handoff:
+        statement = handoff.certificate.statement.replace(handoff.header.hash, digest("header", header))
+        signed = signed_bytes(Purpose.STATEMENT, Epochs(genesis).get(1)[0], statement)
+        seals = [uint(signer, 2) + validator_key(genesis, signer).sign(signed) for signer in range(49)]
+        return decode(header + statement + listed(seals), Handoff.read)
+
+    Epochs(genesis).extend(sealed(header))
+    with pytest.raises(ProofError, match="not that of its keys"):
+        Epochs(genesis).extend(sealed(header.replace(genesis.validator_keys[0], bytes(32))))

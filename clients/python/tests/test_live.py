@@ -1,19 +1,13 @@
 """Against `switchyard testnet`, whose binary the environment variable SWITCHYARD names."""
 
 import json
-import os
-import random
-import shutil
-import socket
 import subprocess
-import time
-from collections.abc import Iterator
-from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
 from uuid import UUID
 
 import pytest
+from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, free_ports, pay
 
 from switchyard import (
     Client,
@@ -30,56 +24,6 @@ from switchyard import (
     new_id,
 )
 from switchyard.genesis import Model
-
-VALIDATORS = 4
-OPENING_BALANCE = 1_000
-
-
-def command(*arguments: object) -> list[str]:
-    return [os.environ["SWITCHYARD"], *map(str, arguments)]
-
-
-def free_ports(count: int) -> int:
-    """The first of `count` free ports in a row, below those that the system hands out."""
-    for first in random.sample(range(20_000, 32_000), 100):
-        with ExitStack() as sockets:
-            try:
-                for port in range(first, first + count):
-                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
-            except OSError:
-                continue
-            return first
-    raise OSError("no ports are free")
-
-
-@pytest.fixture(scope="module")
-def folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    folder = tmp_path_factory.mktemp("live") / "net"
-    sizes = ("--validators", VALIDATORS, "--accounts", 100, "--opening-balance", OPENING_BALANCE)
-    port = free_ports(3 * VALIDATORS)
-    testnet = command("testnet", "--dir", folder, "--protocol", "raft", "--base-port", port, *sizes)
-    with subprocess.Popen(testnet, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout is not None
-            assert any(line.startswith("ready") for line in process.stdout)
-            yield folder
-        finally:
-            process.terminate()
-
-
-@pytest.fixture
-def network(folder: Path) -> Network:
-    return Network.load(folder)
-
-
-@pytest.fixture
-def client(network: Network) -> Iterator[Client]:
-    with Client(network) as client:
-        yield client
-
-
-def pay(client: Client, network: Network, transfer: Transfer, name: str | None = None) -> Submission:
-    return client.sign(network.genesis.test_account_key(transfer.payer), [transfer], name)
 
 
 def test_receipts_check_offline_across_a_switch(folder: Path, network: Network, client: Client) -> None:
@@ -222,55 +166,40 @@ def test_a_client_outlives_its_validator_and_that_validators_certificate(tmp_pat
                 authorities.write((tmp_path / "home/api.pem").read_text())
 
 
-def test_receipts_check_across_a_new_operator_key_and_a_recovery(tmp_path: Path) -> None:
-    def run(line: str, check: bool = True) -> str:
-        arguments = command(*line.split(), "--json")
-        environment = {**os.environ, "SWITCHYARD_NET": "."}
-        return subprocess.run(
-            arguments, cwd=tmp_path, env=environment, check=check, capture_output=True, text=True
-        ).stdout
-
-    def carry(kind: str, *options: str) -> str:
-        run(f"{kind} propose {kind}.json {' '.join(options)}")
-        for member in range(3):
-            run(f"{kind} approve {kind}.json --member {member}")
-        return run(f"{kind} submit {kind}.json")
-
-    def start(validator: int) -> subprocess.Popen[bytes]:
-        node = subprocess.Popen(command("node", "--config", tmp_path / f"validator-{validator}/config.toml"))
-        nodes.callback(node.wait)
-        nodes.callback(node.kill)
-        return node
-
-    def await_epoch(epoch: int) -> None:
-        for _ in range(300):
-            if all(
-                json.loads(run(f"status --validator {v}", check=False)).get("epoch") == epoch
-                for v in range(4)
-            ):
-                return
-            time.sleep(0.1)
-        pytest.fail(f"not every validator has reached epoch {epoch}")
-
-    port = free_ports(3 * VALIDATORS)
-    (tmp_path / "hosts").write_text("".join(f"127.0.0.1:{port + 3 * v}\n" for v in range(VALIDATORS)))
-    run("testnet --dir . --hosts hosts --accounts 10")
-    network = Network.load(tmp_path)
-    with ExitStack() as nodes, Client(network) as client:
-        running = [start(validator) for validator in range(VALIDATORS)]
+def test_receipts_check_across_a_new_operator_key_and_a_recovery(cluster: Cluster) -> None:
+    network = cluster.network
+    with Client(network) as client:
         before = client.submit(pay(client, network, Transfer(0, 1, 5)))
-        key = json.loads(run("keygen --out next.key"))["public_key"]
-        motion = json.loads(carry("operator", "--member 3 --public-key", key))
-        run(f"receipt --member 0 --id {motion['id']} --receipt motion.json")
-        await_epoch(2)
-        for validator in range(3):
-            running[validator].kill()
-            running[validator].wait()
-        for validator in range(3):
-            shutil.rmtree(tmp_path / f"validator-{validator}/data")
-            start(validator)
-        await_epoch(2)
-        carry("recover")
+        motion = cluster.replace_an_operator_key()
+        cluster.run(f"receipt --member 0 --id {motion['id']} --receipt motion.json")
+        cluster.await_epoch(2)
+        cluster.wipe(range(3))
+        cluster.await_epoch(2)
+        cluster.recover()
         after = client.submit(pay(client, network, Transfer(0, 1, 6)))
     assert [check_receipt(network.genesis, paid.receipt) for paid in (before, after)] == [before, after]
-    assert check_receipt_file(network.genesis, tmp_path / "motion.json").outcomes == ("settled",)
+    assert check_receipt_file(network.genesis, cluster.folder / "motion.json").outcomes == ("settled",)
+
+
+def test_reruns_get_their_first_result_after_a_checkpoint(cluster: Cluster) -> None:
+    network = cluster.network
+    with Client(network) as client:
+        named = client.submit(pay(client, network, Transfer(0, 1, 5), "invoice"))
+        unnamed = client.submit(pay(client, network, Transfer(0, 1, 10**10)))
+    cluster.replace_an_operator_key()
+    cluster.await_epoch(2)
+    cluster.run("checkpoint --out checkpoint.json")
+    with Client(Network.load(cluster.folder)) as client:
+        reruns = (
+            client.submit(pay(client, network, Transfer(0, 1, 5), "invoice")),
+            client.receipt(0, "invoice"),
+        )
+        assert [(rerun.submission, rerun.height) for rerun in reruns] == [
+            (named.submission, named.height)
+        ] * 2
+        assert client.submit(unnamed.submission).outcomes == ("insufficient_funds",)
+        with pytest.raises(Refused, match="conflict"):
+            client.submit(pay(client, network, Transfer(0, 1, 6), "invoice"))
+        with pytest.raises(Refused, match="pruned"):
+            next(client.credits(1, account=1))
+        assert client.account(1).balance == 10**9 + 5

@@ -1,36 +1,151 @@
-"""What is refused before it is sent, and when a validator's refusal stands."""
+"""What is refused before it is sent, and when a validator's answer stands."""
 
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
-from unittest.mock import Mock
 
 import pytest
+from fakes import FIRST_USE_HEIGHT, Stance, fakes
+from test_vectors import GENESIS, vectors
 
-from switchyard import Refused, Transfer, Unanswered
-from switchyard.link import SignedRefusal
-from switchyard.v1 import validator_pb2 as api
-from switchyard.validators import _Tally
+from switchyard import AlreadyFinal, Client, Name, Refused, Transfer, Unanswered, check_receipt
+from switchyard.encoding import decode
+from switchyard.receipt import Receipt
+
+KEY = GENESIS.test_account_key(0)
+RECEIPT, AFTER_THE_PILOT = (bytes.fromhex(case["receipt"]) for case in vectors("receipts")["good"][1:3])
+PAID = check_receipt(GENESIS, RECEIPT).submission
+PAYER = PAID.content.payer() or 0
+NO_NUMBERS = [10.5, 10.0, Decimal("10.50"), "1050", True, -1, 2**64]
 
 
-@pytest.mark.parametrize("amount", [10.5, 10.0, Decimal("10.50"), "1050", True, -1, 2**64])
+@contextmanager
+def hearing(
+    *stances: Stance, checkpoint: Path | None = None, timeout_seconds: float = 20
+) -> Iterator[Client]:
+    """A client that starts at the first of them."""
+    with (
+        fakes(GENESIS, stances) as network,
+        Client(replace(network, checkpoint=checkpoint), 0, timeout_seconds) as client,
+    ):
+        yield client
+
+
+@pytest.mark.parametrize("amount", NO_NUMBERS)
 def test_an_amount_is_a_whole_number(amount: Any) -> None:
     with pytest.raises(ValueError, match="whole minor units"):
         Transfer(0, 1, amount).encode()
 
 
-def hear_pruned(validators: int) -> _Tally:
-    tally = _Tally(4, timeout_seconds=0)
-    for validator in range(validators):
-        with tally.recording(Mock(validator=validator)):
-            raise SignedRefusal(api.Refusal(cause=api.CAUSE_PRUNED))
-    return tally
+@pytest.mark.parametrize("number", NO_NUMBERS)
+def test_so_is_every_account_member_part_and_height(number: Any) -> None:
+    with hearing(None, None, None, None) as client:
+        calls: list[Any] = [
+            lambda: client.sign(KEY, [Transfer(0, number, 1)]),
+            lambda: client.sign(KEY, [Transfer(number, 0, 1)], "name"),
+            lambda: Name.of_job("name", [Transfer(0, 1, 1)], number).encode(),
+            lambda: client.account(number),
+            lambda: client.latest_account(number),
+            lambda: client.receipt(number, "name"),
+            lambda: client.receipt(0, "name", number),
+            lambda: next(client.credits(1, account=number)),
+            lambda: next(client.credits(1, member=number)),
+            lambda: next(client.credits(number, account=0)),
+            lambda: next(client.credits(1, number, account=0)),
+        ]
+        for call in calls:
+            with pytest.raises(ValueError, match="is not"):
+                call()
+
+
+@pytest.mark.parametrize("text", [17, b"17", True])
+def test_names_and_references_are_strings(text: Any) -> None:
+    with hearing(None, None, None, None) as client:
+        with pytest.raises(ValueError, match="not a string"):
+            client.sign(KEY, [Transfer(0, 1, 1)], text)
+        with pytest.raises(ValueError, match="not a string"):
+            client.sign(KEY, [Transfer(0, 1, 1, text)])
+        with pytest.raises(ValueError, match="neither"):
+            client.receipt(0, text)
 
 
 def test_pruned_stands_once_all_say_so_or_the_witnesses_do_and_time_is_up() -> None:
-    with pytest.raises(Refused, match="pruned"):
-        hear_pruned(4)
-    all_but_one = hear_pruned(3)
-    with pytest.raises(Refused, match="pruned"):
-        all_but_one.pause()
-    with pytest.raises(Unanswered):
-        hear_pruned(1).pause()
+    with hearing(*["pruned"] * 4) as client, pytest.raises(Refused, match=r"pruned: $"):
+        client.receipt(PAYER, PAID.content.id)
+    with (
+        hearing(*["pruned"] * 3, None, timeout_seconds=2) as client,
+        pytest.raises(Refused, match="no validator that answers"),
+    ):
+        client.receipt(PAYER, PAID.content.id)
+    with hearing("pruned", None, None, None, timeout_seconds=1) as client, pytest.raises(Unanswered):
+        client.receipt(PAYER, PAID.content.id)
+
+
+@pytest.mark.parametrize("holder", [1, 2, 3])
+@pytest.mark.parametrize("cause", ["used", "pruned"])
+def test_one_validators_receipt_outranks_the_refusals_of_all_that_lack_its_block(
+    cause: str, holder: int
+) -> None:
+    with hearing(*(RECEIPT if validator == holder else cause for validator in range(4))) as client:
+        assert client.submit(PAID).submission == client.receipt(PAYER, PAID.content.id).submission == PAID
+
+
+@pytest.mark.parametrize("last", ["used", None])
+def test_a_name_whose_block_nobody_has_gets_its_first_result(last: Stance) -> None:
+    with hearing("used", "used", "used", last) as client, pytest.raises(AlreadyFinal) as final:
+        client.submit(client.sign(KEY, [Transfer(0, 1, 1)], "rent"))
+    assert (final.value.height, final.value.outcomes) == (FIRST_USE_HEIGHT, ("settled",))
+
+
+def changed(receipt: bytes, part: bytes) -> bytes:
+    return receipt.replace(part, bytes([part[0] ^ 1]) + part[1:])
+
+
+FALSE_ANSWERS: dict[str, Stance] = {
+    "a lone refusal": "conflict",
+    "busy for ever": "busy",
+    "silence": None,
+    "a false seal": changed(RECEIPT, decode(RECEIPT, Receipt.read).finality.certificate.signatures[1][1]),
+    "a false outcome": RECEIPT.replace(
+        PAID.encode() + b"\4\0\0\0\1\0\0\0\0", PAID.encode() + b"\4\0\0\0\1\0\0\0\1"
+    ),
+    "a false path": changed(RECEIPT, RECEIPT[-32:]),
+}
+
+
+@pytest.mark.parametrize("lie", FALSE_ANSWERS)
+def test_no_false_answer_is_believed_or_stops_a_payment(lie: str) -> None:
+    with (
+        hearing(FALSE_ANSWERS[lie], "behind", "behind", "behind", timeout_seconds=0.5) as client,
+        pytest.raises(Unanswered),
+    ):
+        client.submit(PAID)
+    with hearing(FALSE_ANSWERS[lie], "behind", "behind", RECEIPT) as client:
+        assert client.submit(PAID).receipt == RECEIPT
+
+
+def test_a_true_receipt_does_not_answer_another_submission() -> None:
+    with (
+        hearing(*[RECEIPT] * 4, timeout_seconds=1) as client,
+        pytest.raises(Unanswered, match="another submission"),
+    ):
+        client.submit(client.sign(KEY, [Transfer(0, 1, 1)]))
+
+
+def test_a_receipt_from_before_the_checkpoint_needs_more_validators_than_can_lie(tmp_path: Path) -> None:
+    last = decode(bytes.fromhex(vectors("receipts")["good"][-1]["receipt"]), Receipt.read)
+    fields = {"network": GENESIS.network_id.hex(), "handoffs": [h.encoding.hex() for h in last.handoffs]}
+    file = tmp_path / "checkpoint.json"
+    file.write_text(json.dumps({"format": "switchyard checkpoint", "version": 1, **fields}))
+    old = check_receipt(GENESIS, AFTER_THE_PILOT)
+    with (
+        hearing(old.receipt, *["behind"] * 3, checkpoint=file, timeout_seconds=1) as client,
+        pytest.raises(Unanswered),
+    ):
+        client.submit(old.submission)
+    with hearing(old.receipt, "behind", "behind", old.receipt, checkpoint=file) as client:
+        assert client.submit(old.submission) == old

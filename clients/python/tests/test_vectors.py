@@ -1,6 +1,8 @@
 """The published vectors, which the Rust tests check too."""
 
 import json
+import random
+from itertools import product
 from pathlib import Path
 from typing import Any
 from uuid import UUID
@@ -19,8 +21,9 @@ from switchyard import (
     Transfer,
     check_receipt,
 )
+from switchyard.blake3_tree import chaining_value, hash_from_left_edge
 from switchyard.chain import Finality, Handoff, Header
-from switchyard.crypto import Purpose, digest, signed_bytes, verifies
+from switchyard.crypto import Purpose, digest, hash_key, signed_bytes, verifies
 from switchyard.encoding import decode
 from switchyard.state import check_account
 
@@ -39,13 +42,31 @@ def each(cases: list[Case]) -> pytest.MarkDecorator:
 GENESIS = Genesis(vectors("genesis")["test"]["genesis"])
 
 
-@pytest.mark.parametrize("file", ["genesis", "1/genesis"])
-@pytest.mark.parametrize("kind", ["test", "founded"])
+@pytest.mark.parametrize(
+    ("file", "kind"), [*product(["genesis", "1/genesis"], ["test", "founded"]), ("genesis", "short")]
+)
 def test_a_genesis_gives_its_ids(file: str, kind: str) -> None:
     case = vectors(file)[kind]
     genesis = Genesis(case["genesis"])
     assert genesis.network_id.hex() == case["network_id"]
     assert digest("epoch", Header.of_genesis(genesis).hash).hex() == case["first_epoch_id"]
+
+
+@pytest.mark.parametrize("chunks", [1, 2, 8])
+def test_a_hash_from_the_left_edge_is_that_of_the_whole(chunks: int) -> None:
+    size, key = 1024 * chunks, hash_key("genesis")
+    whole = random.Random(chunks).randbytes(4 * size)
+    subtrees = [chaining_value(key, whole[n * size : 2 * n * size], n * chunks) for n in (1, 2)]
+    assert hash_from_left_edge(key, whole[:size], subtrees) == digest("genesis", whole)
+
+
+def test_a_short_genesis_with_another_key_is_another_network() -> None:
+    case = vectors("genesis")["short"]
+    case["genesis"]["members"][0]["validator_key"] = "11" * 32
+    assert Genesis(case["genesis"]).network_id.hex() != case["network_id"]
+    case["genesis"]["members"][0]["name"] += "x"
+    with pytest.raises(ValueError, match="omitted"):
+        Genesis(case["genesis"])
 
 
 @each(vectors("submissions")["transfers"])

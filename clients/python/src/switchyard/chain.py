@@ -1,5 +1,6 @@
 """Headers and certificates, as they are encoded."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
 
@@ -11,6 +12,7 @@ from .submission import read_rejoin, read_switch
 SEAL = 0
 BLOCK_CLAIM = 2
 NAMES_PROTOCOL = 2
+FIRST_DECIDED_ROUND = 2**63
 
 
 @dataclass(frozen=True)
@@ -19,6 +21,13 @@ class Era:
 
     first: int
     id: bytes
+
+    @classmethod
+    def beginning(
+        cls, parent: bytes, first: int, model: Model, validators: Sequence[bytes], operators: Sequence[bytes]
+    ) -> Self:
+        keys = listed(validators) + listed(operators)
+        return cls(first, digest("era", parent + uint(first, 8) + uint(model, 1) + keys))
 
 
 @dataclass(frozen=True)
@@ -43,6 +52,17 @@ class Epoch:
         if is_version_1:
             return cls(*epoch, (), None)
         return cls(*epoch, reader.listed(Reader.digest), Era(reader.uint(8), reader.digest()))
+
+    def own_era(self, parent: bytes) -> Era:
+        """The era that this epoch would begin after a header whose parent is `parent`."""
+        return Era.beginning(parent, self.number, self.model, self.validator_keys, self.operator_keys)
+
+    def has_signers_of(self, other: "Epoch") -> bool:
+        return (self.model, self.validator_keys, self.operator_keys) == (
+            other.model,
+            other.validator_keys,
+            other.operator_keys,
+        )
 
     def begins_era(self) -> bool:
         return self.era is None or self.era.first == self.number
@@ -78,16 +98,21 @@ class Header:
         first_epoch = uint(1, 8) + string(genesis.protocol) + uint(genesis.model, 1)
         first_epoch += listed(genesis.validator_keys) + uint(0, 2) + listed([])
         if genesis.version > 1:
-            keys = listed(genesis.validator_keys) + listed(genesis.operator_keys)
-            era = uint(1, 8) + digest("era", genesis.network_id + uint(1, 8) + uint(genesis.model, 1) + keys)
+            keys = genesis.validator_keys, genesis.operator_keys
+            era = uint(1, 8) + Era.beginning(genesis.network_id, 1, genesis.model, *keys).id
             first_epoch = uint(0, 8) + uint(2, 1) + first_epoch + listed(genesis.operator_keys) + era
         head = uint(0, 8) + genesis.network_id + uint(0, 8) + uint(genesis.time_us, 8)
         return decode(head + bytes(8 + 4 + 4 + 4 + 32 + 32 + 8 + 1 + 1) + optional(first_epoch), cls.read)
+
+    def place(self) -> tuple[int, int]:
+        """It grows along the chain, and also across a recovery that goes back to a lower height."""
+        return (self.next_epoch.number if self.next_epoch else self.epoch), self.height
 
 
 @dataclass(frozen=True)
 class Certificate:
     statement: bytes
+    round: int
     height: int
     block_hash: bytes
     needs: Model
@@ -96,10 +121,11 @@ class Certificate:
     @classmethod
     def read(cls, reader: Reader) -> Self:
         start = reader.position
-        kind, _round, _sequence, _subject = reader.uint(1), reader.uint(8), reader.uint(8), reader.digest()
+        kind, round, _sequence, _subject = reader.uint(1), reader.uint(8), reader.uint(8), reader.digest()
         require((kind, reader.uint(1)) == (SEAL, BLOCK_CLAIM), "the statement seals no block")
         claim = reader.uint(8), reader.digest(), Model.read(reader)
-        return cls(reader.since(start), *claim, reader.listed(lambda item: (item.uint(2), item.take(64))))
+        statement = reader.since(start)
+        return cls(statement, round, *claim, reader.listed(lambda item: (item.uint(2), item.take(64))))
 
 
 @dataclass(frozen=True)
@@ -113,12 +139,19 @@ class Handoff:
         start = reader.position
         return cls(Header.read(reader), Certificate.read(reader), reader.since(start))
 
+    def is_recovery(self) -> bool:
+        """Whether it gives up every other block from its own height on. A later one has a higher round."""
+        epoch = self.header.next_epoch
+        return epoch is not None and epoch.begins_era() and self.certificate.round >= FIRST_DECIDED_ROUND
+
 
 @dataclass(frozen=True)
 class Finality:
     headers: tuple[Header, ...]
     certificate: Certificate
+    encoding: bytes
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.listed(Header.read), Certificate.read(reader))
+        start = reader.position
+        return cls(reader.listed(Header.read), Certificate.read(reader), reader.since(start))

@@ -1,118 +1,62 @@
-"""Signs, submits and reads, and checks every answer."""
+"""The client for programs that do not use asyncio. It runs an `AsyncClient` on a thread of its own."""
 
-from collections.abc import Iterator, Sequence
-from functools import cache
-from typing import Self
+import asyncio
+import os
+import threading
+import weakref
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from concurrent.futures import Future
+from functools import partial
+from typing import Self, TypeVar
 from uuid import UUID
 
+from .async_client import AsyncClient
+from .credits import Credit
 from .crypto import SecretKey
-from .encoding import ProofError, Reader, decode, require
-from .epochs import Epochs
-from .errors import AlreadyFinal, Refused
-from .follow import Credit, follow
 from .genesis import Account
-from .link import ATTEMPT_SECONDS, Link
 from .network import Network
-from .receipt import Confirmation, check_receipt, read_outcome
-from .state import check_account
-from .submission import TRANSFERS_MAX, Content, Name, Submission, Transfer, new_id
-from .v1 import validator_pb2 as api
-from .validators import Validators
+from .receipt import Confirmation
+from .submission import Submission, Transfer
+
+T = TypeVar("T")
 
 
 class Client:
-    """For one thread. It starts with `validator`, and stays with whichever answered last."""
+    """Threads may share one. Each call is as `AsyncClient` describes it."""
 
-    def __init__(self, network: Network, validator: int = 0, timeout_seconds: float = 30.0) -> None:
-        self._genesis = network.genesis
-        self._epochs = (
-            Epochs.from_checkpoint(self._genesis, network.checkpoint)
-            if network.checkpoint
-            else Epochs(self._genesis)
-        )
-        self._validators = Validators(network, self._epochs, validator, timeout_seconds)
-        self._height_seen = 0
+    def __init__(self, network: Network, validator: int | None = None, timeout_seconds: float = 30.0) -> None:
+        self._new_client = partial(AsyncClient, network, validator, timeout_seconds)
+        self._client = self._new_client()
+        self._worker: _Worker | None = None
+        self._lock = threading.Lock()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._validators.close()
+        self.close()
 
-    def sign(self, key: SecretKey, transfers: Sequence[Transfer], name: str | None = None) -> Submission:
-        """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
-        job = None if name is None else Name.of_job(name, transfers)
-        return Submission.sign(self._genesis.network_id, key, Content(new_id(), job, tuple(transfers)))
+    def close(self) -> None:
+        """Closes the connections and ends the thread. A later call starts both again."""
+        with self._lock:
+            if self._worker is not None and self._worker.is_running():
+                self._worker.stop()
+                self._worker.thread.join()
+
+    def sign(self, key: SecretKey, transfers: Iterable[Transfer], name: str | None = None) -> Submission:
+        return self._client.sign(key, transfers, name)
 
     def submit(self, submission: Submission) -> Confirmation:
-        """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
-        content = submission.content
-
-        def attempt(link: Link) -> Confirmation:
-            request = api.SubmitRequest(submission=submission.encode(), known_epoch=self._epochs.newest())
-            reply = link.call(
-                lambda: link.stub.Submit(request, ATTEMPT_SECONDS), api.Question(submit=request)
-            )
-            confirmation = self._check_receipt(reply)
-            require(content.repeats(confirmation.submission.content), "the receipt is for another submission")
-            return confirmation
-
-        try:
-            return self._validators.ask(attempt)
-        except Refused as refusal:
-            if refusal.cause == "used" and content.name and not isinstance(content.action, bytes):
-                raise self._first_use(
-                    content.action[0].payer, content.name.label, content.name.part
-                ) from None
-            raise
+        return self._started().run(lambda client: client.submit(submission))
 
     def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
-        """The receipt of a submission whose first transfer debits `payer`."""
-        request = api.ReceiptRequest(account=payer, part=part)
-        if isinstance(id_or_name, UUID):
-            request.id = id_or_name.bytes
-        else:
-            request.name = id_or_name
-
-        def attempt(link: Link) -> Confirmation:
-            request.known_epoch = self._epochs.newest()
-            confirmation = self._check_receipt(link.witness(api.Question(get_receipt=request)))
-            content = confirmation.submission.content
-            name = content.name and (content.name.label, content.name.part)
-            is_payers = not isinstance(content.action, bytes) and content.action[0].payer == payer
-            is_wanted = id_or_name == content.id or (id_or_name, part) == name
-            require(is_payers and is_wanted, "the receipt is for another submission")
-            return confirmation
-
-        try:
-            return self._validators.ask(attempt)
-        except Refused as refusal:
-            if refusal.cause == "pruned" and isinstance(id_or_name, str):
-                raise self._first_use(payer, id_or_name, part) from None
-            raise
+        return self._started().run(lambda client: client.receipt(payer, id_or_name, part))
 
     def account(self, number: int) -> Account:
-        """The account in a certified state that is no older than any that this client has seen."""
-        request = api.AccountsRequest(accounts=[number])
-
-        def attempt(link: Link) -> Account:
-            question = api.Question(get_accounts=request)
-            reply = link.call(lambda: link.stub.GetAccounts(request, ATTEMPT_SECONDS), question)
-            height, account = self._check_account(link, reply, number)
-            require(height >= self._height_seen, f"its state is older than block {self._height_seen}")
-            self._height_seen = height
-            return account
-
-        return self._validators.ask(attempt)
+        return self._started().run(lambda client: client.account(number))
 
     def latest_account(self, number: int) -> Account:
-        """The newest from more validators than can lie, so it covers every receipt that anyone holds."""
-        question = api.Question(get_accounts=api.AccountsRequest(accounts=[number]))
-        polled = self._validators.poll(question, lambda link, reply: self._check_account(link, reply, number))
-        enough = next(answers for answers in polled if len(answers) >= self._validators.witnesses)
-        height, account = max(enough, key=lambda answer: answer[0])
-        self._height_seen = max(self._height_seen, height)
-        return account
+        return self._started().run(lambda client: client.latest_account(number))
 
     def credits(
         self,
@@ -121,54 +65,56 @@ class Client:
         *,
         account: int | None = None,
         member: int | None = None,
+        last_block: bytes | None = None,
     ) -> Iterator[Credit]:
-        """Each settled transfer to `account`, or to any account of `member`, as its block becomes final."""
-        if (account is None) == (member is None):
-            raise ValueError("give either an account or a member")
+        worker = self._started()
+        # The event loop closes the generator once it is dropped.
+        blocks = self._client.credits_by_block(from_height, until_height, account, member, last_block)
+        while credits := worker.run(lambda _: anext(blocks, None)):
+            yield from credits
 
-        @cache
-        def member_of(payee: int) -> int:
-            return (self._genesis.account(payee) or self.account(payee)).member
-
-        for block in follow(self._validators, from_height, until_height):
-            self._height_seen = max(self._height_seen, block.header.height)
-            for credit in block.settled():
-                payee = credit.transfer.payee
-                if payee == account or (member is not None and member_of(payee) == member):
-                    yield credit
-
-    def _check_receipt(self, reply: bytes) -> Confirmation:
-        confirmation = check_receipt(self._epochs, api.ReceiptReply.FromString(reply).receipt)
-        self._height_seen = max(self._height_seen, confirmation.height)
-        return confirmation
-
-    def _check_account(self, link: Link, encoded: bytes, number: int) -> tuple[int, Account]:
-        reply = api.AccountsReply.FromString(encoded)
-        require(len(reply.accounts) == 1, "the reply is not for one account")
-        if reply.height == 0:
-            account = self._genesis.account(number)
-        else:
-            header = link.final_header(reply.finality, reply.height)
-            account = check_account(header, number, reply.accounts[0].proof)
-        if account is None:
-            raise ProofError(f"the reply has account {number}, and its proof has not")
-        return reply.height, account
-
-    def _first_use(self, payer: int, label: str, part: int) -> AlreadyFinal:
-        def check(_: Link, reply: bytes) -> tuple[int, tuple[str, ...] | None]:
-            return decode(b"".join(api.NamesReply.FromString(reply).first_uses), _read_first_use)
-
-        request = api.NamesRequest(name=label, parts=[api.NamePart(account=payer, part=part)])
-        polled = self._validators.poll(api.Question(get_names=request), check)
-        witnesses = self._validators.witnesses
-        return AlreadyFinal(*next(use for uses in polled for use in uses if uses.count(use) >= witnesses))
+    def _started(self) -> "_Worker":
+        with self._lock:
+            if self._worker is not None and self._worker.process != os.getpid():
+                # A fork has copied the parent's connections, and not its thread.
+                self._client = self._new_client()
+            if self._worker is None or not self._worker.is_running():
+                self._worker = _Worker(self._client)
+                weakref.finalize(self, self._worker.stop).atexit = False
+            return self._worker
 
 
-def _read_first_use(reader: Reader) -> tuple[int, tuple[str, ...] | None]:
-    height, _time, _job = reader.uint(8), reader.uint(8), reader.take(8)
-    if not reader.flag():
-        return height, None
-    _id, _index = reader.take(16), reader.uint(4)
-    runs = reader.listed(lambda run: (read_outcome(run), run.uint(2)))
-    require(sum(count for _, count in runs) <= TRANSFERS_MAX, "there are too many outcomes")
-    return height, tuple(outcome for outcome, count in runs for _ in range(count))
+class _Worker:
+    def __init__(self, client: AsyncClient) -> None:
+        self._client = client
+        self.process = os.getpid()
+        self._stopped: Future[None] = Future()
+        started: Future[asyncio.AbstractEventLoop] = Future()
+
+        async def serve() -> None:
+            async with client:
+                started.set_result(asyncio.get_running_loop())
+                await asyncio.wrap_future(self._stopped)
+
+        self.thread = threading.Thread(target=asyncio.run, args=(serve(),), name="switchyard", daemon=True)
+        self.thread.start()
+        self._loop = started.result()
+
+    def is_running(self) -> bool:
+        return self.process == os.getpid() and not self._stopped.done()
+
+    def stop(self) -> None:
+        if self.is_running():
+            self._stopped.set_result(None)
+
+    def run(self, call: Callable[[AsyncClient], Awaitable[T]]) -> T:
+        async def in_loop() -> T:
+            return await call(self._client)
+
+        if not self.is_running():
+            raise RuntimeError("the client has been closed")
+        answer = asyncio.run_coroutine_threadsafe(in_loop(), self._loop)
+        try:
+            return answer.result()
+        finally:
+            answer.cancel()

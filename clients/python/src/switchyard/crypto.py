@@ -1,6 +1,7 @@
 """Hashes and signatures, each of which names its purpose."""
 
 from enum import IntEnum
+from functools import cache
 from pathlib import Path
 from typing import Self
 
@@ -17,8 +18,13 @@ class Purpose(IntEnum):
     WITNESS = 32
 
 
+@cache
+def hash_key(label: str) -> bytes:
+    return f"switchyard 1 {label}".encode().ljust(32, b"\0")
+
+
 def digest(label: str, data: bytes) -> bytes:
-    return blake3(data, key=f"switchyard 1 {label}".encode().ljust(32, b"\0")).digest()
+    return blake3(data, key=hash_key(label)).digest()
 
 
 def signed_bytes(purpose: Purpose, scope: bytes, message: bytes) -> bytes:

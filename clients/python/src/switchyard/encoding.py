@@ -15,11 +15,24 @@ def require(condition: bool, problem: str) -> None:
         raise ProofError(problem)
 
 
+def whole(value: int, bits: int, meaning: str) -> int:
+    """A caller's number. Python would take `True` for 1, and "7" would equal no account."""
+    if not isinstance(value, int) or isinstance(value, bool) or value < 0 or value >> bits:
+        raise ValueError(f"{value!r} is not {meaning}")
+    return value
+
+
+def account_number(value: int) -> int:
+    return whole(value, 32, "the number of an account")
+
+
 def uint(value: int, size: int) -> bytes:
     return value.to_bytes(size, "little")
 
 
 def string(text: str) -> bytes:
+    if not isinstance(text, str):
+        raise ValueError(f"{text!r} is not a string")
     encoded = text.encode()
     return uint(len(encoded), 4) + encoded
 
@@ -40,9 +53,17 @@ class Reader:
         self.position = 0
 
     def take(self, size: int) -> bytes:
-        require(self.position + size <= len(self._data), "the bytes end too soon")
-        self.position += size
-        return self._data[self.position - size : self.position]
+        start = self.position
+        self.position = end = start + size
+        if end > len(self._data):
+            raise ProofError("the bytes end too soon")
+        return self._data[start:end]
+
+    def skip(self, expected: bytes) -> bool:
+        """Takes `expected` if that comes next."""
+        is_next = self._data.startswith(expected, self.position)
+        self.position += is_next * len(expected)
+        return is_next
 
     def since(self, start: int) -> bytes:
         """The encoding of all that was read from position `start` on."""
@@ -56,7 +77,8 @@ class Reader:
 
     def variant(self, count: int) -> int:
         number = self.uint(1)
-        require(number < count, f"there is no variant {number}")
+        if number >= count:
+            raise ProofError(f"there is no variant {number}")
         return number
 
     def flag(self) -> bool:
@@ -69,7 +91,7 @@ class Reader:
             raise ProofError("a string is not UTF-8") from error
 
     def listed(self, item: Callable[["Reader"], T]) -> tuple[T, ...]:
-        return tuple(item(self) for _ in range(self.uint(4)))
+        return tuple([item(self) for _ in range(self.uint(4))])
 
     def optional(self, item: Callable[["Reader"], T]) -> T | None:
         return item(self) if self.flag() else None

@@ -2,6 +2,7 @@
 
 import json
 from bisect import bisect_right
+from copy import copy
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
@@ -11,6 +12,10 @@ from .chain import Certificate, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import ProofError, decode, require, uint
 from .genesis import Genesis, Model, liars_max
+
+
+class BeforeCheckpoint(ProofError):
+    """The proof may well be true, but the keys that signed it are no longer believed."""
 
 
 class Epochs:
@@ -35,12 +40,29 @@ class Epochs:
         epochs = cls(genesis)
         for handoff in fields["handoffs"]:
             epochs.extend(decode(bytes.fromhex(handoff), Handoff.read))
-        newest = epochs._epochs[-1]
-        epochs._trusted_from = newest.era.first if newest.era else newest.number
+        # A recovery begins an era, but retires no key.
+        for epoch in reversed(epochs._epochs):
+            if not epoch.has_signers_of(epochs.current()):
+                break
+            epochs._trusted_from = epoch.era.first if epoch.era else epoch.number
+            if epoch.era is None:
+                break
         return epochs
 
+    def copy(self) -> Self:
+        twin = copy(self)
+        twin._epochs, twin._handoffs = list(self._epochs), list(self._handoffs)
+        return twin
+
+    def current(self) -> Epoch:
+        return self._epochs[-1]
+
     def newest(self) -> int:
-        return self._epochs[-1].number
+        return self.current().number
+
+    def recoveries(self) -> list[Handoff]:
+        """The oldest first."""
+        return [handoff for handoff in self._handoffs if handoff.is_recovery()]
 
     def get(self, number: int) -> tuple[bytes, Epoch]:
         """What the epoch's statements are signed under, and the configuration of an epoch of its era."""
@@ -66,6 +88,9 @@ class Epochs:
             return
         self._check(header, handoff.certificate)
         epoch = self._epoch_after(header)
+        if epoch.era and epoch.begins_era():
+            is_own = epoch.era == epoch.own_era(header.parent)
+            require(is_own, f"the id of the era that epoch {epoch.number} begins is not that of its keys")
         if epoch.number <= newest.number:
             return
         continues = replace(epoch, number=newest.number, protocol=newest.protocol) == newest
@@ -76,16 +101,19 @@ class Epochs:
         self._handoffs.append(handoff)
 
     def final_header(self, finality: Finality, height: int) -> Header:
-        headers = finality.headers
-        header = next((header for header in headers if header.height == height), None)
+        header = next((header for header in finality.headers if header.height == height), None)
         if header is None:
             raise ProofError(f"the proof has no block {height}")
+        self.check_finality(finality)
+        return header
+
+    def check_finality(self, finality: Finality, *, despite_checkpoint: bool = False) -> None:
+        headers = finality.headers
         linked = all(
             (child.parent, child.epoch) == (parent.hash, parent.epoch) for parent, child in pairwise(headers)
         )
-        require(linked, "the headers do not form a chain")
-        self._check(headers[-1], finality.certificate)
-        return header
+        require(bool(headers) and linked, "the headers do not form a chain")
+        self._check(headers[-1], finality.certificate, despite_checkpoint)
 
     def _index_of(self, number: int) -> int:
         require(number >= 1, "there is no epoch 0")
@@ -115,12 +143,11 @@ class Epochs:
             return max(needs.quorum(count), count + liars_max(count) - Model.CRASH.quorum(count) + 1)
         return needs.quorum(count)
 
-    def _check(self, header: Header, certificate: Certificate) -> None:
+    def _check(self, header: Header, certificate: Certificate, despite_checkpoint: bool = False) -> None:
         scope, epoch = self.get(header.epoch)
-        require(
-            header.epoch >= self._trusted_from or self._opening(self._index_of(header.epoch + 1)) == header,
-            f"epoch {header.epoch} had older keys than the checkpoint",
-        )
+        is_old = header.epoch < self._trusted_from and not despite_checkpoint
+        if is_old and self._opening(self._index_of(header.epoch + 1)) != header:
+            raise BeforeCheckpoint(f"epoch {header.epoch} had older keys than the checkpoint")
         require(self._lies_within_its_epoch(header), f"block {header.height} lies outside its epoch")
         needs = max(epoch.model, (header.next_epoch or epoch).model)
         claim = certificate.height, certificate.block_hash, certificate.needs

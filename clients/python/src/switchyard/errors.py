@@ -21,3 +21,16 @@ class AlreadyFinal(Exception):
 
 class Unanswered(Exception):
     """The time ran out. A submission may still settle: submit it again to find out."""
+
+
+class GivenUp(Exception):
+    """A recovery has given up blocks that were followed, or may have been.
+
+    Undo the credits above `kept_height`, and go on with `credits(kept_height + 1, last_block=kept_block)`.
+    """
+
+    def __init__(self, kept_height: int, kept_block: bytes) -> None:
+        self.kept_height, self.kept_block = kept_height, kept_block
+        super().__init__(
+            f"a recovery has given up the blocks after {kept_height}, and their credits with them"
+        )

@@ -1,39 +1,38 @@
-"""Follows whole blocks, so that no validator can hide a transfer."""
+"""Follows whole blocks, each the child of the one before, so that no validator can hide a transfer."""
 
-from collections.abc import Iterator
+import asyncio
+import random
+from collections.abc import AsyncGenerator
 from contextlib import suppress
-from dataclasses import dataclass
-from functools import partial
-from typing import Any, Self
-from uuid import UUID
+from dataclasses import dataclass, replace
+from typing import Self
 
-import grpc
-
-from .chain import Header
+from .chain import Finality, Header
+from .channel import Call
 from .crypto import digest
-from .encoding import Reader, decode, require
-from .link import ATTEMPT_SECONDS, Link
+from .encoding import ProofError, Reader, decode, require
+from .epochs import BeforeCheckpoint
+from .errors import GivenUp
+from .link import Link
+from .race import Race
 from .receipt import Entry
-from .submission import Transfer
+from .setback import SETBACKS, Word
 from .v1 import validator_pb2 as api
-from .validators import SETBACKS, Validators
+from .validators import Validator, Validators
 
-
-@dataclass(frozen=True)
-class Credit:
-    """A settled transfer. Its height and index identify it."""
-
-    height: int
-    index: int
-    time_us: int
-    id: UUID
-    transfer: Transfer
+# A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
+SILENCE_MAX_SECONDS = 1.0
+REOPEN_PAUSE_SECONDS = 0.05
+HEIGHT_MAX = 2**64 - 1
+BLOCK_UNSEEN_BYTES = 32 << 10
 
 
 @dataclass(frozen=True)
 class Block:
     header: Header
     entries: tuple[Entry, ...]
+    recovery_round: int = 0
+    """That of the newest recovery up to it."""
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -46,49 +45,113 @@ class Block:
             level = [digest("entry node", b"".join(pair)) if len(pair) == 2 else pair[0] for pair in pairs]
         return len(self.entries) == self.header.entries and level in ([], [self.header.entries_root])
 
-    def settled(self) -> Iterator[Credit]:
-        for entry in self.entries:
-            content = entry.submission.content
-            transfers = () if isinstance(content.action, bytes) else content.action
-            for index, (transfer, outcome) in enumerate(
-                zip(transfers, entry.outcomes, strict=False), entry.index
-            ):
-                if outcome == "settled":
-                    yield Credit(self.header.height, index, self.header.time_us, content.id, transfer)
+
+Served = tuple[Validator, Block | None]
+"""The block is None if the validator is in touch with a quorum and has no further one."""
 
 
-def follow(validators: Validators, height: int, until: int | None) -> Iterator[Block]:
-    """Every block from `height` on. It soon leaves each stream, since a quiet one may hold blocks back."""
-    height = max(height, 1)
-    while until is None or height <= until:
-        link, replies, block = validators.ask(partial(_open, height=height, until=until))
+class Follower:
+    """`last_block` is the hash of block `height` or of the one before, as an earlier follower saw it."""
+
+    def __init__(self, reads: Validators, height: int, last_block: bytes | None) -> None:
+        self._reads, self._proved = reads, reads.home.proved
+        self._height, self._last_block = max(height, 1), last_block
+        self._has_begun = False
+        self._passed_round = 0
+        """That of the newest recovery that is known to lie before the blocks followed."""
+
+    async def blocks(self, until: int | None) -> AsyncGenerator[Block, None]:
+        """Raises `GivenUp` once the chain that stands may not hold what was followed."""
+        until, first = HEIGHT_MAX if until is None else until, self._reads.favourite
+        while self._height <= until:
+            source, block = await self._fetch(first)
+            if block:
+                yield self._advance(block)
+            if self._height > until:
+                return
+            call = Call(source.channel, "FollowBlocks", api.BlockReply)
+            try:
+                with suppress(*SETBACKS, TimeoutError):
+                    async with asyncio.timeout(SILENCE_MAX_SECONDS):
+                        await call.open(api.Span(from_height=self._height, until_height=until))
+                    server = source
+                    while server is source and self._height <= until:
+                        server, block = await self._receive(source, call)
+                        if block is None:
+                            break
+                        yield self._advance(block)
+            finally:
+                call.close()
+            if self._height <= until:
+                await asyncio.sleep(REOPEN_PAUSE_SECONDS)
+                first = random.choice([other for other in self._reads.all if not other.is_suspect] or [first])
+
+    def _advance(self, block: Block) -> Block:
+        header = block.header
+        self._height, self._last_block, self._has_begun = header.height + 1, header.hash, True
+        self._passed_round = max(self._passed_round, block.recovery_round)
+        return block
+
+    async def _receive(self, source: Validator, call: Call[api.BlockReply]) -> Served:
+        async def checked() -> Served:
+            return source, await self._check(source, await call.receive())
+
+        receiving = asyncio.create_task(checked())
         try:
-            while block is not None:
-                yield block
-                block, height = None, height + 1
-                with suppress(*SETBACKS):
-                    block = _receive(link, replies, height) if until is None or height <= until else None
+            if (await asyncio.wait([receiving], timeout=SILENCE_MAX_SECONDS))[0]:
+                return receiving.result()
+            if not source.channel.arriving:
+                raise TimeoutError
+            # A race waits while the bytes keep coming, and is not held up for long by a liar's trickle.
+            return await self._fetch(source, receiving)
         finally:
-            replies.cancel()
-        validators.move_on()
+            receiving.cancel()
 
+    async def _fetch(self, first: Validator, *begun: asyncio.Future[Served]) -> Served:
+        """`begun` is an attempt at `first` that is running already."""
+        running = iter(begun)
 
-def _open(link: Link, height: int, until: int | None) -> tuple[Link, Any, Block | None]:
-    """A stream with its first block, or with None if the network seems idle."""
-    replies = link.stub.FollowBlocks(api.Span(from_height=height, until_height=until), ATTEMPT_SECONDS)
-    try:
-        return link, replies, _receive(link, replies, height)
-    except grpc.RpcError as error:
-        if error.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
-            raise
-    # This fails unless the validator is in touch with a quorum.
-    link.stub.GetAccounts(api.AccountsRequest(without_proofs=True), ATTEMPT_SECONDS)
-    return link, replies, None
+        def ask(validator: Validator, signed: bool) -> asyncio.Future[Served]:
+            return next(running, None) or asyncio.create_task(self._attempt(validator, signed))
 
+        return (await Race(self._reads, ask, unseen_bytes=BLOCK_UNSEEN_BYTES).run(first))[-1]
 
-def _receive(link: Link, replies: Iterator[api.BlockReply], height: int) -> Block:
-    reply = next(replies, api.BlockReply())
-    block = decode(reply.block, Block.read)
-    is_final = block.header == link.final_header(reply.finality, height)
-    require(is_final and block.is_whole(), f"block {height} differs from what is certified")
-    return block
+    async def _attempt(self, validator: Validator, signed: bool) -> Served:
+        try:
+            reply = await validator.ask(
+                "GetBlock", api.BlockRequest(height=self._height), api.BlockReply, signed
+            )
+            return validator, await self._check(validator, reply)
+        except BeforeCheckpoint as error:
+            raise Word("pruned", str(error), signed) from None
+        except Word as word:
+            if word.cause != "behind":
+                raise
+        # This fails unless the validator is in touch with a quorum.
+        latest = await validator.ask("GetAccounts", api.AccountsRequest(), api.AccountsReply, signed=False)
+        if 0 < latest.height < self._height:
+            header = (await validator.prove(decode(latest.finality, Finality.read))).header(latest.height)
+            if header.hash != self._last_block:
+                await self._look_for_recovery(validator)
+        return validator, None
+
+    async def _check(self, link: Link, reply: api.BlockReply) -> Block:
+        height = self._height
+        header = (await link.prove(decode(reply.finality, Finality.read))).header(height)
+        block = decode(reply.block, Block.read)
+        require(block.header == header and block.is_whole(), f"block {height} differs from what is certified")
+        if self._last_block is None:
+            # A bare height does not say on which chain it was reached.
+            if height > 1:
+                await self._look_for_recovery(link)
+        elif self._last_block != header.parent and (self._has_begun or self._last_block != header.hash):
+            await self._look_for_recovery(link)
+            raise ProofError(f"block {height} does not follow block {self._last_block.hex()}")
+        passed = (r.certificate.round for r in self._proved.epochs.recoveries() if r.header.height <= height)
+        return replace(block, recovery_round=max(passed, default=0))
+
+    async def _look_for_recovery(self, link: Link) -> None:
+        await link.learn_epochs()
+        for recovery in self._proved.epochs.recoveries():
+            if recovery.certificate.round > self._passed_round and recovery.header.height <= self._height:
+                raise GivenUp(recovery.header.height - 1, recovery.header.parent)

@@ -1,119 +1,107 @@
 """One validator, and the checks of what it says."""
 
+import asyncio
 import os
 from collections.abc import Callable
-from typing import Any
+from time import monotonic
+from typing import TypeVar
 
-import grpc
-from google.protobuf.message import DecodeError
+from google.protobuf.message import Message
 
-from .chain import Finality, Handoff, Header
+from .chain import Finality, Handoff
+from .channel import Channel, call
 from .crypto import Purpose, digest, signed_bytes, verifies
-from .encoding import decode, require, uint
-from .epochs import Epochs
+from .encoding import ProofError, decode, require, uint
+from .epochs import BeforeCheckpoint
 from .network import Network
+from .proved import Proved
+from .receipt import Sealed
+from .setback import Word
 from .v1 import validator_pb2 as api
-from .v1.validator_pb2_grpc import ValidatorStub
 
-ATTEMPT_SECONDS = 3.0
-# Every honest validator would give these, and asking again would not help. After any other, a submission may
-# yet settle.
-FINAL_CAUSES = (
-    api.CAUSE_NOT_FOUND,
-    api.CAUSE_MALFORMED,
-    api.CAUSE_TOO_LARGE,
-    api.CAUSE_BAD_SIGNATURE,
-    api.CAUSE_CONFLICT,
-    api.CAUSE_EXPIRED,
-    api.CAUSE_UNKNOWN_PAYER,
-    api.CAUSE_UNAUTHORISED,
-    api.CAUSE_USED,
-    api.CAUSE_OUT_OF_NAMES,
-)
+R = TypeVar("R", bound=Message)
+T = TypeVar("T")
 
-
-class SignedRefusal(Exception):
-    """One validator's word."""
-
-    def __init__(self, refusal: api.Refusal) -> None:
-        self.is_final = refusal.cause in FINAL_CAUSES
-        name = api.Cause.Name(refusal.cause) if refusal.cause in api.Cause.values() else "CAUSE_UNSPECIFIED"
-        self.cause, self.detail = name.removeprefix("CAUSE_").lower(), refusal.detail
-        super().__init__(f"{self.cause}: {self.detail}")
+# A page has 128 handoffs, and there is one for each change of keys or of the fault model.
+HANDOFF_PAGES_MAX = 64
+# The field of a `Question` that stands for each call.
+QUESTIONS = {
+    "Submit": "submit",
+    "GetAccounts": "get_accounts",
+    "GetBlock": "get_block",
+    "GetReceipt": "get_receipt",
+    "GetNames": "get_names",
+}
 
 
 class Link:
-    def __init__(self, network: Network, validator: int, epochs: Epochs) -> None:
+    def __init__(self, network: Network, validator: int, proved: Proved) -> None:
         self.validator = validator
+        self.proved = proved
         self._network = network
-        self._epochs = epochs
-        self._channel: grpc.Channel | None = None
+        self.channel = Channel(network, validator)
+        self._learning = asyncio.Lock()
+        self._learnt_at = 0.0
 
-    @property
-    def stub(self) -> ValidatorStub:
-        if self._channel is None:
-            self._channel = self._network.channel(self.validator)
-        return ValidatorStub(self._channel)
-
-    def close(self) -> None:
-        """The next call connects afresh."""
-        if self._channel is not None:
-            self._channel.close()
-            self._channel = None
-
-    def call(self, plain: Callable[[], Any], question: api.Question) -> bytes:
-        """The encoded reply to `plain`. A final refusal is asked for again, signed, as `question`."""
-        try:
-            reply: bytes = plain().SerializeToString()
-        except grpc.RpcError as error:
-            if _cause(error) not in FINAL_CAUSES:
-                raise
-            return self.witness(question)
-        return reply
-
-    def witness(self, question: api.Question) -> bytes:
-        """The encoded reply, signed under the newest key that the chain shows for this validator."""
-        request = challenge(question)
-        return self.check_testimony(request, self.stub.Witness(request, ATTEMPT_SECONDS))
-
-    def check_testimony(self, request: api.WitnessRequest, testimony: api.Testimony) -> bytes:
+    async def ask(self, method: str, request: Message, reply: type[R], signed: bool) -> R:
+        """If `signed`, a reply or a refusal is under the newest key that the chain shows for it."""
+        if not signed:
+            return await call(self.channel, method, request, reply)
+        question = api.Question(challenge=os.urandom(16))
+        getattr(question, QUESTIONS[method]).CopyFrom(request)
+        asked = api.WitnessRequest(question=question.SerializeToString())
+        testimony = await call(self.channel, "Witness", asked, api.Testimony)
         claimed = testimony.validator
         require(claimed == self.validator, f"its address in network.toml is that of validator {claimed}")
-        self.learn_epochs(testimony.epoch)
-        key = self._epochs.get(self._epochs.newest())[1].validator_keys[self.validator]
-        message = uint(self.validator, 4) + digest("question", request.question)
+        message = uint(self.validator, 4) + digest("question", asked.question)
         message += uint(testimony.refused, 1) + digest("answer", testimony.answer)
-        signed = signed_bytes(Purpose.WITNESS, self._network.genesis.network_id, message)
-        is_signed = len(testimony.signature) == 64 and verifies(key, signed, testimony.signature)
-        require(is_signed, "its answer is not signed with that validator's current key")
+        signed_answer = signed_bytes(Purpose.WITNESS, self._network.genesis.network_id, message)
+
+        def check() -> None:
+            key = self.proved.epochs.current().validator_keys[self.validator]
+            is_signed = len(testimony.signature) == 64 and verifies(key, signed_answer, testimony.signature)
+            require(is_signed, "its answer is not signed with that validator's current key")
+
+        if self.proved.epochs.newest() < testimony.epoch:
+            await self.learn_epochs()
+        await self.checked(check)
         if testimony.refused:
-            raise SignedRefusal(api.Refusal.FromString(testimony.answer))
-        return testimony.answer
+            raise Word.decode(testimony.answer, is_signed=True)
+        return reply.FromString(testimony.answer)
 
-    def final_header(self, finality: bytes, height: int) -> Header:
-        proof = decode(finality, Finality.read)
-        self.learn_epochs(max((header.epoch for header in proof.headers), default=0))
-        return self._epochs.final_header(proof, height)
+    async def prove(self, finality: Finality) -> Sealed:
+        return await self.checked(lambda: self.proved.seal(finality))
 
-    def learn_epochs(self, needed: int) -> None:
-        while (known := self._epochs.newest()) < needed:
-            reply = self.stub.GetHandoffs(api.HandoffsRequest(known_epoch=known), ATTEMPT_SECONDS)
-            for handoff in reply.handoffs:
-                self._epochs.extend(decode(handoff, Handoff.read))
-            require(self._epochs.newest() > known, f"the validator does not prove epoch {needed}")
+    async def checked(self, check: Callable[[], T]) -> T:
+        """A check that fails is made again with this validator's handoffs, as the chain may have moved."""
+        try:
+            return check()
+        except BeforeCheckpoint:
+            raise
+        except ProofError:
+            await self.learn_epochs()
+            return check()
 
+    async def learn_epochs(self) -> None:
+        """Takes in the handoffs that the validator holds now. Calls that wait together share one fetch."""
+        wanted_at = monotonic()
+        async with self._learning:
+            if self._learnt_at > wanted_at:
+                return
+            began, handoffs = monotonic(), await self._handoffs()
+            self.proved.follow_recovery(handoffs)
+            for handoff in handoffs:
+                if handoff.header.epoch >= self.proved.epochs.newest():
+                    self.proved.extend(handoff)
+            self._learnt_at = began
 
-def challenge(question: api.Question) -> api.WitnessRequest:
-    question.challenge = os.urandom(16)
-    return api.WitnessRequest(question=question.SerializeToString())
-
-
-def _cause(error: grpc.RpcError) -> int | None:
-    trailers: Any = error.trailing_metadata()
-    for key, value in trailers or ():
-        if key == "switchyard-refusal-bin" and isinstance(value, bytes):
-            try:
-                return api.Refusal.FromString(value).cause
-            except DecodeError:
-                return None
-    return None
+    async def _handoffs(self) -> list[Handoff]:
+        handoffs: list[Handoff] = []
+        known = self.proved.start.newest()
+        for _ in range(HANDOFF_PAGES_MAX):
+            request = api.HandoffsRequest(known_epoch=known)
+            reply = await call(self.channel, "GetHandoffs", request, api.HandoffsReply)
+            handoffs += (decode(handoff, Handoff.read) for handoff in reply.handoffs)
+            if not reply.handoffs or (known := handoffs[-1].header.epoch + 1) >= reply.epoch:
+                break
+        return handoffs

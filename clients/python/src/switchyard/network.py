@@ -1,20 +1,16 @@
 """The folder that commands take as `--net`."""
 
 import re
+import ssl
 import tomllib
 from dataclasses import dataclass
 from ipaddress import ip_address
 from pathlib import Path
 from typing import Self
 
-import grpc
-
 from .genesis import Genesis
 
-REPLY_BYTES_MAX = 64 << 20
-# A new channel must not inherit the pause that gRPC makes, of up to two minutes, between attempts to connect.
-OPTIONS = (("grpc.use_local_subchannel_pool", 1), ("grpc.max_receive_message_length", REPLY_BYTES_MAX))
-CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL)
+CERTIFICATE = re.compile(r"-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL)
 
 
 @dataclass(frozen=True)
@@ -31,10 +27,11 @@ class Network:
         listed, members = len(self.addresses), len(self.genesis.validator_keys)
         if listed != members:
             raise ValueError(f"{listed} validators are listed, and the genesis has {members} members")
-        if self.tls_folder is not None:
-            _credentials(self.tls_folder)
-        elif remote := next((address for address in self.addresses if not _is_loopback(address)), None):
-            raise ValueError(f"{remote} is not loopback, so it needs api-ca.pem, client.pem and client.key")
+        remote = [address for address in self.addresses if not _is_loopback(split_address(address)[0])]
+        if self.tls() is None and remote:
+            raise ValueError(
+                f"{remote[0]} is not loopback, so it needs api-ca.pem, client.pem and client.key"
+            )
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -45,26 +42,35 @@ class Network:
         genesis = Genesis.load(folder / "genesis.json")
         return cls(genesis, addresses, tls_folder, checkpoint if checkpoint.exists() else None)
 
-    def channel(self, validator: int) -> grpc.Channel:
+    def tls(self) -> ssl.SSLContext | None:
         """Reads the certificates anew, since a validator's may have been replaced."""
-        address = self.addresses[validator]
         if self.tls_folder is None:
-            # A proxy would carry the plain text off this machine.
-            return grpc.insecure_channel(address, [*OPTIONS, ("grpc.enable_http_proxy", 0)])
-        return grpc.secure_channel(address, _credentials(self.tls_folder), OPTIONS)
+            return None
+        file = self.tls_folder / "api-ca.pem"
+        # Of certificates with one subject, only the first may be tried, and a replacement is appended.
+        authorities = "\n".join(reversed(CERTIFICATE.findall(file.read_text(encoding="latin-1"))))
+        if not authorities:
+            raise ValueError(f"{file} holds no PEM certificate")
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        context.set_alpn_protocols(["h2"])
+        try:
+            context.load_verify_locations(cadata=authorities)
+            context.load_cert_chain(self.tls_folder / "client.pem", self.tls_folder / "client.key")
+        except OSError as error:
+            wanted = "api-ca.pem, client.pem and client.key in PEM, with a key that fits the certificate"
+            raise ValueError(f"{self.tls_folder} must hold {wanted}: {error}") from error
+        return context
 
 
-def _credentials(folder: Path) -> grpc.ChannelCredentials:
-    # Of certificates with one subject, gRPC tries only the first, and a replacement is appended.
-    authorities = b"\n".join(reversed(CERTIFICATE.findall((folder / "api-ca.pem").read_bytes())))
-    if not authorities:
-        raise ValueError(f"{folder / 'api-ca.pem'} holds no PEM certificate")
-    key, certificate = (folder / "client.key").read_bytes(), (folder / "client.pem").read_bytes()
-    return grpc.ssl_channel_credentials(authorities, key, certificate)
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal():
+        raise ValueError(f"{address} is not of the form host:port")
+    return host.strip("[]"), int(port)
 
 
-def _is_loopback(address: str) -> bool:
-    host = address.rpartition(":")[0].strip("[]")
+def _is_loopback(host: str) -> bool:
     try:
         return host == "localhost" or ip_address(host).is_loopback
     except ValueError:

@@ -2,19 +2,24 @@
 
 import json
 import os
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
+from struct import Struct
 from tempfile import TemporaryDirectory
-from typing import Self
+from typing import NamedTuple, Self
+
+from blake3 import blake3
 
 from .chain import Epoch, Finality, Handoff, Header
-from .crypto import digest
-from .encoding import Reader, decode, listed, require
+from .crypto import digest, hash_key
+from .encoding import ProofError, Reader, decode, listed
 from .epochs import Epochs
 from .genesis import Genesis
 from .submission import Submission
 
 ID_EARLY_US = 5_000_000
+INCLUSION_PLACE = Struct("<QI")
 FILE_KIND = {"format": "switchyard receipt", "version": 1}
 OUTCOMES = (
     "settled",
@@ -65,44 +70,94 @@ class Confirmation:
         with TemporaryDirectory(dir=path.parent) as folder, open(Path(folder, "draft"), "w") as draft:
             print(json.dumps({**FILE_KIND, "receipt": self.receipt.hex()}, indent=2), file=draft, flush=True)
             os.fsync(draft.fileno())
+            if path.exists():
+                shutil.copymode(path, draft.name)
             os.replace(draft.name, path)
 
 
-@dataclass(frozen=True)
-class Entry:
+class Entry(NamedTuple):
     submission: Submission
-    index: int
+    first_index: int
     outcomes: tuple[str, ...]
     leaf: bytes
 
     @classmethod
-    def read(cls, reader: Reader) -> Self:
+    def read(cls, reader: Reader, expected: Submission | None = None) -> Self:
+        """If the entry holds the very bytes of `expected`, they are not decoded again."""
         start = reader.position
-        entry = Submission.read(reader), reader.uint(4), reader.listed(read_outcome)
-        return cls(*entry, digest("entry", reader.since(start)))
+        submission = expected if expected and reader.skip(expected.encode()) else Submission.read(reader)
+        index, outcomes = reader.uint(4), reader.listed(read_outcome)
+        return cls(submission, index, outcomes, digest("entry", reader.since(start)))
 
 
-@dataclass(frozen=True)
-class _Inclusion:
+class Inclusion(NamedTuple):
     height: int
     position: int
     entry: Entry
-    path: tuple[bytes, ...]
+    path: bytes
+    encoding: bytes
+
+    @classmethod
+    def read(cls, reader: Reader, expected: Submission | None = None) -> Self:
+        start = reader.position
+        height, position = INCLUSION_PLACE.unpack(reader.take(INCLUSION_PLACE.size))
+        entry = Entry.read(reader, expected)
+        return cls(height, position, entry, reader.take(32 * reader.uint(4)), reader.since(start))
+
+    def is_in(self, header: Header) -> bool:
+        node, position, width, path, used = self.entry.leaf, self.position, header.entries, self.path, 0
+        key = hash_key("entry node")
+        while width > 1:
+            if position ^ 1 < width:
+                sibling = path[used : used + 32]
+                node = blake3(sibling + node if position & 1 else node + sibling, key=key).digest()
+                used += 32
+            position, width = position >> 1, (width + 1) >> 1
+        return self.position < header.entries and used == len(path) and node == header.entries_root
+
+
+class Receipt(NamedTuple):
+    handoffs: tuple[Handoff, ...]
+    finality: Finality
+    inclusion: Inclusion
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.uint(8), reader.uint(4), Entry.read(reader), reader.listed(Reader.digest))
+        return cls(reader.listed(Handoff.read), Finality.read(reader), Inclusion.read(reader))
 
-    def is_in(self, header: Header) -> bool:
-        node, position, width, path = self.entry.leaf, self.position, header.entries, list(self.path)
-        while width > 1:
-            if position ^ 1 < width:
-                if not path:
-                    return False
-                sibling = path.pop(0)
-                node = digest("entry node", sibling + node if position % 2 else node + sibling)
-            position, width = position // 2, (width + 1) // 2
-        return self.position < header.entries and not path and node == header.entries_root
+
+class Sealed:
+    """Headers whose certificate has been checked, and what the receipts of their blocks have in common."""
+
+    def __init__(self, epochs: Epochs, finality: Finality, *, despite_checkpoint: bool = False) -> None:
+        epochs.check_finality(finality, despite_checkpoint=despite_checkpoint)
+        last = finality.headers[-1]
+        self.headers = {header.height: header for header in finality.headers}
+        self._epoch = epochs.epoch_of(last)
+        self._signatures = len(finality.certificate.signatures)
+        self._proof = listed(epochs.proof_of(last.epoch)) + finality.encoding
+
+    def header(self, height: int) -> Header:
+        if height not in self.headers:
+            raise ProofError(f"the proof has no block {height}")
+        return self.headers[height]
+
+    def confirm(self, inclusion: Inclusion) -> Confirmation:
+        header, entry = self.header(inclusion.height), inclusion.entry
+        if not inclusion.is_in(header):
+            raise ProofError(f"the submission and its outcomes are not in block {header.height}")
+        if (entry.submission.content.id.int >> 80) * 1000 > header.time_us + ID_EARLY_US:
+            raise ProofError(f"the submission was made after block {header.height}")
+        return Confirmation(
+            submission=entry.submission,
+            outcomes=entry.outcomes,
+            height=header.height,
+            index=entry.first_index,
+            time_us=header.time_us,
+            epoch=self._epoch,
+            signatures=self._signatures,
+            receipt=self._proof + inclusion.encoding,
+        )
 
 
 def read_outcome(reader: Reader) -> str:
@@ -117,29 +172,11 @@ def check_receipt(known: Genesis | Epochs, receipt: bytes) -> Confirmation:
 
     It needs no network.
     """
-    handoffs, finality, inclusion = decode(
-        receipt, lambda reader: (reader.listed(Handoff.read), Finality.read(reader), _Inclusion.read(reader))
-    )
+    handoffs, finality, inclusion = decode(receipt, Receipt.read)
     epochs = Epochs(known) if isinstance(known, Genesis) else known
     for handoff in handoffs:
         epochs.extend(handoff)
-    header = epochs.final_header(finality, inclusion.height)
-    require(inclusion.is_in(header), f"the submission and its outcomes are not in block {header.height}")
-    is_timely = (
-        int.from_bytes(inclusion.entry.submission.content.id.bytes[:6]) * 1000 <= header.time_us + ID_EARLY_US
-    )
-    require(is_timely, f"the submission was made after block {header.height}")
-    return Confirmation(
-        submission=inclusion.entry.submission,
-        outcomes=inclusion.entry.outcomes,
-        height=header.height,
-        index=inclusion.entry.index,
-        time_us=header.time_us,
-        epoch=epochs.epoch_of(header),
-        signatures=len(finality.certificate.signatures),
-        receipt=listed(epochs.proof_of(header.epoch))
-        + receipt[len(listed([h.encoding for h in handoffs])) :],
-    )
+    return Sealed(epochs, finality).confirm(inclusion)
 
 
 def check_receipt_file(known: Genesis | Epochs, path: Path) -> Confirmation:

@@ -3,17 +3,19 @@
 import os
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from struct import Struct
 from typing import Self
 from uuid import UUID
 
 from .crypto import Purpose, SecretKey, digest, signed_bytes
-from .encoding import Reader, listed, optional, string, uint
+from .encoding import Reader, account_number, decode, listed, optional, string, uint, whole
 from .genesis import Model
 
 TRANSFERS_MAX = 2_000
 REFERENCE_BYTES_MAX = 35
 LABEL_BYTES_MAX = 64
+TRANSFER_NUMBERS = Struct("<IIQ")
 
 
 def new_id() -> UUID:
@@ -34,12 +36,17 @@ class Transfer:
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(reader.uint(4), reader.uint(4), reader.uint(8), reader.string())
+        payer, payee, amount = TRANSFER_NUMBERS.unpack(reader.take(TRANSFER_NUMBERS.size))
+        return cls(payer, payee, amount, reader.string())
 
     def encode(self) -> bytes:
-        if type(self.amount) is not int or not 0 <= self.amount < 2**64:
-            raise ValueError(f"{self.amount!r} is not an amount in whole minor units: 10.50 is written 1050")
-        return uint(self.payer, 4) + uint(self.payee, 4) + uint(self.amount, 8) + string(self.reference)
+        amount = whole(self.amount, 64, "an amount in whole minor units: 10.50 is written 1050")
+        numbers = TRANSFER_NUMBERS.pack(account_number(self.payer), account_number(self.payee), amount)
+        return numbers + string(self.reference)
+
+
+def part_number(value: int) -> int:
+    return whole(value, 32, "the number of a part")
 
 
 @dataclass(frozen=True)
@@ -58,7 +65,7 @@ class Name:
         return cls(reader.string(), reader.uint(4), reader.take(16))
 
     def encode(self) -> bytes:
-        return string(self.label) + uint(self.part, 4) + self.job
+        return string(self.label) + uint(part_number(self.part), 4) + self.job
 
 
 @dataclass(frozen=True)
@@ -86,6 +93,10 @@ class Content:
         if any(len(transfer.reference.encode()) > REFERENCE_BYTES_MAX for transfer in self.action):
             raise ValueError(f"a reference has up to {REFERENCE_BYTES_MAX} bytes")
 
+    def payer(self) -> int | None:
+        """The first account debited, to which its id and its name belong."""
+        return None if isinstance(self.action, bytes) or not self.action else self.action[0].payer
+
     def repeats(self, first: "Content") -> bool:
         """Whether the receipt of `first` answers this content."""
         same_job = self.id == first.id or self.name is not None
@@ -97,19 +108,28 @@ class Submission:
     key: bytes
     signature: bytes
     content: Content
+    _encoded: bytes = field(default=b"", init=False, repr=False, compare=False)
 
     @classmethod
     def sign(cls, network_id: bytes, key: SecretKey, content: Content) -> Self:
+        encoded = content.encode()
         content.check_limits()
-        signature = key.sign(signed_bytes(Purpose.SUBMISSION, network_id, content.encode()))
-        return cls(key.public_key, signature, content)
+        signature = key.sign(signed_bytes(Purpose.SUBMISSION, network_id, encoded))
+        submission = cls(key.public_key, signature, content)
+        object.__setattr__(submission, "_encoded", key.public_key + signature + encoded)
+        return submission
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
         return cls(reader.take(32), reader.take(64), Content.read(reader))
 
+    @classmethod
+    def decode(cls, encoded: bytes) -> Self:
+        """The submission whose `encode()` was stored."""
+        return decode(bytes(encoded), cls.read)
+
     def encode(self) -> bytes:
-        return self.key + self.signature + self.content.encode()
+        return self._encoded or self.key + self.signature + self.content.encode()
 
 
 def _encode_transfers(transfers: Sequence[Transfer]) -> bytes:

@@ -1,0 +1,87 @@
+"""Times single payments from one process to a test network, and checks the balances afterwards.
+
+    python bench.py NET --in-flight 2000              as fast as it can
+    python bench.py NET --rate 5000 --freeze PID      at a rate, with that validator's process stopped midway
+
+Nothing else may use the network meanwhile. A payment's time runs from when it was due, and includes signing.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import signal
+import time
+from collections import Counter
+from pathlib import Path
+
+from switchyard import AsyncClient, Network, Transfer
+
+PAYERS = 200
+
+
+async def measure(options: argparse.Namespace) -> dict[str, float]:
+    network = Network.load(options.net)
+    keys = [network.genesis.test_account_key(payer) for payer in range(PAYERS)]
+    gains: Counter[int] = Counter()
+    waits: list[float] = []
+    async with AsyncClient(network, options.validator) as client:
+
+        async def balances() -> list[int]:
+            return [account.balance for account in await asyncio.gather(*map(client.account, range(PAYERS)))]
+
+        async def pay(due: float) -> None:
+            payer, payee, amount = (int(random.random() * limit) for limit in (PAYERS, PAYERS, 1000))
+            name = f"{began} {due} {payee}" if options.named else None
+            transfer = Transfer(payer, payee, amount + 1, "x" * (amount % 36))
+            if not await client.submit(client.sign(keys[payer], [transfer], name)):
+                raise RuntimeError(f"{transfer} has not settled")
+            waits.append(time.monotonic() - due)
+            gains[payer] -= transfer.amount
+            gains[payee] += transfer.amount
+
+        async def keep_paying() -> None:
+            while (now := time.monotonic()) < began + options.seconds:
+                await pay(now)
+
+        before = await balances()
+        began, processor = time.monotonic(), time.process_time()
+        if options.freeze:
+            asyncio.get_running_loop().call_later(
+                options.seconds / 2, os.kill, options.freeze, signal.SIGSTOP
+            )
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for _ in range(0 if options.rate else options.in_flight):
+                    tasks.create_task(keep_paying())
+                for number in range(int(options.rate * options.seconds)):
+                    due = began + number / options.rate
+                    if due > time.monotonic():
+                        await asyncio.sleep(due - time.monotonic())
+                    tasks.create_task(pay(due))
+        finally:
+            if options.freeze:
+                os.kill(options.freeze, signal.SIGCONT)
+        seconds, processor = time.monotonic() - began, time.process_time() - processor
+        if await balances() != [balance + gains[account] for account, balance in enumerate(before)]:
+            raise RuntimeError("the balances differ from what the receipts say")
+    waits.sort()
+    shares = {"p50_ms": 0.5, "p99_ms": 0.99, "slowest_ms": 1.0}
+    return {
+        "per_second": round(len(waits) / seconds),
+        "processor_us_each": round(1e6 * processor / len(waits)),
+        **{name: round(1000 * waits[int(share * (len(waits) - 1))]) for name, share in shares.items()},
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("net", type=Path)
+    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--in-flight", type=int, default=2000)
+    parser.add_argument("--rate", type=float, default=0)
+    parser.add_argument("--named", action="store_true")
+    parser.add_argument("--validator", type=int, default=0)
+    parser.add_argument("--freeze", type=int, metavar="PID")
+    print(json.dumps(asyncio.run(measure(parser.parse_args()))))

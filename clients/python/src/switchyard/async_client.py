@@ -1,0 +1,161 @@
+"""Signs, submits and reads, and checks every answer."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Iterable
+from contextlib import aclosing
+from time import monotonic
+from typing import Self
+from uuid import UUID
+
+from .accounts import read_account
+from .credits import Credit, Feed
+from .crypto import SecretKey
+from .encoding import account_number, whole
+from .errors import Refused, Unanswered
+from .genesis import Account
+from .network import Network
+from .proved import Proved
+from .race import Race, in_tasks
+from .receipt import Confirmation
+from .results import ALL_EPOCHS, Answer, confirmation_of, first_use, signed_receipt, witnesses_needed
+from .submission import Content, Name, Submission, Transfer, new_id, part_number
+from .v1 import validator_pb2 as api
+from .validators import Validator, Validators
+
+# More than this only wait. A process that has more than it can check makes every validator look slow.
+IN_FLIGHT_MAX = 10_000
+SUBMISSION_BYTES_MAX = 128 << 10
+
+
+class AsyncClient:
+    """For one event loop at a time. Any number of its calls may run at once.
+
+    Requests start at `validator`. Without it, they start at that of the member of the first account used.
+    """
+
+    def __init__(self, network: Network, validator: int | None = None, timeout_seconds: float = 30.0) -> None:
+        if validator is not None and whole(validator, 16, "a validator's number") >= len(network.addresses):
+            raise ValueError(f"there is no validator {validator}")
+        self._network, self._genesis = network, network.genesis
+        self._home, self._timeout_seconds = validator, timeout_seconds
+        self._proved = Proved(network)
+        self._submissions: Validators | None = None
+        self._reads: Validators | None = None
+        self._in_flight = asyncio.Semaphore(IN_FLIGHT_MAX)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the connections. A later call opens new ones."""
+        used, self._submissions, self._reads = (self._submissions, self._reads), None, None
+        self._in_flight = asyncio.Semaphore(IN_FLIGHT_MAX)
+        for validators in filter(None, used):
+            await validators.close()
+
+    def sign(self, key: SecretKey, transfers: Iterable[Transfer], name: str | None = None) -> Submission:
+        """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
+        action = tuple(transfers)
+        job = None if name is None else Name.of_job(name, action)
+        return Submission.sign(self._genesis.network_id, key, Content(new_id(), job, action))
+
+    async def submit(self, submission: Submission) -> Confirmation:
+        """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
+        content, encoded, began = submission.content, submission.encode(), monotonic()
+        if len(encoded) > SUBMISSION_BYTES_MAX:
+            raise ValueError(f"a submission has up to {SUBMISSION_BYTES_MAX} bytes")
+        validators = self._submissions = self._submissions or self._connect(content.payer())
+
+        def ask(validator: Validator, signed: bool) -> asyncio.Future[Answer]:
+            if not signed:
+                return validator.stream().send(submission, encoded)  # type: ignore[return-value]
+            request = api.SubmitRequest(submission=encoded, known_epoch=ALL_EPOCHS)
+            return asyncio.create_task(signed_receipt(validator, "Submit", request, content.repeats))
+
+        try:
+            async with self._in_flight:
+                if monotonic() - began > self._timeout_seconds > 0:
+                    raise Unanswered(f"it has not been sent, since {IN_FLIGHT_MAX} others are in flight")
+                race = Race(validators, ask, witnesses_needed, len(encoded))
+                return confirmation_of(await race.run(began=began))
+        except Refused as refusal:
+            if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
+                raise await first_use(self._reader(), payer, content.name.label, content.name.part) from None
+            raise
+
+    async def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
+        """The receipt of a submission whose first transfer debits `payer`."""
+        request = api.ReceiptRequest(
+            account=account_number(payer), part=part_number(part), known_epoch=ALL_EPOCHS
+        )
+        if isinstance(id_or_name, UUID):
+            request.id = id_or_name.bytes
+        elif isinstance(id_or_name, str):
+            request.name = id_or_name
+        else:
+            raise ValueError(f"{id_or_name!r} is neither a UUID nor a name")
+
+        def is_wanted(content: Content) -> bool:
+            name = content.name and (content.name.label, content.name.part)
+            return content.payer() == payer and (id_or_name == content.id or (id_or_name, part) == name)
+
+        reads = self._reader(payer)
+        ask = in_tasks(lambda validator, _: signed_receipt(validator, "GetReceipt", request, is_wanted))
+        try:
+            return confirmation_of(await Race(reads, ask, witnesses_needed).run())
+        except Refused as refusal:
+            if refusal.cause == "pruned" and isinstance(id_or_name, str):
+                raise await first_use(reads, payer, id_or_name, part) from None
+            raise
+
+    async def account(self, number: int) -> Account:
+        """The account in a certified state that is no older than any that this client has seen."""
+        return await read_account(self._reader(number), self._genesis, number, latest=False)
+
+    async def latest_account(self, number: int) -> Account:
+        """The newest from more validators than can lie, so it covers every receipt that anyone holds."""
+        return await read_account(self._reader(number), self._genesis, number, latest=True)
+
+    async def credits(
+        self,
+        from_height: int,
+        until_height: int | None = None,
+        *,
+        account: int | None = None,
+        member: int | None = None,
+        last_block: bytes | None = None,
+    ) -> AsyncGenerator[Credit, None]:
+        """Each settled transfer to `account`, or to any account of `member`, as its block becomes final."""
+        async with aclosing(
+            self.credits_by_block(from_height, until_height, account, member, last_block)
+        ) as blocks:
+            async for credits in blocks:
+                for credit in credits:
+                    yield credit
+
+    async def credits_by_block(
+        self,
+        from_height: int,
+        until_height: int | None,
+        account: int | None,
+        member: int | None,
+        last_block: bytes | None,
+    ) -> AsyncGenerator[list[Credit], None]:
+        """As `credits`, with a list for each block that has any."""
+        feed = Feed(self._reader(account), self._genesis, account, member)
+        async with aclosing(feed.run(from_height, until_height, last_block)) as blocks:
+            async for credits in blocks:
+                yield credits
+
+    def _reader(self, account: int | None = None) -> Validators:
+        self._reads = self._reads or self._connect(account)
+        return self._reads
+
+    def _connect(self, account: int | None) -> Validators:
+        home = self._home
+        if home is None and account is not None:
+            home = self._genesis.likely_member(account_number(account))
+        return Validators(self._network, self._proved, home, self._timeout_seconds)

@@ -1,0 +1,87 @@
+"""Picks the settled transfers to an account or a member out of whole blocks."""
+
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from dataclasses import dataclass
+from uuid import UUID
+
+from .accounts import read_account
+from .encoding import account_number, whole
+from .follow import Block, Follower
+from .genesis import Genesis
+from .submission import Transfer
+from .validators import Validators
+
+
+@dataclass(frozen=True)
+class Credit:
+    """A settled transfer. Its block and index identify it."""
+
+    height: int
+    index: int
+    time_us: int
+    id: UUID
+    transfer: Transfer
+    block: bytes
+    """The hash of its block, which `credits` takes as `last_block`."""
+
+
+class Feed:
+    def __init__(self, reads: Validators, genesis: Genesis, account: int | None, member: int | None) -> None:
+        if (account is None) == (member is None):
+            raise ValueError("give either an account or a member")
+        if member is not None and whole(member, 16, "a member's number") >= len(genesis.validator_keys):
+            raise ValueError(f"there is no member {member}")
+        self._reads, self._genesis, self._member = reads, genesis, member
+        self._account = None if account is None else account_number(account)
+        self._claimed = None if member is None else genesis.claimed_accounts(member)
+        self._members: dict[int, int] = {}
+
+    async def run(
+        self, height: int, until: int | None, last_block: bytes | None
+    ) -> AsyncGenerator[list[Credit], None]:
+        for bound in (height, 0 if until is None else until):
+            whole(bound, 64, "a height")
+        if last_block is not None and (not isinstance(last_block, bytes) or len(last_block) != 32):
+            raise ValueError(f"{last_block!r} is not the 32 bytes of a block's hash")
+        await self._check_claim()
+        async with aclosing(Follower(self._reads, height, last_block).blocks(until)) as blocks:
+            async for block in blocks:
+                if credits := await self._credits_in(block):
+                    yield credits
+
+    async def _credits_in(self, block: Block) -> list[Credit]:
+        header, credits = block.header, []
+        for entry in block.entries:
+            content = entry.submission.content
+            transfers = () if isinstance(content.action, bytes) else content.action
+            results = zip(transfers, entry.outcomes, strict=False)
+            for index, (transfer, outcome) in enumerate(results, entry.first_index):
+                if outcome == "settled" and await self._is_followed(transfer.payee):
+                    credits.append(
+                        Credit(header.height, index, header.time_us, content.id, transfer, header.hash)
+                    )
+        return credits
+
+    async def _is_followed(self, payee: int) -> bool:
+        if self._member is None:
+            return payee == self._account
+        if self._claimed is not None and payee in self._claimed[1]:
+            return payee in self._claimed[0]
+        return await self._member_of(payee) == self._member
+
+    async def _member_of(self, number: int) -> int:
+        member = self._genesis.member_of(number)
+        if member is None and (member := self._members.get(number)) is None:
+            account = await read_account(self._reads, self._genesis, number, latest=False)
+            member = self._members[number] = account.member
+        return member
+
+    async def _check_claim(self) -> None:
+        """The network's id does not cover `by_member`, so the accounts at its edges are proved."""
+        if self._claimed is None:
+            return
+        own, founded = self._claimed
+        for number in {own.start - 1, own.start, own.stop - 1, own.stop}:
+            if number in founded and await self._member_of(number) != self._genesis.likely_member(number):
+                raise ValueError(f"the genesis's `by_member` is wrong about account {number}")

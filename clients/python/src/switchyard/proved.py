@@ -1,0 +1,69 @@
+"""What one client has proved of the chain: its epochs, its recent blocks, and how far it reaches."""
+
+from collections import OrderedDict
+
+from .chain import Finality, Handoff
+from .encoding import require
+from .epochs import Epochs
+from .genesis import liars_max
+from .network import Network
+from .receipt import Sealed
+
+FINALITIES_KEPT = 512
+
+
+class Proved:
+    def __init__(self, network: Network) -> None:
+        genesis, checkpoint = network.genesis, network.checkpoint
+        self.start = Epochs.from_checkpoint(genesis, checkpoint) if checkpoint else Epochs(genesis)
+        self.epochs = self.start.copy()
+        self.recovery_round = _recovery_round(self.epochs)
+        self.furthest = (0, 0)
+        """The greatest `Header.place` that is proved."""
+        self._recent: OrderedDict[tuple[bytes, ...], Sealed] = OrderedDict()
+
+    def extend(self, handoff: Handoff) -> None:
+        self.epochs.extend(handoff)
+        self._note_new_epochs()
+
+    def follow_recovery(self, handoffs: list[Handoff]) -> None:
+        """`handoffs` lead on from the start. If they hold a newer recovery, they replace what is known.
+
+        The chain that it gave up may have had epochs of its own with the same numbers.
+        """
+        if all(
+            not handoff.is_recovery() or handoff.certificate.round <= self.recovery_round
+            for handoff in handoffs
+        ):
+            return
+        epochs = self.start.copy()
+        for handoff in handoffs:
+            epochs.extend(handoff)
+        require(_recovery_round(epochs) > self.recovery_round, "its recovery is not on its own chain")
+        # Keys that have been replaced must not be able to lead a client back to themselves.
+        recovery, present = epochs.recoveries()[-1], self.epochs.current().validator_keys
+        keys = epochs.get(recovery.header.epoch)[1].validator_keys
+        known = sum(keys[signer] == present[signer] for signer, _ in recovery.certificate.signatures)
+        require(known > liars_max(len(keys)), "its recovery is not sealed by the present validators")
+        self.epochs = epochs
+        self._note_new_epochs()
+
+    def _note_new_epochs(self) -> None:
+        self._recent.clear()
+        if (round := _recovery_round(self.epochs)) > self.recovery_round:
+            self.recovery_round, self.furthest = round, self.epochs.recoveries()[-1].header.place()
+
+    def seal(self, finality: Finality) -> Sealed:
+        """Headers that are proved already keep the certificate that was checked, whatever this one holds."""
+        hashes = tuple(header.hash for header in finality.headers)
+        sealed = self._recent.get(hashes)
+        if sealed is None:
+            sealed = self._recent[hashes] = Sealed(self.epochs, finality)
+            self.furthest = max(self.furthest, finality.headers[-1].place())
+            if len(self._recent) > FINALITIES_KEPT:
+                self._recent.popitem(last=False)
+        return sealed
+
+
+def _recovery_round(epochs: Epochs) -> int:
+    return max((recovery.certificate.round for recovery in epochs.recoveries()), default=0)

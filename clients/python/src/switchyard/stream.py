@@ -1,0 +1,128 @@
+"""The submissions on their way to one validator, which share one stream."""
+
+import asyncio
+from collections import deque
+
+from .chain import Finality
+from .channel import Call
+from .encoding import decode, require
+from .epochs import BeforeCheckpoint
+from .link import Link
+from .receipt import Confirmation, Inclusion, Sealed
+from .setback import SETBACKS, Hearsay, Unreachable, Word
+from .submission import Submission
+from .v1 import validator_pb2 as api
+
+REQUEST_BYTES_MAX = 256 << 10
+# What Protocol Buffers add to a submission, at most.
+FIELD_BYTES_MAX = 4
+FINALITIES_KEPT = 256
+SWEEP_ENTRIES_MIN = 1024
+
+Ticket = tuple[Submission, bytes, asyncio.Future[Confirmation]]
+
+
+class Stream:
+    """It runs until it breaks or brings a false certificate, and then fails all that waited on it."""
+
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._loop = asyncio.get_running_loop()
+        self._queued: deque[Ticket] = deque()
+        self._sent: dict[int, Ticket] = {}
+        self._sweep_at_entries = SWEEP_ENTRIES_MIN
+        self._has_queued = asyncio.Event()
+        self._newest_first: deque[Sealed | None] = deque(maxlen=FINALITIES_KEPT)
+        self._recovery_round = link.proved.recovery_round
+        self.task = self._loop.create_task(self._run())
+        self.task.add_done_callback(self._fail_all)
+
+    def send(self, submission: Submission, encoded: bytes) -> asyncio.Future[Confirmation]:
+        """Submissions reach the validator in the order of these calls. Cancelling the answer gives one up."""
+        answer: asyncio.Future[Confirmation] = self._loop.create_future()
+        if not self._queued:
+            self._has_queued.set()
+        self._queued.append((submission, encoded, answer))
+        if len(self._queued) + len(self._sent) >= self._sweep_at_entries:
+            self._sweep()
+        return answer
+
+    def _sweep(self) -> None:
+        """Forgets what was given up, which would pile up at a validator that never answers."""
+        self._queued = deque(ticket for ticket in self._queued if not ticket[2].done())
+        self._sent = {number: ticket for number, ticket in self._sent.items() if not ticket[2].done()}
+        self._sweep_at_entries = max(SWEEP_ENTRIES_MIN, 2 * (len(self._queued) + len(self._sent)))
+
+    async def _run(self) -> None:
+        call = Call(self._link.channel, "SubmitStream", api.Answers)
+        try:
+            await call.open()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._write(call))
+                tasks.create_task(self._read(call))
+        finally:
+            call.close()
+
+    def _fail_all(self, task: asyncio.Task[None]) -> None:
+        error = None if task.cancelled() else task.exception()
+        if isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        for _, _, answer in (*self._sent.values(), *self._queued):
+            if not answer.done():
+                # A refusal of the stream is no verdict on any one submission.
+                answer.set_exception(Unreachable(f"its stream ended: {error or 'it was closed'}"))
+
+    async def _write(self, call: Call[api.Answers]) -> None:
+        """Takes all that is queued, so requests grow with the load and nothing waits for a timer."""
+        number = 0
+        while await self._has_queued.wait():
+            submissions: list[bytes] = []
+            room = REQUEST_BYTES_MAX
+            while self._queued and (not submissions or len(self._queued[0][1]) + FIELD_BYTES_MAX <= room):
+                ticket = self._queued.popleft()
+                if not ticket[2].done():
+                    submissions.append(ticket[1])
+                    room -= len(ticket[1]) + FIELD_BYTES_MAX
+                    self._sent[number] = ticket
+                    number += 1
+            if not self._queued:
+                self._has_queued.clear()
+            if submissions:
+                await call.send(api.Submissions(submissions=submissions))
+
+    async def _read(self, call: Call[api.Answers]) -> None:
+        while True:
+            reply = await call.receive()
+            self._forget_given_up()
+            for finality in reply.finalities:
+                try:
+                    sealed = await self._link.prove(decode(finality, Finality.read))
+                except BeforeCheckpoint:
+                    sealed = None
+                self._forget_given_up()
+                self._newest_first.appendleft(sealed)
+            for answer in reply.answers:
+                ticket = self._sent.pop(answer.number, None)
+                if ticket is not None and not ticket[2].done():
+                    try:
+                        ticket[2].set_result(self._confirm(answer, ticket[0]))
+                    except SETBACKS as setback:
+                        ticket[2].set_exception(setback.with_traceback(None))
+
+    def _forget_given_up(self) -> None:
+        if self._recovery_round != self._link.proved.recovery_round:
+            self._recovery_round = self._link.proved.recovery_round
+            self._newest_first.clear()
+
+    def _confirm(self, answer: api.Answer, submission: Submission) -> Confirmation:
+        proof = answer.inclusion
+        if not proof:
+            raise Word.of(answer.refusal, is_signed=False)
+        inclusion = decode(proof, lambda reader: Inclusion.read(reader, submission))
+        first = inclusion.entry.submission
+        is_ours = first is submission or submission.content.repeats(first.content)
+        require(is_ours, "the receipt is for another submission")
+        for sealed in self._newest_first:
+            if sealed is not None and inclusion.height in sealed.headers:
+                return sealed.confirm(inclusion)
+        raise Hearsay(f"nothing that this client believes proves block {inclusion.height}")

@@ -1,0 +1,52 @@
+"""Counts the setbacks of one request, and says what they amount to."""
+
+from math import inf
+
+from .errors import Refused, Unanswered
+from .setback import FINAL_CAUSES, LACKING_CAUSES, Word
+
+# Once a name is known to be final, this is how long the other validators have to bring its receipt.
+RECEIPT_WAIT_SECONDS = 3.0
+
+
+class Tally:
+    def __init__(self, validators: int, witnesses: int) -> None:
+        self._validators, self._witnesses = validators, witnesses
+        self.last_words: dict[int, Word | None] = {}
+        """Signed refusals that asking again would not change. None stands for a good answer."""
+        self.ends_at = inf
+        self._last_setback: str | None = None
+
+    def record(self, validator: int, setback: Exception | None, now: float) -> int:
+        """Raises `Refused` once a refusal stands, and otherwise says how many validators to be asking."""
+        if setback is not None:
+            self._last_setback = f"validator {validator}: {str(setback)!r}"
+        word = setback if isinstance(setback, Word) and setback.is_signed and setback.is_last else None
+        if word is None and setback is not None:
+            return 1
+        self.last_words[validator] = word
+        agreeing = len(self._saying(word.cause)) if word else 0
+        if word and word.cause in FINAL_CAUSES and agreeing >= self._witnesses:
+            raise Refused(word.cause, word.detail)
+        if lacking := self._lacking():
+            # A receipt outranks refusals, and any one validator may still hold what the others have pruned.
+            if len(self.last_words) == self._validators:
+                raise Refused(lacking.cause, lacking.detail)
+            if lacking.cause == "used":
+                self.ends_at = min(self.ends_at, now + RECEIPT_WAIT_SECONDS)
+            return self._validators - len(self.last_words)
+        # The first refusal may be a lone liar's.
+        return 1 if agreeing <= 1 else self._witnesses - agreeing
+
+    def give_up(self, timeout_seconds: float, silent: int | None) -> Exception:
+        if lacking := self._lacking():
+            return Refused(lacking.cause, "no validator that answers holds its block any more")
+        otherwise = "the validators' answers differ" if silent is None else f"validator {silent} is silent"
+        return Unanswered(f"no answer within {timeout_seconds} s; {self._last_setback or otherwise}")
+
+    def _saying(self, cause: str) -> list[Word]:
+        return [word for word in self.last_words.values() if word and word.cause == cause]
+
+    def _lacking(self) -> Word | None:
+        agreed = (words[0] for words in map(self._saying, LACKING_CAUSES) if len(words) >= self._witnesses)
+        return next(agreed, None)

@@ -1,0 +1,79 @@
+"""Validators that say what a test tells them to, with true keys. They are served by grpcio."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from itertools import count
+from typing import Any
+
+import grpc
+
+from switchyard import Genesis, Network, SecretKey
+from switchyard.crypto import Purpose, digest, signed_bytes
+from switchyard.encoding import decode, listed, uint
+from switchyard.receipt import Receipt
+from switchyard.v1 import validator_pb2 as api
+from switchyard.v1 import validator_pb2_grpc as rpc
+
+Stance = bytes | str | None
+"""A receipt, the cause of a refusal, or silence."""
+
+FIRST_USE_HEIGHT = 12
+FIRST_USE = uint(FIRST_USE_HEIGHT, 8) + bytes(16) + b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
+
+
+def validator_key(genesis: Genesis, validator: int) -> SecretKey:
+    assert genesis._test is not None
+    return SecretKey(digest("test key", uint(genesis._test["seed"], 8) + b"\0" + uint(validator, 2)))
+
+
+class Fake(rpc.ValidatorServicer):
+    def __init__(self, genesis: Genesis, validator: int, stance: Stance, ended: threading.Event) -> None:
+        self._genesis, self._validator, self._stance, self._ended = genesis, validator, stance, ended
+
+    def SubmitStream(self, request_iterator: Any, context: Any) -> Iterator[api.Answers]:
+        numbers = count()
+        for request in request_iterator:
+            for _ in request.submissions:
+                if isinstance(self._stance, bytes):
+                    _, finality, inclusion = decode(self._stance, Receipt.read)
+                    answer = api.Answer(number=next(numbers), inclusion=inclusion.encoding)
+                    yield api.Answers(finalities=[finality.encoding], answers=[answer])
+                else:
+                    yield api.Answers(answers=[api.Answer(number=next(numbers), refusal=self._refusal())])
+
+    def Witness(self, request: Any, context: Any) -> api.Testimony:
+        reply: api.NamesReply | api.ReceiptReply | api.Refusal
+        if self._stance is not None and api.Question.FromString(request.question).HasField("get_names"):
+            reply = api.NamesReply(first_uses=[FIRST_USE])
+        elif isinstance(self._stance, bytes):
+            reply = api.ReceiptReply(receipt=self._stance)
+        else:
+            reply = self._refusal()
+        answer, refused = reply.SerializeToString(), isinstance(reply, api.Refusal)
+        message = uint(self._validator, 4) + digest("question", request.question)
+        message += uint(refused, 1) + digest("answer", answer)
+        signed = signed_bytes(Purpose.WITNESS, self._genesis.network_id, message)
+        signature = validator_key(self._genesis, self._validator).sign(signed)
+        return api.Testimony(validator=self._validator, refused=refused, answer=answer, signature=signature)
+
+    def _refusal(self) -> api.Refusal:
+        if not isinstance(self._stance, str):
+            self._ended.wait()
+            return api.Refusal()
+        return api.Refusal(cause=api.Cause.Value(f"CAUSE_{self._stance.upper()}"))
+
+
+@contextmanager
+def fakes(genesis: Genesis, stances: Sequence[Stance]) -> Iterator[Network]:
+    ended, addresses = threading.Event(), []
+    with ExitStack() as servers:
+        for validator, stance in enumerate(stances):
+            server = grpc.server(ThreadPoolExecutor(8))
+            rpc.add_ValidatorServicer_to_server(Fake(genesis, validator, stance, ended), server)  # type: ignore[abstract]
+            addresses.append(f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")
+            server.start()
+            servers.callback(server.stop, 0)
+        servers.callback(ended.set)
+        yield Network(genesis, tuple(addresses))

@@ -1,0 +1,115 @@
+"""Runs validators. The environment variable SWITCHYARD names the binary."""
+
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from switchyard import AsyncClient, Client, Network, Submission, Transfer
+
+VALIDATORS = 4
+OPENING_BALANCE = 1_000
+
+
+def command(*arguments: object) -> list[str]:
+    return [os.environ["SWITCHYARD"], *map(str, arguments)]
+
+
+def free_ports(count: int) -> int:
+    """The first of `count` free ports in a row, below those that the system hands out."""
+    for first in random.sample(range(20_000, 32_000), 100):
+        with ExitStack() as sockets:
+            try:
+                for port in range(first, first + count):
+                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+            return first
+    raise OSError("no ports are free")
+
+
+def pay(
+    client: Client | AsyncClient, network: Network, transfer: Transfer, name: str | None = None
+) -> Submission:
+    return client.sign(network.genesis.test_account_key(transfer.payer), [transfer], name)
+
+
+class Cluster:
+    """A test network whose validators the test starts and stops."""
+
+    def __init__(self, folder: Path, cleanup: ExitStack) -> None:
+        self.folder, self._cleanup = folder, cleanup
+        port = free_ports(3 * VALIDATORS)
+        (folder / "hosts").write_text("".join(f"127.0.0.1:{port + 3 * v}\n" for v in range(VALIDATORS)))
+        self.run("testnet --dir . --hosts hosts --accounts 10")
+        self.network = Network.load(folder)
+        self.nodes: dict[int, subprocess.Popen[bytes]] = {}
+        self.start(range(VALIDATORS))
+
+    def run(self, line: str, check: bool = True) -> Any:
+        arguments, environment = command(*line.split(), "--json"), {**os.environ, "SWITCHYARD_NET": "."}
+        done = subprocess.run(
+            arguments, cwd=self.folder, env=environment, check=check, stdout=subprocess.PIPE
+        )
+        return json.loads(done.stdout)
+
+    def carry(self, kind: str, *options: str) -> Any:
+        """Proposes a motion or a decision, has a quorum approve it, and submits it."""
+        self.run(f"{kind} propose {kind}.json {' '.join(options)}")
+        for member in range(3):
+            self.run(f"{kind} approve {kind}.json --member {member}")
+        return self.run(f"{kind} submit {kind}.json")
+
+    def data(self, validator: int) -> Path:
+        return self.folder / f"validator-{validator}/data"
+
+    def start(self, validators: Iterable[int]) -> None:
+        for validator in validators:
+            config = self.folder / f"validator-{validator}/config.toml"
+            node = self.nodes[validator] = subprocess.Popen(command("node", "--config", config))
+            self._cleanup.callback(node.wait)
+            self._cleanup.callback(node.kill)
+
+    def kill(self, validators: Iterable[int]) -> None:
+        for validator in validators:
+            self.nodes[validator].kill()
+            self.nodes[validator].wait()
+
+    def wipe(self, validators: range) -> None:
+        self.kill(validators)
+        for validator in validators:
+            shutil.rmtree(self.data(validator))
+        self.start(validators)
+
+    def await_epoch(self, epoch: int) -> None:
+        for _ in range(300):
+            statuses = (self.run(f"status --validator {v}", check=False) for v in range(VALIDATORS))
+            if all(status.get("epoch") == epoch for status in statuses):
+                return
+            time.sleep(0.1)
+        pytest.fail(f"not every validator has reached epoch {epoch}")
+
+    def recover(self) -> None:
+        offered = subprocess.run(
+            command("recover", "propose", "--help"), capture_output=True, text=True
+        ).stdout
+        self.carry("recover", *["--accept-loss"] * ("--accept-loss" in offered))
+
+    def replace_an_operator_key(self) -> Any:
+        key = self.run("keygen --out next.key")["public_key"]
+        return self.carry("operator", "--member 3 --public-key", key)
+
+
+@contextmanager
+def running_cluster(folder: Path) -> Iterator[Cluster]:
+    with ExitStack() as cleanup:
+        yield Cluster(folder, cleanup)

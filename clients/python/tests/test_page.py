@@ -1,0 +1,60 @@
+"""The programs on the client's page, run as they stand."""
+
+import re
+import signal
+import sqlite3
+import subprocess
+import sys
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+from networks import OPENING_BALANCE, Cluster
+
+from switchyard import Client, check_receipt
+
+FIRST, SERVICE = re.findall(
+    r"```python\n(.*?)```", (Path(__file__).parents[1] / "README.md").read_text(), re.DOTALL
+)
+
+
+def test_the_first_program_pays_once(folder: Path) -> None:
+    for _ in range(2):
+        printed = subprocess.check_output([sys.executable, "-c", FIRST], cwd=folder.parent, text=True)
+        assert re.fullmatch(rf"\('settled',\) \d+ raft\n{OPENING_BALANCE + 250}\n", printed)
+
+
+def test_the_service_pays_each_invoice_once_across_a_crash_and_a_lost_database(cluster: Cluster) -> None:
+    folder, count = cluster.folder, 2_500
+    total = sum(range(1, count + 1))
+    lines = [f"invoice-{number},2,{number}\n" for number in range(1, count + 1)]
+    (folder / "invoices.csv").write_text("".join(lines) + "to-nobody,99,5\n")
+    (folder / "pay.py").write_text(SERVICE)
+    service = [sys.executable, "pay.py", ".", "invoices.csv"]
+
+    def stored(column: str) -> list[bytes]:
+        with closing(sqlite3.connect(folder / "payments.db")) as db, suppress(sqlite3.OperationalError):
+            return [row[0] for row in db.execute(f"SELECT {column} FROM payments WHERE {column} NOT NULL")]
+        return []
+
+    with Client(cluster.network) as client:
+        client.latest_account(2)
+        # Without a quorum, the service has sent payments and heard of none when it is killed.
+        for validator in (2, 3):
+            cluster.nodes[validator].send_signal(signal.SIGSTOP)
+        with subprocess.Popen(service, cwd=folder) as crashing:
+            while not stored("signed"):
+                assert crashing.poll() is None
+                time.sleep(0.05)
+            time.sleep(1)
+            crashing.kill()
+        for validator in (2, 3):
+            cluster.nodes[validator].send_signal(signal.SIGCONT)
+        assert not stored("outcome")
+
+        for _ in range(2):
+            printed = subprocess.check_output(service, cwd=folder, text=True)
+            assert printed == f"('settled', {count}, {total}) ('unknown_account', 1, 5)\n"
+            assert client.latest_account(2).balance == 10**9 + total
+            assert check_receipt(cluster.network.genesis, stored("receipt")[0])
+            (folder / "payments.db").unlink()

@@ -1,0 +1,69 @@
+"""A recovery that gives up blocks, as a client and a follower of credits meet it."""
+
+import shutil
+from collections.abc import Iterator
+
+import pytest
+from networks import VALIDATORS, Cluster, pay
+
+from switchyard import Client, Credit, GivenUp, Transfer
+
+ALL = range(VALIDATORS)
+
+
+@pytest.mark.parametrize("ended_an_epoch", [False, True])
+def test_credits_stop_at_a_recovery_and_go_on_from_what_it_kept(
+    cluster: Cluster, ended_an_epoch: bool
+) -> None:
+    network = cluster.network
+    with Client(network) as client, Client(network) as reader:
+
+        def credit(*amounts: int) -> None:
+            for amount in amounts:
+                assert client.submit(pay(client, network, Transfer(0, 7, amount)))
+
+        credit(1)
+        for validator in ALL:
+            assert cluster.run(f"balance 7 --validator {validator}")["balance"] == 10**9 + 1
+        cluster.kill(ALL)
+        for validator in ALL:
+            shutil.copytree(cluster.data(validator), cluster.folder / f"backup-{validator}")
+        cluster.start(ALL)
+        credit(101, 102)
+        if ended_an_epoch:
+            cluster.replace_an_operator_key()
+            cluster.await_epoch(2)
+        credit(103, 104)
+        quiet, busy = client.credits(1, account=7), reader.credits(1, account=7)
+        seen = [next(quiet) for _ in range(5)]
+        assert [next(busy) for _ in range(5)] == seen
+        assert reader.account(7).balance == 10**9 + 411
+
+        cluster.kill(ALL)
+        for validator in ALL:
+            shutil.rmtree(cluster.data(validator))
+            shutil.copytree(cluster.folder / f"backup-{validator}", cluster.data(validator))
+        cluster.start(ALL)
+        cluster.await_epoch(1)
+        cluster.recover()
+        credit(201)
+        assert reader.account(7).balance == 10**9 + 202
+
+        def stop_of(feed: Iterator[Credit]) -> tuple[int, bytes]:
+            with pytest.raises(GivenUp) as stop:
+                next(feed)
+            return stop.value.kept_height, stop.value.kept_block
+
+        last = seen[-1]
+        kept = stop_of(quiet)
+        assert kept == (seen[0].height, seen[0].block)
+        with Client(network) as fresh:
+            assert stop_of(fresh.credits(last.height, account=7, last_block=last.block)) == kept
+            credit(*range(202, 212))
+            assert stop_of(busy) == kept
+            assert stop_of(fresh.credits(last.height, account=7, last_block=last.block)) == kept
+            assert stop_of(fresh.credits(last.height, account=7)) == kept
+            feed = fresh.credits(kept[0] + 1, account=7, last_block=kept[1])
+            after = [next(feed) for _ in range(11)]
+            assert [credit.transfer.amount for credit in after] == list(range(201, 212))
+            assert next(fresh.credits(after[5].height, account=7, last_block=after[5].block)) == after[5]

@@ -1,0 +1,127 @@
+"""Many payments at once, failing validators, threads and slow lines, against live validators."""
+
+import asyncio
+import os
+import signal
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from dataclasses import replace
+from functools import partial
+
+import pytest
+from networks import OPENING_BALANCE, Cluster, pay
+
+from switchyard import AsyncClient, Client, Network, Transfer, check_receipt
+from switchyard.network import split_address
+
+
+@pytest.mark.parametrize("harm", [signal.SIGSTOP, signal.SIGKILL])
+def test_thousands_in_flight_settle_once_although_their_validator_fails(cluster: Cluster, harm: int) -> None:
+    network, payers, rounds = cluster.network, 2_000, 3
+
+    async def scenario() -> None:
+        async with AsyncClient(network, validator=1) as client:
+            key, places = network.genesis.test_account_key(0), set()
+
+            async def keep_paying(number: int) -> None:
+                for _ in range(rounds):
+                    submission = client.sign(key, [Transfer(0, 1, 1, str(number))])
+                    confirmation = await client.submit(submission)
+                    assert confirmation
+                    assert confirmation.submission == submission
+                    places.add((confirmation.height, confirmation.index))
+                    if len(places) == payers:
+                        cluster.nodes[1].send_signal(harm)
+                    if number % 100 == 0:
+                        assert check_receipt(network.genesis, confirmation.receipt) == confirmation
+
+            await asyncio.gather(*map(keep_paying, range(payers)))
+            assert len(places) == (await client.latest_account(1)).balance - 10**9 == payers * rounds
+
+    asyncio.run(scenario())
+
+
+def test_a_cancelled_call_disturbs_no_other_and_its_bytes_can_be_sent_again(network: Network) -> None:
+    async def scenario() -> None:
+        async with AsyncClient(network) as client:
+            submissions = [pay(client, network, Transfer(0, 1, 1)) for _ in range(10)]
+            calls = [asyncio.create_task(client.submit(submission)) for submission in submissions]
+            await asyncio.sleep(0)
+            calls[0].cancel()
+            assert all(await asyncio.gather(*calls[1:], client.submit(submissions[0])))
+            assert (await client.account(1)).balance == OPENING_BALANCE + 10
+        assert asyncio.all_tasks() == {asyncio.current_task()}
+
+    asyncio.run(scenario())
+
+
+def test_threads_and_a_forked_child_share_a_client(network: Network, client: Client) -> None:
+    def send(_: int) -> bool:
+        return bool(client.submit(pay(client, network, Transfer(2, 3, 1))))
+
+    with ThreadPoolExecutor(16) as threads:
+        assert all(threads.map(send, range(200)))
+    if (child := os.fork()) == 0:
+        try:
+            send(0)
+        finally:
+            os._exit(0)
+    os.waitpid(child, 0)
+    assert send(0)
+    assert client.account(3).balance == OPENING_BALANCE + 202
+
+
+@asynccontextmanager
+async def slow_line(
+    network: Network, bytes_per_second: int
+) -> AsyncIterator[tuple[Network, Callable[[], int]]]:
+    """The network behind one line, and a count of the bytes that have crossed it."""
+    carried, up, down = 0, asyncio.Lock(), asyncio.Lock()
+
+    async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, way: asyncio.Lock) -> None:
+        nonlocal carried
+        try:
+            with suppress(ConnectionError):
+                while packet := await source.read(1500):
+                    async with way:
+                        await asyncio.sleep(len(packet) / bytes_per_second)
+                    carried += len(packet)
+                    sink.write(packet)
+                    await sink.drain()
+        finally:
+            sink.close()
+
+    async def relay(address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        far_reader, far_writer = await asyncio.open_connection(*split_address(address))
+        with suppress(asyncio.CancelledError):
+            await asyncio.gather(carry(reader, far_writer, up), carry(far_reader, writer, down))
+
+    async with AsyncExitStack() as servers:
+        addresses = []
+        for address in network.addresses:
+            server = await asyncio.start_server(partial(relay, address), "127.0.0.1", 0)
+            servers.callback(server.close)
+            addresses.append(f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        yield replace(network, addresses=tuple(addresses)), lambda: carried
+
+
+def test_on_a_slow_line_nothing_times_out_or_comes_twice(network: Network, client: Client) -> None:
+    key, transfers = network.genesis.test_account_key(4), [Transfer(4, 4, 1, "x" * 35)] * 2_000
+    first, second = client.submit(client.sign(key, transfers)), client.submit(client.sign(key, transfers))
+    size = len(first.receipt)
+
+    async def scenario() -> None:
+        async with slow_line(network, 62_500) as (far, carried):
+            async with AsyncClient(far, timeout_seconds=1) as hasty:
+                assert (await hasty.receipt(4, first.submission.content.id)).height == first.height
+                assert len([c async for c in hasty.credits(first.height, second.height, account=4)]) == 4_000
+            before = carried()
+            async with AsyncClient(far) as patient:
+                assert (
+                    len([c async for c in patient.credits(first.height, second.height, account=4)]) == 4_000
+                )
+                assert await patient.submit(patient.sign(key, transfers))
+            assert carried() - before < 4.5 * size
+
+    asyncio.run(scenario())
