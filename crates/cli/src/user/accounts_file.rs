@@ -15,9 +15,12 @@ pub struct AccountsFile;
 impl Layout for AccountsFile {
     type Record = OpeningAccount;
 
-    const RECORDS: &str = "accounts";
     const REQUIRED: &[&str] = &["key", "balance"];
     const IS_NUMBERED: bool = true;
+
+    fn records(&self) -> &'static str {
+        "accounts"
+    }
 
     fn resembles_a_row(text: &str) -> bool {
         text.split(|c: char| !c.is_ascii_hexdigit()).any(|word| word.parse::<PublicKey>().is_ok())

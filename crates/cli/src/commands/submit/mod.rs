@@ -50,10 +50,6 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let mut layout = PaymentFile::new(args.only_refused);
     let Records { records: transfers, lines, total } =
         money_file::read(&args.file, &mut layout, &args.checks)?;
-    if transfers.is_empty() {
-        let kind = if args.only_refused { "refused lines" } else { "payments" };
-        return Err(Failure::file(&args.file, format!("there are no {kind} below the header")));
-    }
     let client = args.net.connect()?;
     let label = match (layout.first_job, args.name) {
         (Some(first), given) => again::label(&client, &first, &layout.payers, given).await?,

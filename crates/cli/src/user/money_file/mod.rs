@@ -33,12 +33,13 @@ pub struct Checks {
 pub trait Layout {
     type Record;
 
-    /// What messages call its records.
-    const RECORDS: &str;
     /// The columns that every row fills. The last holds the amount.
     const REQUIRED: &[&str];
     /// Whether a record's place in the file gives it a number, which no column can then choose.
     const IS_NUMBERED: bool;
+
+    /// What messages call its records.
+    fn records(&self) -> &'static str;
 
     /// Whether `text`, which is no row of the table, may be meant as one.
     fn resembles_a_row(text: &str) -> bool;
@@ -135,14 +136,15 @@ impl<L: Layout> Body<'_, L> {
     }
 
     fn finish(self, checks: &Checks) -> Result<Records<L::Record>, Vec<Problem>> {
-        let Self { columns, read, mut problems, doubts, .. } = self;
-        let (count, total, kind) = (read.lines.len(), read.total, L::RECORDS);
+        let Self { layout, columns, read, mut problems, doubts, .. } = self;
+        let (count, total, kind) = (read.lines.len(), read.total, layout.records());
         // Were any amount cut, the total would fall short.
         if checks.expect_total != Some(total) {
             problems.extend(doubts);
         }
         if problems.is_empty() {
             let causes = [
+                (count == 0).then(|| format!("there are no {kind} below the header")),
                 checks
                     .expect_count
                     .filter(|expected| *expected != count)

@@ -9,12 +9,15 @@ fn reads_as_one(amount: &str, next: &str) -> bool {
     let word = next.split_whitespace().next().unwrap_or_default();
     let rest = word.trim_start_matches(is_digit);
     let after_cents = rest.strip_prefix('.').map_or(rest, |cents| cents.trim_start_matches(is_digit));
-    match word.len() - rest.len() {
+    let digits = &word[..word.len() - rest.len()];
+    match digits.len() {
         // A dash stands for no cents, as in `250,-`.
         0 => !word.is_empty() && word.chars().all(|c| "-–—=".contains(c)),
-        1 | 2 => !rest.contains(is_digit),
-        3 => (amount.len() <= 3 || word.starts_with("000")) && !after_cents.contains(is_digit),
-        _ => false,
+        1 | 2 => !rest.contains(is_digit) && !["st", "nd", "rd", "th"].contains(&rest),
+        length => {
+            let is_group = length == 3 && amount.len() <= 3;
+            (is_group || digits.bytes().all(|digit| digit == b'0')) && !after_cents.contains(is_digit)
+        }
     }
 }
 

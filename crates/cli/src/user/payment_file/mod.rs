@@ -48,9 +48,12 @@ impl PaymentFile {
 impl Layout for PaymentFile {
     type Record = Transfer;
 
-    const RECORDS: &str = "payments";
     const REQUIRED: &[&str] = &["from", "to", "amount"];
     const IS_NUMBERED: bool = false;
+
+    fn records(&self) -> &'static str {
+        if self.only_refused { "refused lines" } else { "payments" }
+    }
 
     /// Two accounts and an amount, however that is written and whatever parts them.
     fn resembles_a_row(text: &str) -> bool {

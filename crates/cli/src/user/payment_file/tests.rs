@@ -62,6 +62,7 @@ fn a_malformed_file_is_refused_with_its_line_and_cause() {
         (b"Wages\n0,1,7 EUR,rent\nfrom,to,amount\n1,2,3\n", 2, "above the header"),
         (b"0 1 1000\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
         (b"from,to,amount,note\n0,1,5,\"a\n0,2,7 EUR,b\"\n", 2, "another row"),
+        (b"from,to,amount\n", 1, "no payments"),
         (b"1,2,3\n", 1, "no header"),
         (b"from,to,amount\n1,2\n", 2, "amount:"),
         (b"from,to,amount,reference\n\n1,2,3,r\xe9\n", 3, "not UTF-8"),
@@ -111,6 +112,7 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("0,1,1250,000\n", 2),
         ("0,1,250,000 SEK\n", 2),
         ("0,1,250,50zł\n", 2),
+        ("0,1,250,0000\n", 2),
         ("0,1,250,-\n", 2),
         ("0,1,250,-- kr\n", 2),
     ] {
@@ -128,6 +130,7 @@ fn references_that_cannot_be_part_of_an_amount_pay() {
         "0,1,250,\"117\"\n0,2,\"10\",50\n",
         "0,1,250,12/01/2027\n0,2,10,2027-01\n",
         "0,1,250,3fa94c\n0,2,10,-x\n",
+        "0,1,250,13th salary\n0,2,10,1st\n",
         "0,1,250\n0,2,10\n",
         "0,1,250\n0,2,10",
     ] {
