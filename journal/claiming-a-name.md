@@ -1,0 +1,39 @@
+# Claiming a name before paying under it
+
+**The problem.** The ledger keeps names by payer. Two different files that started at once under one name shared their payers out between
+them, and then neither could be finished. Release 0.4.0 sent the lowest payer first, which settles the race only if both files have the same
+lowest payer. One more payer in the second file was enough to make both pay in part.
+
+| Option | What it leaves |
+|---|---|
+| A lock on the payer's machine | Two machines still race |
+| Send first the payer with the least hash | Files that share half their payers still both pay, in two races of three |
+| One payer at a time, in ascending order | A round trip for each payer, and the loser has paid its lower payers |
+| A name that belongs to no payer | New stored bytes, and anyone could use up another's name |
+| Claim every payer with a transfer of zero, and only then pay | One more submission and name for each payer. Chosen. |
+
+A job that holds every claim pays, and two jobs with a payer in common cannot both hold them. Both can lose, which pays nothing and is
+safe. To make that rare, the first eight claims go one at a time, in an order that the name decides. A file with one payer claims too,
+since its rival may have two.
+
+**The cost**, on four validators on one busy machine, three runs each, alternately. The old command was a release build, and the new one a dev build.
+
+| File | Without claims | With claims |
+|---|---|---|
+| 3 lines, 2 payers | 0.01 to 0.02 s | 0.01 to 0.03 s |
+| 100,000 lines, each with its own payer | 1.5 to 2.1 s | 3.2 to 3.5 s |
+
+Over a wide area, a job takes one more commit for each of its first eight payers. A job that 0.4.0 left shared out can now be finished:
+each file pays the payers that are free, and reports the others' lines as `conflict`.
+
+## Refused lines
+
+`--only-refused` took any new name, so the same results could be paid under a second name and again under a third. A claim on the first
+job's lines would have needed one for each of its submissions. Instead, results now carry their job's name, and the name for the refused lines
+follows from it.
+
+## Receipts from before a checkpoint
+
+A client with a checkpoint refused every older receipt, so a rerun never got an answer. The result that is kept with a name would have served
+named payments, but not look-ups by id, and it is no receipt. The client now takes an older receipt when more validators than can lie sign it
+with their present keys. Retired keys alone still prove nothing.
