@@ -60,6 +60,8 @@ pub struct Decision {
     pub time: Timestamp,
     /// These processes vote in the new epoch. They were running before it began, so none has voted in it.
     pub starts: Vec<(ValidatorId, StartId)>,
+    /// The members go ahead although too few validators with their own disks answered to rule out a later block.
+    pub accepts_loss: bool,
 }
 
 impl Approvable for Decision {

@@ -6,8 +6,11 @@
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_crypto::HashDomain;
 
 use crate::*;
+
+const CHECKPOINT: HashDomain = HashDomain::new("switchyard 1 checkpoint");
 
 /// An epoch's last header with its certificate.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,6 +22,12 @@ pub struct Handoff {
 impl Handoff {
     pub fn begins_era(&self) -> bool {
         self.header.next_epoch.as_ref().is_some_and(|next| next.begins_era())
+    }
+
+    /// The round of the members' decision, if one began an era here. A later decision has a higher round.
+    /// Any block that another chain has from this handoff's height on was given up.
+    pub fn recovery(&self) -> Option<Round> {
+        Some(self.certificate.statement.slot.round).filter(|round| round.is_decided() && self.begins_era())
     }
 }
 
@@ -58,6 +67,11 @@ impl Handoffs {
         listed.filter(|keys| !keys.is_empty()).unwrap_or_else(|| genesis.operators())
     }
 
+    /// Those of recoveries, oldest first.
+    pub fn recoveries(&self) -> impl DoubleEndedIterator<Item = &Handoff> {
+        self.iter().filter(|handoff| handoff.recovery().is_some())
+    }
+
     /// Those that are news to whoever knows the epochs up to `known`.
     pub fn after(&self, known: EpochNumber) -> &[Handoff] {
         &self[self.partition_point(|handoff| handoff.header.epoch < known)..]
@@ -94,13 +108,35 @@ impl EpochChain {
         }
     }
 
-    /// Starts from handoffs that the checker knows to be the true ones. Keys from before the last era that they
-    /// begin then prove nothing, whoever has come to hold them.
+    /// Starts from handoffs that the checker knows to be the true ones. Keys from before the last change of
+    /// signers then prove nothing, whoever has come to hold them. A recovery alone retires no key.
     pub fn from_checkpoint(genesis: &Genesis, handoffs: &[Handoff]) -> Result<Self, ProofError> {
         let mut chain = Self::new(genesis);
         handoffs.iter().try_for_each(|handoff| chain.extend(handoff))?;
-        let EpochConfig { number, era, .. } = chain.current().config;
-        Ok(Self { trusted_from: era.map_or(number, |era| era.first), ..chain })
+        let newest = &chain.current().config;
+        let is_unchanged = |epoch: &&Epoch| newest.era.is_some() && epoch.config.has_signers_of(newest);
+        let oldest = chain.epochs.iter().rev().take_while(is_unchanged).last();
+        Ok(Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..chain })
+    }
+
+    /// The first epoch whose blocks are believed.
+    pub fn trusted_from(&self) -> EpochNumber {
+        self.trusted_from.max(EpochNumber(1))
+    }
+
+    /// Covers every header that a checkpoint of this chain pins. Their seals may differ between copies.
+    pub fn fingerprint(&self) -> Digest {
+        let pinned = self.handoffs.iter().filter(|handoff| handoff.begins_era());
+        CHECKPOINT
+            .hash_value(&(self.network, pinned.map(|handoff| handoff.header.hash()).collect::<Vec<_>>()))
+    }
+
+    /// How many of the believed epochs before `epoch` trusted every member.
+    pub fn crash_epochs_before(&self, epoch: EpochNumber) -> u64 {
+        let within = |number: EpochNumber| number.max(self.trusted_from).min(epoch).0;
+        let ends = self.epochs.iter().skip(1).map(|next| next.config.number).chain([epoch]);
+        let spans = self.epochs.iter().zip(ends).filter(|(kept, _)| kept.model == FaultModel::Crash);
+        spans.map(|(kept, end)| within(end) - within(kept.config.number)).sum()
     }
 
     pub fn network(&self) -> &NetworkId {
@@ -145,10 +181,8 @@ impl EpochChain {
         }
     }
 
-    /// The round of the newest decision that began an era. A later decision has a higher one.
     pub fn newest_recovery(&self) -> Option<Round> {
-        let beginnings = self.handoffs.iter().rev().filter(|handoff| handoff.begins_era());
-        beginnings.map(|handoff| handoff.certificate.statement.slot.round).find(|round| round.is_decided())
+        self.handoffs.recoveries().next_back()?.recovery()
     }
 
     /// An epoch beyond the current one is taken to be of the current era. If it is not, nothing is signed so.
@@ -202,7 +236,11 @@ impl EpochChain {
         if next.config.number <= current.number {
             return Ok(());
         }
-        if !handoff.begins_era() && (next.config.era != current.era || !next.config.has_signers_of(current)) {
+        let is_true_era = match handoff.begins_era() {
+            true => next.config.era == next.config.era_begun(&header.parent),
+            false => next.config.era == current.era && next.config.has_signers_of(current),
+        };
+        if !is_true_era {
             return Err(ProofError::BrokenChain);
         }
         self.handoffs.extend([handoff.clone()]);

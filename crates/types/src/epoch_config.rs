@@ -44,9 +44,12 @@ impl EpochConfig {
 
     /// Makes this epoch the first of an era. `parent` is that of the header that will hold it.
     pub fn begin_era(&mut self, parent: &Digest) {
+        self.era = self.era_begun(parent);
+    }
+
+    pub(crate) fn era_begun(&self, parent: &Digest) -> Option<Era> {
         let identity = (parent, self.number, self.model, &self.validators, &self.operators);
-        self.era = (self.version >= FormatVersion::V2)
-            .then(|| Era { first: self.number, id: ERA.hash_value(&identity) });
+        (self.version >= FormatVersion::V2).then(|| Era { first: self.number, id: ERA.hash_value(&identity) })
     }
 
     pub fn begins_era(&self) -> bool {

@@ -66,6 +66,8 @@ pub struct Receipt {
 pub struct Provenance {
     pub signers: Signers,
     pub protocol: String,
+    /// The earlier epochs that trusted every member, of those that the checker believes.
+    pub crash_epochs: u64,
 }
 
 impl Receipt {
@@ -79,6 +81,8 @@ impl Receipt {
         let finality = self.finality.clone().check(&epochs)?;
         self.inclusion.check(&finality)?;
         let header = &finality.headers[0];
-        Ok(Provenance { signers: epochs.signers(header.epoch)?, protocol: epochs.protocol_of(header).into() })
+        let (signers, crash_epochs) =
+            (epochs.signers(header.epoch)?, epochs.crash_epochs_before(header.epoch));
+        Ok(Provenance { signers, protocol: epochs.protocol_of(header).into(), crash_epochs })
     }
 }

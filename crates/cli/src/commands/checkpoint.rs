@@ -1,7 +1,7 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
-use switchyard_client::checkpoint_text;
+use switchyard_client::{Client, checkpoint_text};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -24,14 +24,22 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let (destination, client) = (Destination::reserve(&args.out)?, args.net.connect()?);
     let newest = client.latest_header().await?;
     client.epoch(newest.next_epoch.map_or(newest.epoch, |next| next.number)).await?;
-    let epochs = client.epochs();
+    save(&client, destination, &args.out)
+}
+
+/// Pins all that `client` has proved.
+pub fn save(client: &Client, destination: Destination, path: &Path) -> Result<Report, Failure> {
+    let epochs = EpochChain::from_checkpoint(&client.network().genesis, client.epochs().handoffs())
+        .expect("the client has proved them");
     destination.write(&checkpoint_text(&epochs))?;
-    let Epoch { id, config, .. } = epochs.current();
-    let Era { first, id: fingerprint } = config.era.unwrap_or(Era { first: config.number, id: *id });
+    let (first, fingerprint) = (epochs.trusted_from(), epochs.fingerprint());
     let text = format!(
-        "wrote {}: with it, only blocks from epoch {first} on are believed\nfingerprint {fingerprint}\n\
-         Compare the fingerprint with another member's before you rely on it.\n",
-        args.out.display()
+        "wrote {}: with it, only blocks from epoch {first} on are believed, and none that a recovery gave up\n\
+         fingerprint {fingerprint}\nCompare the fingerprint with another member's before you rely on it.\n",
+        path.display()
     );
-    Ok(Report::new(text, json!({"epoch": first, "fingerprint": fingerprint})))
+    Ok(Report::new(
+        text,
+        json!({"checkpoint": path.display().to_string(), "epoch": first, "fingerprint": fingerprint}),
+    ))
 }

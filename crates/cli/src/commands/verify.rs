@@ -26,23 +26,23 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let genesis = read_genesis(&args.genesis)?;
     let checkpoint = args.checkpoint.as_ref().map(|path| read_checkpoint(path, &genesis)).transpose()?;
+    let fingerprint = checkpoint.as_ref().map(EpochChain::fingerprint);
     let known = checkpoint.unwrap_or_else(|| EpochChain::new(&genesis));
     let file = ReceiptFile::read(&args.receipt)?;
     let (receipt, provenance) = check(&file, known).map_err(|reason| {
         let message = format!("the receipt proves nothing on this network: {reason}");
         Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
     })?;
-    let Receipt { handoffs, finality, inclusion } = &receipt;
+    let Receipt { finality, inclusion, .. } = &receipt;
     let header = finality.header(inclusion.height).expect("the inclusion has been checked");
     let mut summary = Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
-    let crash_epochs =
-        if args.checkpoint.is_some() { 0 } else { crash_epochs(&genesis, handoffs, header.epoch) };
-    summary.text = format!("valid\n{}{}", summary.text, backing(&genesis, &provenance, crash_epochs));
+    summary.text = format!("valid\n{}{}", summary.text, backing(&genesis, &provenance, fingerprint));
     let json = &mut summary.json;
     json["valid"] = json!(true);
     json["protocol"] = json!(provenance.protocol);
     json["model"] = json!(provenance.signers.model);
-    json["crash_epochs"] = json!(crash_epochs);
+    json["crash_epochs"] = json!(provenance.crash_epochs);
+    json["fingerprint"] = json!(fingerprint);
     json["network"] = json!(genesis.id());
     Ok(summary.report())
 }
@@ -53,18 +53,8 @@ fn check(file: &ReceiptFile, known: EpochChain) -> Result<(Receipt, Provenance),
     Ok((receipt, provenance))
 }
 
-/// How many of the epochs before `epoch` trusted every member. Each era lasts until the next handoff.
-fn crash_epochs(genesis: &Genesis, handoffs: &[Handoff], epoch: EpochNumber) -> usize {
-    let later = handoffs.iter().filter_map(|handoff| handoff.header.next_epoch.as_deref());
-    let mut eras = vec![(EpochNumber(1), genesis.model)];
-    eras.extend(later.map(|config| (config.number.min(epoch), config.model)));
-    let ends = eras.iter().skip(1).map(|(first, _)| *first).chain([epoch]);
-    let crash_eras = eras.iter().zip(ends).filter(|((_, model), _)| *model == FaultModel::Crash);
-    crash_eras.map(|((first, _), end)| end.0.saturating_sub(first.0) as usize).sum()
-}
-
-fn backing(genesis: &Genesis, provenance: &Provenance, crash_epochs: usize) -> String {
-    let Provenance { signers, protocol } = provenance;
+fn backing(genesis: &Genesis, provenance: &Provenance, fingerprint: Option<Digest>) -> String {
+    let Provenance { signers, protocol, crash_epochs } = provenance;
     let (number, model, committee) = (signers.epoch, signers.model, signers.committee());
     let (size, liars) = (committee.size(), committee.liars_max());
     let mut text = match model {
@@ -78,11 +68,14 @@ fn backing(genesis: &Genesis, provenance: &Provenance, crash_epochs: usize) -> S
             )
         }
     };
-    if crash_epochs > 0 {
+    if *crash_epochs > 0 {
         let _ = writeln!(
             text,
             "Its chain passes through {crash_epochs} earlier crash-only epoch(s), which trusted every member."
         );
+    }
+    if let Some(fingerprint) = fingerprint {
+        let _ = writeln!(text, "It rests on the checkpoint with the fingerprint {fingerprint}.");
     }
     if genesis.test.is_some() {
         text += "This is a test network: anyone can derive its keys.\n";

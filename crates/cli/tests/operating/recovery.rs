@@ -14,7 +14,7 @@ fn wipe(Net { processes, folder }: &mut Net, validators: &[u16]) {
 }
 
 /// Waits until these validators, and no others, answer with this height.
-fn await_stall(folder: &Folder, validators: &[u16], height: &Value) {
+pub fn await_stall(folder: &Folder, validators: &[u16], height: &Value) {
     folder.await_status(|status| {
         let rows = status["validators"].as_array().unwrap().iter().filter(|row| row["answered"] == true);
         let level: Vec<_> = rows.map(|row| (row["validator"].clone(), &row["height"])).collect();
@@ -23,7 +23,7 @@ fn await_stall(folder: &Folder, validators: &[u16], height: &Value) {
     });
 }
 
-fn approve(folder: &Folder, line: &str) {
+pub fn approve(folder: &Folder, line: &str) {
     (0..3).for_each(|member| _ = folder.run(&format!("{line} --member {member}")).done());
 }
 
@@ -39,7 +39,7 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
 
     let proposed = folder.run("recover propose decision.json").done();
     assert_eq!((&proposed["height"], &proposed["own_disks"]), (&paid["height"], &json!([2, 3])));
-    assert_eq!(proposed["may_lose_receipts"], false);
+    assert_eq!((&proposed["may_lose_receipts"], &proposed["accepts_loss"]), (&json!(false), &json!(false)));
     folder.run("recover submit decision.json").fails(1, "0 of the 3 approvals");
     approve(folder, "recover approve decision.json");
     for _run in 0..2 {
@@ -60,7 +60,9 @@ fn decide_without_the_newest_block(net: &mut Net) -> Value {
     wipe(net, &[1, 2]);
     net.processes.start(ValidatorId(3)).unwrap();
     await_stall(&net.folder, &[1, 2, 3], &json!(0));
-    let proposed = net.folder.run("recover propose stale.json").done();
+    net.folder.run("recover propose stale.json").fails(3, "--accept-loss");
+    assert!(!net.folder.path("stale.json").exists());
+    let proposed = net.folder.run("recover propose stale.json --accept-loss").done();
     assert_eq!((&proposed["may_lose_receipts"], &proposed["no_answer"]), (&json!(true), &json!([0])));
     approve(&net.folder, "recover approve stale.json");
     paid["height"].clone()
@@ -74,6 +76,23 @@ fn a_validator_that_comes_back_with_a_block_that_was_given_up_halts() {
     let halted = Ran::of(net.folder.spawn("node --config validator-0/config.toml"));
     halted.fails(2, "without this validator's block");
     assert_eq!(net.folder.run("balance 1").done()["balance"], 10);
+}
+
+#[test]
+fn a_possible_loss_is_part_of_what_the_members_sign() {
+    let net = &mut Net::start(10);
+    decide_without_the_newest_block(net);
+    let folder = &net.folder;
+    assert_eq!(folder.run("recover show stale.json").done()["accepts_loss"], true);
+    let mut decision: Value = serde_json::from_str(&folder.read("stale.json")).unwrap();
+    decision["motion"]["accepts_loss"] = json!(false);
+    folder.write("hushed.json", &decision.to_string());
+    folder.run("recover submit hushed.json").fails(1, "is not for this motion");
+    decision["approvals"] = json!({});
+    folder.write("hushed.json", &decision.to_string());
+    folder.run("recover show hushed.json").fails(3, "might be undone");
+    approve(folder, "recover approve hushed.json");
+    folder.run("recover submit hushed.json").fails(3, "might be undone");
 }
 
 #[test]

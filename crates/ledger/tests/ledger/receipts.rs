@@ -232,7 +232,7 @@ fn after_1000_rejoins_and_byzantine_switches_a_receipt_and_the_handoffs_are_as_a
         ["pbft", "hotstuff"].into_iter().for_each(|protocol| chain.switch_to(protocol));
     }
     assert_eq!(sizes(&mut chain), after_one);
-    let Provenance { signers, protocol } = chain.pay().check(&chain.genesis).unwrap();
+    let Provenance { signers, protocol, .. } = chain.pay().check(&chain.genesis).unwrap();
     assert_eq!((signers.epoch, &protocol[..]), (EpochNumber(1002), "hotstuff"));
 }
 
@@ -265,6 +265,37 @@ fn a_checker_with_a_checkpoint_believes_nothing_that_a_pilots_keys_sign() {
             Err(ProofError::BeforeCheckpoint { epoch: EpochNumber(1) })
         );
     }
+}
+
+#[test]
+fn a_pilots_keys_cannot_make_another_checkpoint_with_the_true_fingerprint() {
+    let mut chain = Certified::new(among_49("raft", FaultModel::Crash));
+    chain.switch_to("pbft");
+    let forge = |change: fn(&mut Header)| {
+        let mut header = chain.epochs.handoffs()[0].header.clone();
+        change(&mut header);
+        let certificate = seal(&chain.epochs.signers(EpochNumber(1)).unwrap(), &header, &chain.anchor, 49);
+        EpochChain::from_checkpoint(&chain.genesis, &[Handoff { header, certificate }])
+            .map(|checkpoint| checkpoint.fingerprint())
+    };
+    assert_eq!(forge(|_| {}), Ok(chain.epochs.fingerprint()));
+    let other_keys = forge(|header| header.next_epoch.as_mut().unwrap().validators.reverse());
+    assert_eq!(other_keys, Err(ProofError::BrokenChain));
+    // A checkpoint believes the headers that it pins, and so the payments in them.
+    assert_ne!(forge(|header| header.entries_root = Digest::ZERO).unwrap(), chain.epochs.fingerprint());
+}
+
+#[test]
+fn crash_epochs_are_counted_from_the_checkpoint() {
+    let mut chain = Certified::new(among_49("raft", FaultModel::Crash));
+    let mut checkpoints = vec![EpochChain::new(&chain.genesis)];
+    for protocol in ["pbft", "raft", "pbft"] {
+        chain.switch_to(protocol);
+        checkpoints.push(EpochChain::from_checkpoint(&chain.genesis, chain.epochs.handoffs()).unwrap());
+    }
+    let receipt = chain.pay();
+    let counts = checkpoints.into_iter().map(|known| receipt.check_from(known).unwrap().crash_epochs);
+    assert_eq!(counts.collect::<Vec<_>>(), [2, 1, 1, 0]);
 }
 
 #[test]

@@ -57,7 +57,7 @@ impl Network {
                 validators: validators.clone().map(|id| key(id, number + 1).public_key()).collect(),
                 ..epoch.config.clone()
             };
-            next.begin_era(&epoch.id);
+            next.begin_era(&self.genesis.header().parent);
             let (height, next_epoch) = (Height(number), Some(Box::new(next)));
             let header = Header { height, epoch: EpochNumber(number), next_epoch, ..self.genesis.header() };
             let slot = Slot { kind: SEAL, round: Round(0), sequence: Sequence(0) };

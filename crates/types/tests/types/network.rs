@@ -49,7 +49,7 @@ impl Network {
     pub fn first_header(&self, next: Option<FaultModel>) -> Header {
         let config = |model| {
             let mut config = EpochConfig { number: EpochNumber(2), model, ..self.epoch.config.clone() };
-            config.begin_era(&self.epoch.id);
+            config.begin_era(&self.genesis.header().hash());
             config
         };
         Header { next_epoch: next.map(config).map(Box::new), ..child_of(&self.genesis.header(), &self.epoch) }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::Client;
-use switchyard_engine::Phase;
+use switchyard_engine::{EngineStatus, Phase};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 
@@ -19,6 +19,8 @@ const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 pub struct Findings {
     /// The highest block whose certificate some validator has shown.
     pub certified: Header,
+    /// The slot of that certificate, unless the block ends its epoch.
+    slot: Option<Slot>,
     /// Those of the epoch that follows that block.
     signers: Signers,
     /// One that claims a height which it cannot prove is left out.
@@ -36,12 +38,14 @@ impl Findings {
                 continue;
             };
             let certified = proved.block.header;
+            let finality = proved.finality.filter(|_| certified.next_epoch.is_none());
+            let slot = finality.map(|finality| finality.certificate.statement.slot);
             let signers = client
                 .epoch(certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number))
                 .await?;
             views.retain(|view| view.engine.height <= certified.height);
             views.sort_by_key(|view| view.validator);
-            return Ok(Self { certified, signers, views });
+            return Ok(Self { certified, slot, signers, views });
         }
         Err(Failure::not_now("unavailable", "no validator answers with a block that it can prove"))
     }
@@ -50,15 +54,45 @@ impl Findings {
         self.views.iter().filter(|view| condition(view)).map(|view| view.validator).collect()
     }
 
-    /// The furthest that any validator with the highest certificate has come.
-    fn frontier(&self) -> Frontier {
-        let current = self.views.iter().filter(|view| view.engine.height == self.certified.height);
-        current.map(|view| view.engine.frontier).max().expect("one of them proved that height")
+    /// How far the validator has come, unless the highest certificate has overtaken that. A seal of an earlier
+    /// round which that certificate's chain lacks can never be certified.
+    fn frontier_of(&self, view: &View) -> Option<Frontier> {
+        let EngineStatus { height, epoch, frontier, .. } = view.engine;
+        let is_beyond = |slot: Slot| frontier.round >= slot.round && frontier.sequence > slot.sequence;
+        let is_sealed_ahead = epoch == self.signers.epoch && self.slot.is_some_and(is_beyond);
+        (height == self.certified.height || is_sealed_ahead).then_some(frontier)
     }
 
-    pub fn draft(&self, time: Timestamp) -> Decision {
+    fn frontiers(&self) -> BTreeSet<Frontier> {
+        self.views.iter().filter_map(|view| self.frontier_of(view)).collect()
+    }
+
+    /// `accepts_loss` is recorded only if a loss is possible.
+    pub fn draft(&self, time: Timestamp, accepts_loss: bool) -> Decision {
         let starts = self.views.iter().map(|view| (view.validator, view.engine.start)).collect();
-        Decision { epoch: self.signers.epoch, base: self.frontier(), time, starts }
+        let base = self.frontiers().pop_last().expect("one of them proved that height");
+        let accepts_loss = accepts_loss && self.may_lose_receipts();
+        Decision { epoch: self.signers.epoch, base, time, starts, accepts_loss }
+    }
+
+    /// A disk that went back with its mark is a fault that a crash epoch has no room for. So there it counts
+    /// only once its peers or its operator have borne it out.
+    fn own_disks(&self) -> Vec<ValidatorId> {
+        self.those(|view| match view.engine.phase {
+            Phase::Voting => true,
+            Phase::Recovering { .. } => self.signers.model == FaultModel::Byzantine,
+            Phase::Following { .. } => false,
+        })
+    }
+
+    /// Whether some quorum has no member that answered from its own disk.
+    fn may_lose_receipts(&self) -> bool {
+        self.own_disks().len() + self.signers.quorum() <= self.signers.committee().size()
+    }
+
+    fn silent(&self) -> Vec<ValidatorId> {
+        let answered = self.those(|_| true);
+        self.signers.committee().validators().filter(|validator| !answered.contains(validator)).collect()
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -80,7 +114,7 @@ impl Findings {
             && client.block(base.height.next()).await.is_ok_and(|read| is_last(read.block.header))
     }
 
-    /// Refuses a decision that is needless, would drop a block, or could not end the stall.
+    /// Refuses a decision that is needless, would drop a block, might drop one unasked, or could not end the stall.
     pub fn require_sound(&self, decision: &Decision) -> Result<(), Failure> {
         let (height, quorum, base) = (self.certified.height, self.signers.quorum(), decision.base);
         let readmitted =
@@ -88,7 +122,9 @@ impl Findings {
         // Once the decision is under way, its own proposal is the furthest.
         let closing = decision.proposal().id();
         let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
-        let left_out = self.those(|view| view.engine.height == height && is_left_out(view.engine.frontier));
+        let left_out = self.those(|view| self.frontier_of(view).is_some_and(is_left_out));
+        // A validator that has sealed the decision no longer shows whether its disk is its own.
+        let is_under_way = self.frontiers().iter().any(|its| its.proposal == closing);
         if self.has_quorum() {
             Err(Failure::refused(
                 "not_stalled",
@@ -116,6 +152,14 @@ impl Findings {
                  then propose a decision. One that restarts after that is not readmitted by it"
             );
             Err(Failure::not_now("not_enough_validators", message))
+        } else if self.may_lose_receipts() && !decision.accepts_loss && !is_under_way {
+            let message = format!(
+                "payments that have receipts might be undone. Bring back every validator that may have its own disk, \
+                 and try again. If none can come back, propose a decision with --accept-loss\n{}",
+                self.describe()
+            );
+            let failure = Failure::not_now("may_lose_receipts", message);
+            Err(failure.with("own_disks", self.own_disks()).with("no_answer", self.silent()))
         } else {
             Ok(())
         }
@@ -123,7 +167,7 @@ impl Findings {
 
     /// A line for each block beyond the certified one that is some validator's highest seal.
     fn seals(&self) -> String {
-        let frontiers: BTreeSet<_> = self.views.iter().map(|view| view.engine.frontier).collect();
+        let frontiers = self.frontiers();
         let line = |frontier: &Frontier| {
             let sealers = list(&self.those(|view| view.engine.frontier == *frontier));
             format!(
@@ -134,26 +178,27 @@ impl Findings {
         frontiers.iter().rev().filter(|frontier| frontier.height > self.certified.height).map(line).collect()
     }
 
-    /// What is known, and what cannot be.
     pub fn report(&self) -> Report {
-        let (committee, height) = (self.signers.committee(), self.certified.height);
-        let sound = self.those(|view| !matches!(view.engine.phase, Phase::Following { .. }));
-        let answered = self.those(|_| true);
-        let silent: Vec<_> =
-            committee.validators().filter(|validator| !answered.contains(validator)).collect();
+        let json = json!({
+            "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(),
+            "may_lose_receipts": self.may_lose_receipts(),
+        });
+        Report::new(self.describe(), json)
+    }
+
+    /// What is known, and what cannot be.
+    fn describe(&self) -> String {
+        let height = self.certified.height;
         let mut text =
             format!("proved      block {height} has the highest certificate that any validator shows\n");
         text += &self.seals();
-        text += &format!("own disks   {}\nno answer   {}\n", list(&sound), list(&silent));
-        let meets_every_quorum = sound.len() + self.signers.quorum() > committee.size();
-        text += if meets_every_quorum {
+        text += &format!("own disks   {}\nno answer   {}\n", list(&self.own_disks()), list(&self.silent()));
+        text + if !self.may_lose_receipts() {
             "unknown     whether those with their own disks tell the truth. If they do, no receipt is lost: one of them sealed every block"
         } else {
             "unknown     whether a later block was certified by validators that have lost their disks or did not answer. Its \
              payments would be undone, so compare the members' newest receipts with this height"
-        };
-        let json = json!({"certified_height": height, "own_disks": sound, "no_answer": silent, "may_lose_receipts": !meets_every_quorum});
-        Report::new(text, json)
+        }
     }
 }
 

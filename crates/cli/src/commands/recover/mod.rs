@@ -10,9 +10,11 @@ use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
 use self::findings::Findings;
+use super::checkpoint;
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
+use crate::user::destination::Destination;
 use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 
 /// Validators may first have to catch up, so the decision is given to them again this often.
@@ -31,6 +33,9 @@ enum Step {
     Propose {
         /// The file to write
         file: PathBuf,
+        /// Go ahead although payments that have receipts might be undone. The members then sign that they accept it
+        #[arg(long)]
+        accept_loss: bool,
         #[command(flatten)]
         asking: Asking,
     },
@@ -38,7 +43,14 @@ enum Step {
     Show(Copies),
     Approve(ApproveArgs),
     /// Give an approved decision to every validator, and wait until they vote in the new epoch. It takes no key
-    Submit(Copies),
+    Submit {
+        /// Where to write the checkpoint under which nothing that was given up verifies
+        /// [default: the first FILE's name, with .checkpoint.json]
+        #[arg(long, value_name = "FILE")]
+        checkpoint: Option<PathBuf>,
+        #[command(flatten)]
+        copies: Copies,
+    },
 }
 
 #[derive(clap::Args)]
@@ -63,24 +75,31 @@ impl Business for Decision {
     const FORMAT: &str = "switchyard recovery";
 
     fn describe(&self) -> String {
-        let Self { epoch, base: Frontier { height, block, .. }, starts, .. } = self;
+        let Self { epoch, base: Frontier { height, block, .. }, starts, accepts_loss, .. } = self;
+        let loss = match accepts_loss {
+            true => {
+                "It ACCEPTS LOSS: any later block is given up, and its payments are undone although they have receipts"
+            }
+            false => "It says that no later block has a receipt",
+        };
         format!(
-            "end epoch {epoch} after block {height} ({block}), and go on with {} validators. Any later block is given up",
+            "end epoch {epoch} after block {height} ({block}), and go on with {} validators. {loss}",
             starts.len()
         )
     }
 
     fn to_json(&self) -> Value {
-        json!({"epoch": self.epoch, "height": self.base.height, "block": self.base.block})
+        let Self { epoch, base, accepts_loss, .. } = self;
+        json!({"epoch": epoch, "height": base.height, "block": base.block, "accepts_loss": accepts_loss})
     }
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, asking } => {
+        Step::Propose { file, accept_loss, asking } => {
             let client = asking.net.connect()?;
             let findings = Findings::gather(&client, &asking.without).await?;
-            let decision = findings.draft(now());
+            let decision = findings.draft(now(), accept_loss);
             findings.require_sound(&decision)?;
             let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
             Ok(report.followed_by(findings.report()))
@@ -95,10 +114,14 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             Ok(file.report(opening, genesis).followed_by(findings.report()))
         }
         Step::Approve(args) => MotionFile::<Decision>::approve(args),
-        Step::Submit(Copies { files, asking }) => {
+        Step::Submit { checkpoint, copies: Copies { files, asking } } => {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
-            submit(&client, &MotionFile::load_all(&files, genesis)?.into_approved(genesis)?, &asking).await
+            let approved = MotionFile::load_all(&files, genesis)?.into_approved(genesis)?;
+            let path = checkpoint.unwrap_or_else(|| files[0].with_extension("checkpoint.json"));
+            let destination = Destination::reserve(&path)?;
+            let recovered = submit(&client, &approved, &asking).await?;
+            Ok(checkpoint::save(&client, destination, &path)?.followed_by(recovered))
         }
     }
 }
