@@ -7,6 +7,11 @@ use switchyard_types::link::{HANDSHAKE_BYTES_MAX, Lane};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
+/// The cap that a new configuration gets. It keeps each peer's share about what it is among 49.
+pub fn usual_cap_bytes(committee: Committee) -> usize {
+    CAP_BYTES_DEFAULT.max(committee.size() * (4 << 20))
+}
+
 /// The most that a leader's window of uncertified batches widens to.
 pub const PIPELINE_BYTES_MAX: usize = 10 << 20;
 /// The batches that a validator pins for proposals on their proposer's word.
@@ -23,10 +28,10 @@ pub const PINNED_BYTES_MAX: usize = 12 << 20;
 pub const PINNED_OR_UNWRITTEN_BYTES_MAX: usize = 4 * PINNED_BYTES_MAX;
 /// The uncertified proposals themselves.
 pub const PROPOSALS_BYTES_MAX: usize = 8 << 20;
-/// A leader's newest proposals, kept for those whose relays have failed them.
-pub const PARCELS_KEPT_BYTES_MAX: usize = 2 << 20;
-/// Parcels that a second relay holds for a moment.
-pub const PARCELS_DEFERRED_MAX: usize = 8;
+/// The leader's newest parcels, whole or half built.
+pub const PIECES_BYTES_MAX: usize = 12 << 20;
+/// Pieces that have overtaken their leader's plan.
+pub const PIECES_EARLY_BYTES_MAX: usize = 512 << 10;
 /// Replies being read from disk for peers.
 pub const SERVING_BYTES_MAX: usize = 8 << 20;
 /// Clients' submissions, with room for their answers.
@@ -39,8 +44,8 @@ pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
 
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PROPOSALS_BYTES_MAX
-    + PARCELS_KEPT_BYTES_MAX
-    + PARCELS_DEFERRED_MAX * Lane::Bulk.frame_bytes_max()
+    + PIECES_BYTES_MAX
+    + PIECES_EARLY_BYTES_MAX
     + SERVING_BYTES_MAX
     + HANDSHAKE_BYTES_MAX
     + CLIENT_BYTES_MAX;
@@ -114,11 +119,12 @@ mod tests {
     #[test]
     fn the_terms_add_up_to_no_more_than_the_cap() {
         for validators in [1, 4, 49, 199] {
-            let budget = Budget::new(CAP_BYTES_DEFAULT, Committee::new(validators)).unwrap();
+            let cap_bytes = usual_cap_bytes(Committee::new(validators));
+            let budget = Budget::new(cap_bytes, Committee::new(validators)).unwrap();
             let elastic_bytes = budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
             assert!(elastic_bytes >= ELASTIC_BYTES_PER_PEER_MIN);
             let peers_bytes = validators * (FIXED_BYTES_PER_PEER + elastic_bytes);
-            assert!(SHARED_BYTES + budget.connections_bytes + peers_bytes <= CAP_BYTES_DEFAULT);
+            assert!(SHARED_BYTES + budget.connections_bytes + peers_bytes <= cap_bytes);
         }
     }
 
@@ -137,8 +143,8 @@ mod tests {
                 least.pool_bytes_per_peer * 3 / 4 > BATCH_BYTES_MAX,
                 "a validator can send a whole batch"
             );
-            let usual = Budget::new(CAP_BYTES_DEFAULT, committee).unwrap();
-            assert!(given(usual, validators) - given(least, validators) <= CAP_BYTES_DEFAULT - needed_bytes);
+            let usual = Budget::new(usual_cap_bytes(committee), committee).unwrap();
+            assert!(given(usual, validators) - given(least, validators) <= usual.cap_bytes - needed_bytes);
         }
     }
 }

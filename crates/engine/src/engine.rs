@@ -114,6 +114,8 @@ impl Engine {
         loop {
             self.replace_module();
             self.deliver_events();
+            self.core.follow_leader();
+            self.deliver_events();
             let core = &mut self.core;
             if core.halted || !(core.advance_chain() || core.offer_work() || core.release_unblocked()) {
                 return;

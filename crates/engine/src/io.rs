@@ -7,7 +7,7 @@ use switchyard_protocol::{Protocol, Recipient};
 use switchyard_types::*;
 
 use crate::budget::Budget;
-use crate::wire::{Lane, Request};
+use crate::wire::{Label, Lane, Parcel, Plan, Request};
 
 pub struct Config {
     pub me: ValidatorId,
@@ -64,6 +64,8 @@ pub enum Output {
         lane: Lane,
         frame: Bytes,
     },
+    /// Send each of [`Deal::sends`] on [`Lane::Pieces`].
+    Deal(Box<Deal>),
     Check {
         job: u64,
         batches: Vec<Batch>,
@@ -109,6 +111,23 @@ pub enum Output {
     },
     /// The validator must stop serving and exit. The engine outputs nothing more.
     Halt(Halt),
+}
+
+/// A leader's parcel, on its way to the dealers.
+#[derive(Clone, Debug)]
+pub struct Deal {
+    pub label: Label,
+    pub parcel: Parcel,
+    pub plan: Arc<Plan>,
+    /// Their frames.
+    pub pieces: Vec<Bytes>,
+}
+
+impl Deal {
+    pub fn sends(&self) -> impl Iterator<Item = (ValidatorId, &Bytes)> {
+        let dealer = |index| self.plan.piece_relay(0, self.label.serial, index, self.pieces.len());
+        self.pieces.iter().enumerate().map(move |(index, frame)| (dealer(index), frame))
+    }
 }
 
 #[derive(Debug)]

@@ -11,7 +11,7 @@ mod io;
 mod mempool;
 mod pace;
 mod peers;
-mod relay;
+mod routing;
 mod status;
 mod sync;
 mod tuning;

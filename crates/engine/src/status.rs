@@ -49,7 +49,7 @@ pub struct Counters {
     pub batches_fetched: u64,
     /// Quorums that a relay brought before the votes did.
     pub quorums_relayed: u64,
-    /// Proposals that neither relay brought in time.
+    /// Proposals for which too few pieces came, so that more had to be asked for.
     pub parcels_missed: u64,
     /// Quorums of a panel, rather than of all validators.
     pub narrow_quorums: u64,

@@ -66,29 +66,12 @@ pub const ATTENDANCE_SLACK: Duration = ms(50);
 
 /// The round trip within which a validator is a neighbour. A relay's hop costs half of it, three times a proposal.
 pub const NEIGHBOUR_DISTANCE_MAX: Duration = ms(5);
-/// How long a neighbour stays one. Busy machines look far apart, just when they most need to save packets.
-pub const NEIGHBOUR_MEMORY: Duration = ms(60_000);
-/// A neighbour is slow if its round trip is longer than the usual one by this much, and is twice as long.
-pub const SLOW_RELAY_SLACK: Duration = ms(3);
-/// How long a slow neighbour is left out, so that circles do not change with every sample.
-pub const SLOW_RELAY_MEMORY: Duration = ms(3000);
-/// How long a relay has to bring a quorum, beside two round trips.
-pub const RELAY_SLACK: Duration = ms(50);
-/// How long a relay that has missed its turns is dropped. It doubles with each relapse, so liars cost ever less.
-pub const RELAY_DROP_FIRST: Duration = ms(5000);
-pub const RELAY_DROP_MAX: Duration = ms(320_000);
-/// How long a second relay waits to see whether the first passes a parcel on. Both get it at about the same time.
-pub const SECOND_RELAY_WAIT: Duration = ms(3);
-/// How long a proposal may be overtaken before it is asked for, beside the round trip to the leader. That is what a
-/// connection needs to open its window, and asking sooner would only load such connections further.
-pub const PARCEL_GAP_GRACE: Duration = ms(15);
-/// How long a new leader waits before it offers to carry small batches. Its connections must first open their
-/// windows, and the backlog of its predecessor would take them several round trips.
-pub const CARRYING_DELAY: Duration = ms(700);
-/// How long a leader goes on carrying small batches after it has withdrawn its offer to.
-pub const CARRYING_NOTICE: Duration = ms(1000);
-/// How long the leader has to propose a batch that only it was sent, beside the round trip. Then everyone is sent it.
-pub const ENTRUSTED_SLACK: Duration = ms(60);
+/// How long a parcel may go without a new piece before more are asked for. It outlasts a relay's wait for a core.
+pub const PIECE_GRACE: Duration = ms(14);
+/// How long pieces are kept, for those who lack them and for a proposal that waits for its parent.
+pub const PIECE_LIFETIME: Duration = ms(1000);
+/// How long a relay that keeps pieces back is benched at first. Each relapse lengthens it, so liars cost ever less.
+pub const RELAY_BENCH_FIRST: Duration = ms(10_000);
 
 /// What each validator, and each relay, adds to the time between two proposals. Together they keep a proposal's fixed
 /// cost under a third of a core. On busy machines a quicker pace costs more in queueing than it saves in waiting
@@ -96,8 +79,8 @@ pub const ENTRUSTED_SLACK: Duration = ms(60);
 pub const PROPOSAL_PER_VALIDATOR: Duration = Duration::from_micros(190);
 pub const PROPOSAL_PER_RELAY: Duration = Duration::from_micros(90);
 
-/// Queueing up to this much is noise, and does not slow the pace.
-pub const QUEUEING_IGNORED: Duration = ms(3);
+/// Timers are this late on machines with cores to spare, so that much does not slow the pace.
+pub const STRAIN_IGNORED: Duration = ms(1);
 
 /// How long an origin waits before it sends an unproposed batch again, in case it was lost. The wait doubles up to a
 /// limit that keeps the batch from expiring in its peers' pools.

@@ -27,9 +27,9 @@ fn samples() -> Vec<Message> {
     };
     let (version, protocols) = ("1".into(), vec!["p".into()]);
     let report = Report { nonce, intact: true, position, your_mark: Some(mark), version, protocols };
-    let (author, has_them, signer) = (signer, Some(signer), PublicKey([27; 32]));
-    let label =
-        Label { author, start: nonce, serial: 26, signer, height, sequence: Some(sequence), has_them };
+    let label = Label { author: signer, start: 27, epoch, plan: 30, serial: 26 };
+    let (path, data) = (vec![[31; 16]], vec![25].into());
+    let circles = vec![Circle { relays: vec![signer], rest: vec![ValidatorId(24)] }];
     vec![
         Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
         Message::Note { epoch, note, mark: Some(mark) },
@@ -56,8 +56,17 @@ fn samples() -> Vec<Message> {
             second: Vote { statement: sealed, ..vote },
         })),
         Message::Quorum { epoch, quorum },
-        Message::Parcel(Box::new(Parcel { label, signature, contents: vec![25].into() })),
-        Message::Missed { sequence },
+        Message::Piece(Box::new(Piece { label, parcel_bytes: 32, signature, index: 33, path, data })),
+        Message::Lacking { label, held: vec![true, false] },
+        Message::Plan(Box::new(Plan {
+            start: 27,
+            epoch,
+            number: 30,
+            dealt: 26,
+            round,
+            after: sequence,
+            circles,
+        })),
         Message::Pong { nonce: 22 },
     ]
 }
@@ -72,8 +81,9 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         wall_clock: Timestamp(17),
         sent: Time(18),
         echo: Some(Time(19)),
-        circle: [ValidatorId(24)].into_iter().collect(),
-        carries: true,
+        strain_us: 34,
+        dealt: 26,
+        blamed: [ValidatorId(24)].into_iter().collect(),
         ping: Some(Ping { nonce: 22, distances: vec![Some(23), None] }),
         overdue: vec![Overdue { batch: BatchRef { id: overdue, source: ValidatorId(24) }, available: true }],
         withholders: [ValidatorId(21)].into_iter().collect(),

@@ -5,7 +5,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use switchyard_client::{Credentials, FileError, Network, Placement, create_folder, key_file, write_file};
-use switchyard_engine::budget::CAP_BYTES_DEFAULT;
+use switchyard_engine::budget::usual_cap_bytes;
 use switchyard_node::{ApiTls, Config, NodeError, TestSettings, Wan};
 use switchyard_types::*;
 
@@ -16,8 +16,6 @@ pub const OPENING_BALANCE_DEFAULT: u64 = 1_000_000_000;
 const ACCOUNT_KEYS_FILE: &str = "account-keys.bin";
 const API_KEY_FILE: &str = "api.key";
 const WAN_FILE: &str = "wan.toml";
-/// Keeps each peer's share of the cap about what it is by default among 49.
-const BUFFER_MIB_PER_VALIDATOR: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Spec {
@@ -50,7 +48,7 @@ pub fn validator_folder(net: &Path, validator: ValidatorId) -> PathBuf {
 
 /// The default cap, raised for networks that it would cramp.
 pub fn buffer_cap_mib_for(committee: Committee) -> u32 {
-    (BUFFER_MIB_PER_VALIDATOR * committee.size() as u32).max((CAP_BYTES_DEFAULT >> 20) as u32)
+    (usual_cap_bytes(committee) >> 20) as u32
 }
 
 impl Spec {

@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Engine, Recipient};
+use switchyard_engine::{Deal, Engine, Recipient};
 use switchyard_lies::{Letter, Liar};
-use switchyard_node::Interposer;
+use switchyard_node::{Direct, Interposer};
 use switchyard_transport::Transport;
 use switchyard_types::*;
 
@@ -22,6 +22,10 @@ impl Interposer for Lying {
 
     fn send(&mut self, transport: &mut Transport, to: Recipient, lane: Lane, frame: &Bytes) {
         if self.liar.is_lying { self.liar.send(to, frame) } else { transport.send(to, lane, frame) }
+    }
+
+    fn deal(&mut self, transport: &mut Transport, deal: &Deal) {
+        if self.liar.is_lying { self.liar.deal(deal) } else { Direct.deal(transport, deal) }
     }
 
     /// Nobody lies in a crash epoch, which promises nothing against it.

@@ -56,11 +56,11 @@ pub enum Kind {
     TwoFaced,
     /// Builds true quorums from all that it overhears, and sends them by every route
     Parrot,
-    /// Passes on no parcel and no quorum
+    /// Passes on no piece and no quorum
     DeadRelay,
     /// Passes them on late or not at all, but never so often that it is dropped
     FickleRelay,
-    /// Alters or replays the parcels and quorums that it passes on
+    /// Alters or replays the pieces and quorums that it passes on
     ForgingRelay,
     /// Seals promptly, but never prepares as a member of a panel
     WithholdPrepares,

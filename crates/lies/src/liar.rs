@@ -6,17 +6,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_engine::wire::{Message, Parcel};
-use switchyard_engine::{Engine, Recipient};
+use switchyard_engine::wire::Message;
+use switchyard_engine::{Deal, Engine, Recipient};
 use switchyard_types::*;
 
 use crate::lies::{Lie, Medley, TICK};
 use crate::pen::{Ballot, Cast, Letter, Pen};
-use crate::{Dice, Kind, repack};
+use crate::repack::Opener;
+use crate::{Dice, Kind, redeal};
 
 pub struct Liar {
     lie: Medley,
     pen: Pen,
+    opener: Opener,
     /// While this is false, the liar only listens and remembers.
     pub is_lying: bool,
     next_tick: Time,
@@ -28,6 +30,7 @@ impl Liar {
         Self {
             lie: Medley::of(kinds),
             pen: Pen::new(cast, epochs, dice),
+            opener: Opener::default(),
             is_lying: false,
             next_tick: Time(0),
         }
@@ -36,18 +39,22 @@ impl Liar {
     /// What the engine gets of a peer's frame.
     pub fn receive(&mut self, from: ValidatorId, frame: &[u8]) -> Option<Bytes> {
         let message = Message::decode(frame).ok()?;
-        let (author, contents) = match &message {
-            Message::Parcel(parcel) => (parcel.label.author, parcel.messages().collect()),
-            _ => (from, Vec::new()),
-        };
         self.lie.watch(&self.pen, from, &message);
-        contents.iter().for_each(|inner| self.lie.watch(&self.pen, author, inner));
+        if let Message::Piece(piece) = &message
+            && let Some((watched, mut contents)) = self.opener.take(piece, frame)
+        {
+            let author = piece.label.author;
+            contents.iter().for_each(|inner| self.lie.watch(&self.pen, author, inner));
+            // Another's parcel cannot be changed, so it is taken or left as its note would be.
+            if let Some(note) = contents.pop().filter(|_| self.is_lying) {
+                watched.is_unwanted = self.lie.hear(&mut self.pen, author, note).is_none();
+            }
+            if watched.is_unwanted {
+                return None;
+            }
+        }
         if !self.is_lying {
             return Some(Bytes::copy_from_slice(frame));
-        }
-        // Another's parcel cannot be changed, so it is taken or left as its last message would be.
-        if let Some(last) = contents.last() {
-            self.lie.hear(&mut self.pen, author, last.clone())?;
         }
         self.lie.hear(&mut self.pen, from, message).map(|message| message.encode())
     }
@@ -70,23 +77,24 @@ impl Liar {
             Recipient::Others => pen.others(),
         };
         match message {
-            Message::Parcel(parcel) if parcel.label.author == pen.cast.me => {
-                to.into_iter().for_each(|peer| self.send_parcel(peer, &parcel))
-            }
+            // Those who ask for its pieces would get the truth.
+            Message::Piece(piece) if piece.label.author == pen.cast.me => {}
             _ => self.lie.say(pen, &to, message),
         }
     }
 
-    /// The parcel leaves as late as the latest of its messages would.
-    fn send_parcel(&mut self, peer: ValidatorId, parcel: &Parcel) {
+    /// As [`Self::send`], for a parcel. Each peer's version leaves as late as the latest of its messages would.
+    pub fn deal(&mut self, deal: &Deal) {
         let (first_new, pen) = (self.pen.drafts.len(), &mut self.pen);
-        parcel.messages().for_each(|inner| self.lie.say(pen, &[peer], inner));
-        let drafts: Vec<_> = pen.drafts.extract_if(first_new.., |draft| draft.to == [peer]).collect();
-        let delay = drafts.iter().map(|draft| draft.delay).max().unwrap_or_default();
-        for message in
-            repack(parcel, &pen.network, &pen.key, drafts.into_iter().map(|draft| draft.message).collect())
-        {
-            pen.send_after(delay, &[peer], &message);
+        let mut versions = Vec::new();
+        for peer in pen.others() {
+            deal.parcel.messages(deal.label.epoch).for_each(|inner| self.lie.say(pen, &[peer], inner));
+            let drafts: Vec<_> = pen.drafts.extract_if(first_new.., |draft| draft.to == [peer]).collect();
+            let delay = drafts.iter().map(|draft| draft.delay).max().unwrap_or_default();
+            versions.push((peer, delay, drafts.into_iter().map(|draft| draft.message).collect()));
+        }
+        for (peer, delay, messages) in redeal(deal, &pen.network, &pen.key, versions) {
+            messages.iter().for_each(|message| pen.send_after(delay, &[peer], message));
         }
     }
 

@@ -12,4 +12,4 @@ pub use dice::Dice;
 pub use kind::Kind;
 pub use liar::Liar;
 pub use pen::{Cast, Letter};
-pub use repack::repack;
+pub use repack::redeal;

@@ -1,21 +1,63 @@
-//! Lets a lie that knows nothing of parcels change what is in the liar's own.
+//! Lets a lie that knows nothing of pieces see what is in a leader's parcels, and change what is in the liar's own.
 
-use switchyard_engine::wire::{Message, Parcel};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_engine::Deal;
+use switchyard_engine::wire::{Label, Message, Parcel, Piece, Shape};
 use switchyard_types::*;
 
-/// What the liar sends in place of its `parcel`, once a lie has turned the parcel's messages into these. Each
-/// note gets a parcel under the same label, with all the batches.
-pub fn repack(parcel: &Parcel, network: &NetworkId, key: &SecretKey, messages: Vec<Message>) -> Vec<Message> {
-    let (batches, mut rest): (Vec<_>, Vec<_>) =
-        messages.into_iter().partition(|message| matches!(message, Message::Batch(_)));
-    let notes: Vec<_> = rest.extract_if(.., |message| matches!(message, Message::Note { .. })).collect();
-    let pack = |note: Option<&Message>| {
-        let contents: Vec<_> = note.into_iter().chain(&batches).flat_map(encode).collect();
-        let is_true = contents == parcel.contents;
-        let packed =
-            if is_true { parcel.clone() } else { Parcel::sign(network, key, parcel.label, contents.into()) };
-        Message::Parcel(Box::new(packed))
+const PARCELS_WATCHED: usize = 32;
+
+/// Messages for one peer, and how late they leave.
+pub type Version = (ValidatorId, Duration, Vec<Message>);
+
+/// What the liar sends in place of its `deal`, once a lie has made a version of the parcel's messages for each peer.
+/// Relays can only bring everybody the same, so versions that differ go directly.
+pub fn redeal(deal: &Deal, network: &NetworkId, key: &SecretKey, versions: Vec<Version>) -> Vec<Version> {
+    let Some((_, delay, messages)) = versions.first() else { return versions };
+    let Some((Message::Note { note, mark, .. }, rest)) = messages.split_last() else { return versions };
+    let batch =
+        |message: &Message| if let Message::Batch(batch) = message { Some(batch.clone()) } else { None };
+    let is_shared = versions.iter().all(|(_, its_delay, its)| (its_delay, its) == (delay, messages));
+    let batches =
+        rest.iter().map(batch).collect::<Option<_>>().filter(|_| is_shared && !note.proposals.is_empty());
+    let contents = batches.map(|batches| encode(&Parcel { note: note.clone(), mark: *mark, batches }));
+    let Some(contents) = contents.filter(|contents| Shape::of(contents.len()).is_some()) else {
+        return versions;
     };
-    let without_note = (notes.is_empty() && !batches.is_empty()).then(|| pack(None));
-    notes.iter().map(|note| pack(Some(note))).chain(without_note).chain(rest).collect()
+    let deal = Deal { pieces: Piece::cut(network, key, deal.label, contents), ..deal.clone() };
+    let decode = |frame: &Bytes| Message::decode(frame).expect("it has just been encoded");
+    deal.sends().map(|(dealer, frame)| (dealer, *delay, vec![decode(frame)])).collect()
+}
+
+pub struct Watched {
+    label: Label,
+    shape: Shape,
+    frames: Vec<Option<Bytes>>,
+    /// The liar has seen the parcel, and keeps it from its engine.
+    pub is_unwanted: bool,
+}
+
+/// Rebuilds the parcels of others, and checks no signature.
+#[derive(Default)]
+pub struct Opener(VecDeque<Watched>);
+
+impl Opener {
+    /// The piece's parcel, and its messages if the piece completes it.
+    pub fn take(&mut self, piece: &Piece, frame: &[u8]) -> Option<(&mut Watched, Vec<Message>)> {
+        let (label, (shape, _)) = (piece.label, piece.claim()?);
+        let is_its = |watched: &Watched| (watched.label, watched.shape) == (label, shape);
+        if !self.0.iter().any(is_its) {
+            self.0.truncate(PARCELS_WATCHED);
+            self.0.push_front(Watched { label, shape, frames: vec![None; shape.pieces], is_unwanted: false });
+        }
+        let watched = self.0.iter_mut().find(|watched| is_its(watched))?;
+        let is_new =
+            watched.frames[usize::from(piece.index)].replace(Bytes::copy_from_slice(frame)).is_none();
+        let is_whole = is_new && watched.frames.iter().flatten().count() == shape.needed;
+        let parcel = is_whole.then(|| Parcel::rebuild(shape, &watched.frames).ok()).flatten();
+        Some((watched, parcel.iter().flat_map(|parcel| parcel.messages(label.epoch)).collect()))
+    }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Engine, Recipient};
+use switchyard_engine::{Deal, Engine, Recipient};
 use switchyard_transport::Transport;
 use switchyard_types::{Time, ValidatorId};
 
@@ -19,6 +19,10 @@ pub trait Interposer: Send {
         transport.send(to, lane, frame);
     }
 
+    fn deal(&mut self, transport: &mut Transport, deal: &Deal) {
+        deal.sends().for_each(|(to, frame)| self.send(transport, Recipient::One(to), Lane::Pieces, frame));
+    }
+
     /// Follows each flush of the engine, and precedes the transport's.
     fn turn(&mut self, _now: Time, _engine: &Engine, _transport: &mut Transport) {}
 
@@ -28,6 +32,7 @@ pub trait Interposer: Send {
     }
 }
 
-pub(crate) struct Direct;
+/// Stands in no frame's way.
+pub struct Direct;
 
 impl Interposer for Direct {}

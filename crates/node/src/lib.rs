@@ -35,7 +35,7 @@ mod workers;
 pub use config::*;
 pub use error::NodeError;
 pub use folder::set_up;
-pub use interposer::Interposer;
+pub use interposer::{Direct, Interposer};
 pub use listen::listen;
 pub use monitor::allocations::Counting;
 pub use start::{run, run_with};

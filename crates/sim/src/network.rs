@@ -33,8 +33,7 @@ impl Topic {
             Message::Vote { statement, .. } if statement.slot.kind == SEAL => Self::Seal,
             Message::Quorum { quorum, .. } if quorum.statement.slot.kind == SEAL => Self::Seal,
             Message::Vote { .. } | Message::Quorum { .. } => Self::Vote,
-            Message::Parcel(parcel) if parcel.label.sequence.is_some() => Self::Proposal,
-            Message::Parcel(_) => Self::Batch,
+            Message::Piece(_) => Self::Proposal,
             Message::Note { note, .. } if !note.proposals.is_empty() => Self::Proposal,
             Message::Note { .. } => Self::Note,
             Message::Batch(_) | Message::Fetched(_) => Self::Batch,
@@ -65,7 +64,6 @@ impl Label {
             Message::Quorum { epoch, quorum: Quorum { statement, .. } } => {
                 Some((*epoch, statement.slot.round, Some(statement.slot.kind)))
             }
-            Message::Parcel(parcel) => parcel.messages().last().and_then(|inner| Self::of(&inner).step),
             _ => None,
         };
         Self { lane: message.lane(), topic: Topic::of(message), step }

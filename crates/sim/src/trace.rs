@@ -105,9 +105,8 @@ impl Display for Brief<'_, Message> {
                 certificate.iter().try_for_each(|quorum| write!(f, " [quorum {}]", Brief(&quorum.statement)))
             }
             Message::Quorum { epoch, quorum } => write!(f, "e{epoch} quorum {}", Brief(&quorum.statement)),
-            Message::Parcel(parcel) => {
-                write!(f, "parcel {} of {}", parcel.label.serial, parcel.label.author)?;
-                parcel.messages().try_for_each(|inner| write!(f, " ({})", Brief(&inner)))
+            Message::Piece(piece) => {
+                write!(f, "piece {} of parcel {} of {}", piece.index, piece.label.serial, piece.label.author)
             }
             other => write!(f, "{:.160}", format!("{other:?}")),
         }

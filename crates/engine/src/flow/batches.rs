@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::*;
 use crate::mempool::pool::Arrival;
 use crate::tuning::{LINK_SETTLED, WITHHELD_SLACK};
-use crate::wire::CARRIED_BYTES_MAX;
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
 const BEHIND_BLOCKS: u64 = 200;
@@ -109,16 +108,11 @@ impl Core {
         }
     }
 
-    /// Whether the leader sends this batch along with the proposal that names it.
-    pub(super) fn is_carried(&self, id: BatchId) -> bool {
-        id.bytes <= CARRIED_BYTES_MAX && self.carrier().is_some()
-    }
-
-    fn name_withholder(&mut self, BatchRef { id, source }: BatchRef) {
+    fn name_withholder(&mut self, BatchRef { source, .. }: BatchRef) {
         let settled = |since: Time| self.now - since > LINK_SETTLED;
         let was_linked = self.peers.is_peer(source) && self.peers[source].linked_since.is_some_and(settled);
         if was_linked
-            && !self.is_carried(id)
+            && !self.is_carrying()
             && !self.is_behind()
             && self.mempool.quarantine.name(self.now, source)
         {

@@ -90,6 +90,7 @@ impl Core {
             }
         }
         let (ready, awaits_check) = self.chain.advance(self.now, &mut self.mempool.pool, &mut self.outbox);
+        self.take_carried_batches();
         if awaits_check {
             self.mempool.checker.hurry();
         }
@@ -130,6 +131,10 @@ impl Core {
     /// `before` is the height that the commit follows.
     fn on_commit(&mut self, commit: &Commit, before: Height) {
         commit.steps.iter().for_each(|step| self.commit_batches(step, before));
+        for step in &commit.steps {
+            self.router.note_commit(&step.proposal);
+            self.epoch.last_proposer = Some(step.proposal.proposer);
+        }
         self.peers.clock.note_commit(self.now, commit);
         self.work_stirred = true;
         if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch(commit) }

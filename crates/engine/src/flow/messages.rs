@@ -19,7 +19,7 @@ impl Core {
         };
         self.peers.hear(self.now, from);
         match message {
-            Message::Parcel(parcel) => self.on_parcel(from, &parcel, frame),
+            Message::Piece(piece) => self.on_piece(from, &piece, frame),
             message => self.on_decoded(from, message, frame.len()),
         }
     }
@@ -66,15 +66,15 @@ impl Core {
                 self.on_heartbeat(from, &heartbeat);
             }
             Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
-            Message::Parcel(_) => unreachable!("a parcel is opened as it arrives, and holds no other"),
-            Message::Missed { sequence } => self.on_missed(from, sequence),
+            Message::Piece(_) => unreachable!("a piece is taken as it arrives"),
+            Message::Plan(plan) => self.on_plan(from, *plan),
+            Message::Lacking { label, held } => {
+                self.router.serve(self.now, from, label, &held, &mut self.outbox)
+            }
             Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
             Message::Request(request) => self.on_request(from, request),
             Message::Pruned => self.fetcher.take_pruned(from, &self.chain),
-            Message::Hello { nonce } => {
-                self.parcels.note_start(from, nonce);
-                self.on_hello(from, nonce);
-            }
+            Message::Hello { nonce } => self.on_hello(from, nonce),
             Message::Report(report) => self.on_report(from, *report),
             Message::Probe { nonce } => self.on_probe(from, nonce),
             Message::Sealed { nonce, height, era } => self.on_sealed(from, nonce, height, era),
@@ -104,9 +104,7 @@ impl Core {
     fn on_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
         self.peers.take_heartbeat(self.now, from, heartbeat, self.chain.position());
         self.peers.take_mark(from, heartbeat.mark);
-        if self.peers[from].linked_since.is_some() {
-            self.circles.set(from, heartbeat.circle);
-        }
+        self.router.take_heartbeat(self.now, from, heartbeat);
         if let Some(ping) = &heartbeat.ping {
             self.peers.distances.take_row(from, &ping.distances);
             self.outbox.send_to(from, &Message::Pong { nonce: ping.nonce });
@@ -119,13 +117,13 @@ impl Core {
             return;
         }
         self.peers.set_link(self.now, peer, up);
+        self.router.on_link(peer, up, &mut self.outbox);
         if up {
             self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
             self.send_own_batches(peer);
             self.repeat_votes(Recipient::One(peer));
         } else {
             // It may have been the leader, or a relay.
-            self.circles.forget(peer);
             self.timers.tick = self.now;
         }
     }

@@ -27,9 +27,7 @@ use crate::chain::Chain;
 use crate::mempool::Mempool;
 use crate::pace::{Cadence, Pace};
 use crate::peers::Peers;
-use crate::relay::circles::Circles;
-use crate::relay::neighbours::Neighbours;
-use crate::relay::parcels::Parcels;
+use crate::routing::Router;
 use crate::sync::fetcher::Fetcher;
 use crate::sync::lineage::Lineages;
 use crate::sync::reads::Reads;
@@ -48,8 +46,10 @@ pub struct EpochState {
     attendance: Attendance,
     /// This validator's uncertified votes, to send again.
     own_votes: VecDeque<Vote>,
-    /// By kind: its newest vote, when that left, and who has yet to be sent it.
-    newest_votes: [Option<(Vote, Time, ValidatorSet)>; KINDS_MAX as usize],
+    /// By kind: its newest vote, and when that left.
+    newest_votes: [Option<(Vote, Time)>; KINDS_MAX as usize],
+    /// Of the newest commit.
+    last_proposer: Option<ValidatorId>,
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
     pub events: VecDeque<Event>,
@@ -62,6 +62,7 @@ impl EpochState {
             attendance: Attendance::new(committee),
             own_votes: VecDeque::new(),
             newest_votes: Default::default(),
+            last_proposer: None,
             saved_module: None,
             events: VecDeque::new(),
         }
@@ -77,10 +78,6 @@ struct Timers {
     sweep: Time,
     proposal: Time,
     vote_repeat: Time,
-    /// Until when this validator carries small batches with its proposals.
-    carrying: Time,
-    /// From when it offers to, if it goes on leading.
-    may_carry: Time,
 }
 
 pub struct Core {
@@ -93,9 +90,7 @@ pub struct Core {
     pub outbox: Outbox,
     pub peers: Peers,
     heartbeats: heartbeats::Heartbeats,
-    circles: Circles,
-    neighbours: Neighbours,
-    parcels: Parcels,
+    router: Router,
     guard: Guard,
     /// The mark of the newest checkpoint, durable or not.
     mark: Mark,

@@ -42,7 +42,7 @@ impl Core {
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
         let amnesia = amnesia.or(saved.amnesia);
-        let pace = Pace::new(committee, committee.size(), ms(0));
+        let pace = Pace::new(committee, None, ms(0));
         let mut core = Self {
             now,
             pace,
@@ -51,9 +51,7 @@ impl Core {
             outbox: Outbox::default(),
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
             heartbeats: Default::default(),
-            circles: Circles::new(me, committee),
-            neighbours: Neighbours::new(committee),
-            parcels: Parcels::new(committee),
+            router: Router::new(me, committee, config.nonce as u64),
             guard: Guard::new(me, config.key.clone(), *epochs.network(), &saved.high_water),
             mark,
             mempool: Mempool::new(me, committee, config.budget.pool_bytes_per_peer, config.verifiers),

@@ -17,7 +17,7 @@ impl Core {
             ("proposals", tree.proposal_bytes()),
             ("votes", self.epoch.tally.bytes()),
             ("next_epoch", self.early.iter().map(|(_, bytes)| bytes).sum()),
-            ("parcels", self.parcels.bytes()),
+            ("pieces", self.router.bytes()),
             ("serving", self.server.bytes()),
         ];
         let mut peers: Vec<_> =
@@ -45,7 +45,7 @@ impl Core {
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
             start: start_id(self.config.nonce),
-            counters: self.counters.clone(),
+            counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }
     }
 }

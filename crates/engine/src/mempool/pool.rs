@@ -114,12 +114,6 @@ impl Pool {
         self.committed.get(&id).is_some_and(|committed| committed.after >= height)
     }
 
-    /// The same, or else such a commit may be forgotten. `tip` is this validator's height.
-    pub fn may_be_committed_beyond(&self, id: BatchId, height: Height, tip: Height) -> bool {
-        let remembered_from = self.committed_order.front().map_or(tip, |(_, after)| *after);
-        height < remembered_from || self.was_committed_beyond(id, height)
-    }
-
     pub fn own_loose_bytes(&self) -> usize {
         self.shares[self.me.index()].loose_bytes
     }

@@ -284,17 +284,3 @@ fn copies_of_a_proposed_batch_do_not_keep_it_out_of_its_origins_queue() {
     let [.., true_origin] = [LIAR, OTHER, ORIGIN].map(|source| hold(&mut mempool, source, batch.clone()));
     assert!(mempool.pool.is_queued(true_origin));
 }
-
-/// Liars can play a quiet author's old parcels to a validator that has restarted.
-#[test]
-fn a_batch_from_before_the_oldest_remembered_commit_is_not_taken_for_new() {
-    let (mut mempool, replayed) = (mempool(), batch(1, 100).id());
-    let is_stale = |mempool: &Mempool, height, tip| {
-        mempool.pool.may_be_committed_beyond(replayed, Height(height), Height(tip))
-    };
-    assert!(is_stale(&mempool, 49, 50) && !is_stale(&mempool, 50, 50));
-    let other = hold(&mut mempool, ORIGIN, batch(2, 100)).id;
-    mempool.pool.pin(other);
-    mempool.pool.commit(other, Height(50));
-    assert!(is_stale(&mempool, 49, 60) && !is_stale(&mempool, 50, 60));
-}

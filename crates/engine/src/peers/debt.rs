@@ -21,6 +21,11 @@ impl Debt {
         self.repaid = self.repaid.max(now) + price;
     }
 
+    /// For work that has turned out useful.
+    pub fn forgive(&mut self, price: Duration) {
+        self.repaid = Time(self.repaid.0.saturating_sub(price.as_micros() as u64));
+    }
+
     /// Charges nothing, and returns false, if the debt would pass `burst`.
     pub fn try_charge(&mut self, now: Time, price: Duration, burst: Duration) -> bool {
         let is_affordable = self.owed(now) + price <= burst;

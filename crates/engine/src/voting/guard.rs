@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use switchyard_crypto::{Context, Purpose};
 use switchyard_types::*;
 
-use crate::wire::{Label, Parcel, SignedMark};
+use crate::wire::{Label, Piece, SignedMark};
 
 /// Older slots are closed, rather than remembered.
 const REMEMBERED_PER_KIND_MAX: usize = 512;
@@ -36,10 +36,6 @@ impl Guard {
             kinds[usize::from(statement.slot.kind)] = Kind { signed, floor: Some(statement.slot) };
         }
         Self { me, public_key: key.public_key(), key, network, kinds }
-    }
-
-    pub fn public_key(&self) -> PublicKey {
-        self.public_key
     }
 
     pub fn is_listed_in(&self, epoch: &Epoch) -> bool {
@@ -83,8 +79,8 @@ impl Guard {
     }
 
     /// A parcel binds its author to nothing, so it needs no record.
-    pub fn sign_parcel(&self, label: Label, contents: bytes::Bytes) -> Parcel {
-        Parcel::sign(&self.network, &self.key, label, contents)
+    pub fn cut_parcel(&self, label: Label, contents: Vec<u8>) -> Vec<bytes::Bytes> {
+        Piece::cut(&self.network, &self.key, label, contents)
     }
 
     pub fn has_signed(&self, signed: &SignedMark) -> bool {

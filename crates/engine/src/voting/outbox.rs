@@ -51,7 +51,11 @@ impl Outbox {
     }
 
     pub fn send(&mut self, to: Recipient, message: &Message) {
-        self.push(Output::Send { to, lane: message.lane(), frame: message.encode() });
+        self.send_on(to, message.lane(), message);
+    }
+
+    pub fn send_on(&mut self, to: Recipient, lane: Lane, message: &Message) {
+        self.push(Output::Send { to, lane, frame: message.encode() });
     }
 
     pub fn send_to(&mut self, peer: ValidatorId, message: &Message) {
@@ -61,15 +65,6 @@ impl Outbox {
     pub fn send_frame(&mut self, peers: ValidatorSet, lane: Lane, frame: &Bytes) {
         let send = |peer| Output::Send { to: Recipient::One(peer), lane, frame: frame.clone() };
         self.outputs.extend(peers.iter().map(send));
-    }
-
-    /// Those to whom a frame of their own is about to go on the votes' lane.
-    pub fn recipients(&self) -> ValidatorSet {
-        let recipient = |output: &Output| match output {
-            Output::Send { to: Recipient::One(peer), lane: Lane::Votes, .. } => Some(*peer),
-            _ => None,
-        };
-        self.outputs.iter().filter_map(recipient).collect()
     }
 
     /// Queues `record` for the next write.

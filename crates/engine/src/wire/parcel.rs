@@ -1,92 +1,185 @@
-//! A proposal or batches for everybody, signed so that relays can pass them on.
+//! A leader's proposal with its batches, cut into pieces that each fit a packet.
+//!
+//! The first pieces are the parcel's bytes and the rest are Reed-Solomon parity, so any [`Shape::needed`] of them
+//! rebuild it. The author signs a Merkle root of the pieces, and each piece carries that signature and its own path.
+//! So a piece can be checked alone, before it is stored or passed on.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use switchyard_crypto::{Context, HashDomain, Purpose};
+use switchyard_types::limits::PROPOSAL_BYTES_MAX;
+use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
-use super::{Lane, Message};
+use super::{Lane, Message, SignedMark, WireNote};
 
-const CONTENTS: HashDomain = HashDomain::new("switchyard 2 parcel");
+const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
+const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
+/// A piece's frame, without its path and its data.
+const WRAPPING_BYTES: usize = 109;
+const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + Lane::Votes.frame_bytes_max() + (8 << 10);
+/// Parity covers two of ten relays. The two pieces on top make a small parcel as safe from loss as a large one.
+const DATA_PER_PARITY: usize = 4;
+const PARITY_MIN: usize = 2;
 
-/// A batch up to this size goes to the leader alone, which carries it on with its proposal. Larger ones fill
-/// packets by themselves, and would only load the leader's uplink.
-pub const CARRIED_BYTES_MAX: u32 = 4 << 10;
+/// Half a digest. Forging a piece takes a second preimage. A collision would only let the author give different
+/// parcels to different validators, which it can do anyway.
+pub type Node = [u8; 16];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    pub note: WireNote,
+    pub mark: Option<SignedMark>,
+    pub batches: Vec<Batch>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Label {
     pub author: ValidatorId,
-    /// The nonce in the author's [`Message::Hello`].
-    pub start: u128,
+    /// Tells the author's processes apart, so that nobody can play back the pieces of an earlier one.
+    pub start: u64,
+    /// Says which key signs. Validators learn of a new key at different times, and none must blame a relay for that.
+    pub epoch: EpochNumber,
+    /// The number of the [`super::Plan`] by which the pieces travel.
+    pub plan: u32,
     /// Counts that process's parcels.
     pub serial: u64,
-    /// The key that signs it. Validators learn of a new key at different times, and none must blame a relay for that.
-    pub signer: PublicKey,
-    /// The author's certified height, by which a late copy of a batch is told from a new one.
-    pub height: Height,
-    /// That of the proposal that it holds, or whose batches it holds.
-    pub sequence: Option<Sequence>,
-    /// A leader that has been sent the batches directly, and must take them in that order.
-    pub has_them: Option<ValidatorId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Parcel {
+pub struct Piece {
     pub label: Label,
+    pub parcel_bytes: u32,
     pub signature: Signature,
-    /// Encoded messages, end to end: perhaps one [`Message::Note`], and then any [`Message::Batch`]es.
-    pub contents: Bytes,
+    pub index: u16,
+    /// From the leaf upward.
+    pub path: Vec<Node>,
+    /// Comes last, so it is also the end of the frame.
+    pub data: Bytes,
 }
 
-/// A parcel's note, with its encoded size.
-pub type EnclosedNote = Option<(Message, usize)>;
+/// How a parcel of some length is cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub parcel_bytes: usize,
+    pub needed: usize,
+    pub pieces: usize,
+    pub data_bytes: usize,
+    depth: usize,
+}
 
-impl Label {
-    /// Picks the relays, among those that serve its author.
-    pub fn turn(&self) -> u64 {
-        self.sequence.map_or(self.serial, |sequence| sequence.0)
+impl Shape {
+    /// None if no parcel has this length.
+    pub fn of(parcel_bytes: usize) -> Option<Self> {
+        let at_depth = |depth: usize| {
+            let room = (PIECE_FRAME_BYTES - WRAPPING_BYTES - depth * size_of::<Node>()) / 2 * 2;
+            let needed = parcel_bytes.div_ceil(room);
+            let pieces = needed + PARITY_MIN + needed / DATA_PER_PARITY;
+            let data_bytes = parcel_bytes.div_ceil(needed).next_multiple_of(2);
+            (pieces <= 1 << depth).then_some(Self { parcel_bytes, needed, pieces, data_bytes, depth })
+        };
+        (1..=PARCEL_BYTES_MAX).contains(&parcel_bytes).then(|| (1..).find_map(at_depth))?
+    }
+}
+
+fn node(domain: HashDomain, bytes: &[u8]) -> Node {
+    *domain.hash(bytes).0.first_chunk().expect("a digest is longer")
+}
+
+fn branch(pair: [Node; 2]) -> Node {
+    node(BRANCH, pair.as_flattened())
+}
+
+fn signed_bytes(label: Label, parcel_bytes: u32, root: Node) -> Vec<u8> {
+    encode(&(label, parcel_bytes, root))
+}
+
+impl Piece {
+    /// Cuts `contents`, which must have a [`Shape`], and returns the frames of its pieces.
+    pub fn cut(network: &NetworkId, key: &SecretKey, label: Label, mut contents: Vec<u8>) -> Vec<Bytes> {
+        let shape = Shape::of(contents.len()).expect("a proposal and its batches fit a parcel");
+        contents.resize(shape.needed * shape.data_bytes, 0);
+        let contents = Bytes::from(contents);
+        let mut data: Vec<_> = contents.chunks(shape.data_bytes).map(|its| contents.slice_ref(its)).collect();
+        if shape.needed == 1 {
+            data.resize(shape.pieces, contents);
+        } else {
+            let parity = reed_solomon_simd::encode(shape.needed, shape.pieces - shape.needed, &data);
+            data.extend(parity.expect("the shape suits the code").into_iter().map(Bytes::from));
+        }
+        Self::sign_all(network, key, label, shape, data)
     }
 
-    pub fn lane(&self) -> Lane {
-        if self.sequence.is_some() { Lane::Votes } else { Lane::Bulk }
+    /// The frames for this `data`, whether or not it is a parcel's.
+    pub fn sign_all(
+        network: &NetworkId,
+        key: &SecretKey,
+        label: Label,
+        shape: Shape,
+        data: Vec<Bytes>,
+    ) -> Vec<Bytes> {
+        let mut leaves: Vec<_> = data.iter().map(|its| node(LEAF, its)).collect();
+        leaves.resize(1 << shape.depth, Node::default());
+        let above = |level: &Vec<Node>| {
+            (level.len() > 1).then(|| level.as_chunks().0.iter().copied().map(branch).collect())
+        };
+        let levels: Vec<_> = std::iter::successors(Some(leaves), above).collect();
+        let parcel_bytes = shape.parcel_bytes as u32;
+        let signed = signed_bytes(label, parcel_bytes, levels[shape.depth][0]);
+        let signature = key.sign(&Context::new(Purpose::Parcel, network), &signed);
+        let frame = |(index, data): (usize, Bytes)| {
+            let path = (0..shape.depth).map(|level| levels[level][(index >> level) ^ 1]).collect();
+            let piece = Self { label, parcel_bytes, signature, index: index as u16, path, data };
+            Message::Piece(Box::new(piece)).encode()
+        };
+        data.into_iter().enumerate().map(frame).collect()
+    }
+
+    /// The shape and the root that the piece claims. None if it fits no parcel.
+    pub fn claim(&self) -> Option<(Shape, Node)> {
+        let (shape, index) = (Shape::of(self.parcel_bytes as usize)?, usize::from(self.index));
+        let climb = |below, (level, &beside): (usize, &Node)| {
+            branch(if index >> level & 1 == 0 { [below, beside] } else { [beside, below] })
+        };
+        (index < shape.pieces && self.path.len() == shape.depth && self.data.len() == shape.data_bytes)
+            .then(|| (shape, self.path.iter().enumerate().fold(node(LEAF, &self.data), climb)))
+    }
+
+    #[must_use]
+    pub fn is_signed(&self, network: &NetworkId, signer: &PublicKey, root: Node) -> bool {
+        let signed = signed_bytes(self.label, self.parcel_bytes, root);
+        signer.verifies(&Context::new(Purpose::Parcel, network), &signed, &self.signature)
     }
 }
 
 impl Parcel {
-    pub fn sign(network: &NetworkId, key: &SecretKey, label: Label, contents: Bytes) -> Self {
-        let signature = key.sign(&Context::new(Purpose::Parcel, network), &signed_bytes(&label, &contents));
-        Self { label, signature, contents }
-    }
-
-    #[must_use]
-    pub fn is_signed(&self, network: &NetworkId) -> bool {
-        let signed = signed_bytes(&self.label, &self.contents);
-        self.label.signer.verifies(&Context::new(Purpose::Parcel, network), &signed, &self.signature)
-    }
-
-    /// What a well-formed parcel holds, batches first.
-    pub fn messages(&self) -> impl Iterator<Item = Message> + use<> {
-        let (note, batches) = self.open().unwrap_or_default();
-        batches.into_iter().map(Message::Batch).chain(note.map(|(note, _)| note))
-    }
-
-    pub fn open(&self) -> io::Result<(EnclosedNote, Vec<Batch>)> {
-        let (mut rest, mut note, mut batches) = (&self.contents[..], None, Vec::new());
-        while !rest.is_empty() {
-            match Message::deserialize(&mut rest)? {
-                Message::Batch(batch) => batches.push(batch),
-                message @ Message::Note { .. } if note.is_none() && batches.is_empty() => {
-                    note = Some((message, self.contents.len() - rest.len()));
-                }
-                _ => return Err(io::Error::other("a parcel holds one note at most, and then only batches")),
+    /// `frames` has a place for each piece. If those that are there were checked, an error is the author's fault.
+    pub fn rebuild(shape: Shape, frames: &[Option<Bytes>]) -> io::Result<Self> {
+        let data = |index: usize| frames[index].as_ref().map(|its| &its[its.len() - shape.data_bytes..]);
+        let held = |indices: std::ops::Range<usize>| {
+            indices.enumerate().filter_map(|(place, index)| Some((place, data(index)?)))
+        };
+        let mut contents = Vec::with_capacity(shape.needed * shape.data_bytes);
+        if shape.needed == 1 {
+            contents.extend_from_slice(held(0..shape.pieces).next().unwrap_or_default().1);
+        } else {
+            let (originals, parity) = (held(0..shape.needed), held(shape.needed..shape.pieces));
+            let restored =
+                reed_solomon_simd::decode(shape.needed, shape.pieces - shape.needed, originals, parity)
+                    .map_err(io::Error::other)?;
+            for index in 0..shape.needed {
+                contents.extend_from_slice(data(index).unwrap_or_else(|| &restored[&index]));
             }
         }
-        Ok((note, batches))
+        contents.truncate(shape.parcel_bytes);
+        borsh::from_slice(&contents)
     }
-}
 
-fn signed_bytes(label: &Label, contents: &[u8]) -> Vec<u8> {
-    encode(&(label, CONTENTS.hash(contents)))
+    /// The same, as its author would send it directly. The batches come first.
+    pub fn messages(&self, epoch: EpochNumber) -> impl Iterator<Item = Message> {
+        let note = Message::Note { epoch, note: self.note.clone(), mark: self.mark };
+        self.batches.iter().cloned().map(Message::Batch).chain([note])
+    }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 pub use deaf::Deaf;
 pub use hoard::Hoard;
-use switchyard_engine::wire::{Heartbeat, Message, Position};
+use switchyard_engine::wire::{Heartbeat, Message};
 use switchyard_lies::Cast;
 use switchyard_node::Config;
 use switchyard_transport::{Connection, Connector, Link, Options};
@@ -67,21 +67,8 @@ fn behave(link: &mut Link) -> io::Result<()> {
 }
 
 fn heartbeat(sent: Time) -> Message {
-    Message::Heartbeat(Box::new(Heartbeat {
-        cramped: false,
-        position: Position::default(),
-        lineage: Default::default(),
-        voting: true,
-        mark: None,
-        wall_clock: switchyard_client::now(),
-        sent,
-        echo: None,
-        ping: None,
-        circle: ValidatorSet::default(),
-        carries: false,
-        overdue: Vec::new(),
-        withholders: ValidatorSet::default(),
-    }))
+    let wall_clock = switchyard_client::now();
+    Message::Heartbeat(Box::new(Heartbeat { voting: true, wall_clock, sent, ..Heartbeat::default() }))
 }
 
 fn send(connection: &mut Connection, message: &Message) -> io::Result<()> {

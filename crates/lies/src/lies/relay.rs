@@ -3,20 +3,20 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use switchyard_engine::wire::{Message, Parcel};
+use switchyard_engine::wire::{Message, Piece};
 use switchyard_types::*;
 
 use super::Lie;
 use crate::pen::Pen;
 
-/// Just under the share of its turns for which a relay is dropped.
+/// Well under the share of its pieces for which a relay is benched.
 const MISSED_PERCENT: u32 = 30;
 const DELAY_MAX: Duration = Duration::from_millis(150);
-const PARCELS_KEPT: usize = 256;
+const PIECES_KEPT: usize = 256;
 
 /// Whether the liar only passes this on. Its own parcels have been opened by now.
 fn is_relayed(message: &Message) -> bool {
-    matches!(message, Message::Parcel(_) | Message::Quorum { .. })
+    matches!(message, Message::Piece(_) | Message::Quorum { .. })
 }
 
 /// Passes nothing on.
@@ -30,8 +30,8 @@ impl Lie for DeadRelay {
     }
 }
 
-/// Passes things on late, and leaves each neighbour out as often as it can without being dropped. It also tells
-/// each peer of another circle of its own.
+/// Passes things on late, and leaves each neighbour out as often as it can without being benched. It also blames
+/// other relays before each peer.
 pub struct FickleRelay;
 
 impl Lie for FickleRelay {
@@ -40,7 +40,7 @@ impl Lie for FickleRelay {
         for &peer in to {
             if let Message::Heartbeat(heartbeat) = &mut message {
                 let size = pen.dice.below(pen.cast.committee.size());
-                heartbeat.circle = pen.dice.sample(pen.others(), size).into_iter().collect();
+                heartbeat.blamed = pen.dice.sample(pen.others(), size).into_iter().collect();
             }
             if !is_relayed {
                 pen.send(&[peer], &message);
@@ -56,27 +56,28 @@ impl Lie for FickleRelay {
 #[derive(Default)]
 pub struct ForgingRelay {
     /// Oldest first.
-    passed: VecDeque<Parcel>,
+    passed: VecDeque<Piece>,
 }
 
 impl ForgingRelay {
-    fn forge_parcel(&mut self, pen: &mut Pen, parcel: &mut Parcel) {
-        if self.passed.back() != Some(parcel) {
-            self.passed.push_back(parcel.clone());
+    fn forge_piece(&mut self, pen: &mut Pen, piece: &mut Piece) {
+        if self.passed.back() != Some(piece) {
+            self.passed.push_back(piece.clone());
         }
-        let old = if self.passed.len() > PARCELS_KEPT {
+        let old = if self.passed.len() > PIECES_KEPT {
             self.passed.pop_front()
         } else {
             self.passed.front().cloned()
         };
         let old = old.expect("one has just been added");
-        match pen.dice.below(6) {
-            0 => *parcel = old,
-            1 => parcel.contents = old.contents,
-            2 => parcel.label.serial += pen.dice.pick(&[1, 1_000_000]),
-            3 => parcel.label.author = ValidatorId(pen.dice.pick(&[0, 1, pen.cast.me.0, u16::MAX])),
-            4 => parcel.label.signer = pen.key.public_key(),
-            _ => *parcel = Parcel::sign(&pen.network, &pen.key, parcel.label, old.contents),
+        match pen.dice.below(7) {
+            0 => *piece = old,
+            1 => piece.data = old.data,
+            2 => piece.label.serial += pen.dice.pick(&[1, 1_000_000]),
+            3 => piece.label.author = ValidatorId(pen.dice.pick(&[0, 1, pen.cast.me.0, u16::MAX])),
+            4 => piece.index ^= 1,
+            5 => piece.signature = old.signature,
+            _ => piece.parcel_bytes = pen.dice.pick(&[0, piece.parcel_bytes - 1, u32::MAX]),
         }
     }
 }
@@ -99,7 +100,7 @@ impl Lie for ForgingRelay {
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], truth: Message) {
         let mut lie = truth.clone();
         match &mut lie {
-            Message::Parcel(parcel) => self.forge_parcel(pen, parcel),
+            Message::Piece(piece) => self.forge_piece(pen, piece),
             Message::Quorum { quorum, .. } => forge_quorum(pen, quorum),
             _ => return pen.send(to, &truth),
         }

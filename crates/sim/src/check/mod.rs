@@ -74,9 +74,6 @@ impl Witness {
             Message::Quorum { epoch, quorum } => votes_of(quorum)
                 .filter(|vote| vote.signer == sender)
                 .try_for_each(|vote| self.saw_vote(*epoch, vote, saved)),
-            Message::Parcel(parcel) if parcel.label.author == sender => {
-                parcel.messages().try_for_each(|inner| self.saw_sent(sender, saved, &inner))
-            }
             _ => Ok(()),
         }
     }

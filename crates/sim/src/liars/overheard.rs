@@ -21,7 +21,7 @@ pub struct Overheard {
     pub last_vote: Time,
     /// Frames so far, by which a test shows that panels and relays were really used.
     pub narrow_votes: u64,
-    pub parcels_relayed: u64,
+    pub pieces_relayed: u64,
     pub quorums_relayed: u64,
 }
 
@@ -32,14 +32,11 @@ impl Overheard {
                 self.last_vote = now;
                 self.narrow_votes += u64::from(matches!(statement.claim, Claim::Panel(_)));
             }
-            Message::Parcel(parcel) if parcel.label.author == sender => {
-                return parcel.messages().for_each(|inner| self.saw_sent(now, sender, &inner));
-            }
-            Message::Parcel(_) => self.parcels_relayed += 1,
+            Message::Piece(piece) => self.pieces_relayed += u64::from(piece.label.author != sender),
             Message::Quorum { .. } => self.quorums_relayed += 1,
             _ => {}
         }
-        if matches!(message, Message::Parcel(_) | Message::Quorum { .. }) {
+        if matches!(message, Message::Piece(_) | Message::Quorum { .. }) {
             return self.keep(Topic::Other, message);
         }
         if let Message::Note { epoch, note, .. } = message

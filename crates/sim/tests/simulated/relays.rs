@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::wire::{Label, Message, Parcel};
+use switchyard_engine::wire::{Label, Message, Piece};
 
 use crate::fixture::*;
 
@@ -18,7 +18,7 @@ fn among_relays(models: &[FaultModel], scenario: impl Fn(&mut Cluster)) {
         let map = Some(Map::new(vec![vec![1, 20, 70], vec![20, 1, 60], vec![70, 60, 1]]));
         run(Setup { seed: seed(), map, ..lean(protocol.name, VALIDATORS) }, |cluster| {
             cluster.serve(&cluster.everyone(), seconds(3), SOON);
-            assert!(cluster.overheard.parcels_relayed > 0 && cluster.overheard.quorums_relayed > 0);
+            assert!(cluster.overheard.pieces_relayed > 0 && cluster.overheard.quorums_relayed > 0);
             scenario(cluster);
         });
     }
@@ -92,27 +92,30 @@ fn a_leader_that_sends_rival_parcels_or_keeps_batches_out_of_them_holds_nobody_u
     }
 }
 
-/// Around the end of the epoch, its parcels are good for some validators and not for others. The cluster fails the
+/// Around the end of the epoch, its pieces are good for some validators and not for others. The cluster fails the
 /// test if an honest relay is blamed for one.
 #[test]
 fn a_liar_that_changes_its_key_gets_no_relay_convicted() {
     among_relays(&[FaultModel::Byzantine], |cluster| {
-        let (liar, epoch) = (followers_at_every_site(cluster)[0], cluster.epoch().config.number);
+        let (liar, epoch) = (cluster.leader().unwrap(), cluster.epoch().config.number);
         let (network, old) = (cluster.genesis.id(), cluster.pen(liar).key.clone());
         let order = MemberOrder::rekey_validator(&network, id(liar), &SecretKey::from_seed(&[9; 32]));
         let (order, honest) = (cluster.order(liar, order), cluster.others(&[liar]));
         lie_with(cluster, liar, |_, _| None);
-        honest.iter().for_each(|&to| cluster.inject(liar, id(to), &Message::Hello { nonce: 1 }));
-        let laggard = followers_at_every_site(cluster)[1];
+        let laggard = *honest.iter().find(|machine| *machine % SITES == liar % SITES).unwrap();
         cluster.impose(
             Rule::one_way(&honest, &[laggard], Effect::Delay(millis(100))).only(&[Topic::Seal, Topic::Other]),
         );
+        let label_of =
+            |message: &Message| if let Message::Piece(piece) = message { Some(piece.label) } else { None };
+        let last = cluster.overheard.about(Topic::Other).rev().find_map(label_of).unwrap();
         cluster.submit(honest[0], &order);
-        for serial in 0..100 {
-            let (author, signer, height) = (id(liar), old.public_key(), cluster.newest().height);
-            let label = Label { author, start: 1, serial, signer, height, sequence: None, has_them: None };
-            let parcel = Message::Parcel(Box::new(Parcel::sign(&network, &old, label, Default::default())));
-            cluster.inject(liar, id(laggard), &parcel);
+        for serial in last.serial + 100..last.serial + 200 {
+            let label = Label { serial, epoch: [epoch, epoch.next()][serial as usize % 2], ..last };
+            // Too few to rebuild, and enough for the laggard to pass some on.
+            for frame in Piece::cut(&network, &old, label, vec![0; 12_000]).into_iter().take(8) {
+                cluster.inject(liar, id(laggard), &Message::decode(&frame).unwrap());
+            }
             cluster.run_for(millis(5));
         }
         assert_eq!(cluster.epoch().config.number, epoch.next());

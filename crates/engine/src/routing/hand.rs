@@ -1,0 +1,332 @@
+//! The pieces of one leader's parcels: checking them, passing them on, rebuilding parcels and asking for what is lacking.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_types::*;
+
+use super::blame::Misses;
+use crate::budget::{PIECES_BYTES_MAX, PINNED_BYTES_MAX};
+use crate::peers::debt::Debt;
+use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME};
+use crate::voting::outbox::Outbox;
+use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, proposal_bytes};
+
+/// Votes and pieces that are under way may still go by an earlier plan.
+const PLANS_KEPT: usize = 4;
+/// A longer gap is an outage, which catching up mends.
+const GAP_MAX: u64 = 64;
+/// An author may deal this much a second beyond what commits, and two full pipelines at once.
+const IDLE_BYTES_PER_SECOND: f64 = 1e6;
+const IDLE_BYTES_MAX: usize = 2 * PINNED_BYTES_MAX;
+/// What a parcel counts for beside its bytes, there and in memory.
+const PARCEL_COST_BYTES: usize = 4 << 10;
+
+/// What no honest validator does.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Offence {
+    pub by: ValidatorId,
+    pub what: &'static str,
+}
+
+struct Held {
+    label: Label,
+    shape: Shape,
+    root: Node,
+    signature: Signature,
+    /// The author has signed another parcel for this serial, so no further signature is worth checking.
+    has_rival: bool,
+    since: Time,
+    frames: Vec<Option<Bytes>>,
+    count: usize,
+    /// Once it is rebuilt, and until the proposal has room for them.
+    batches: Option<(ProposalId, Vec<Batch>)>,
+    /// What it counts for, which is all that it can come to hold.
+    bytes: usize,
+}
+
+/// A parcel that is known of, and not yet rebuilt.
+struct Want {
+    due: Time,
+    has_asked_neighbour: bool,
+}
+
+pub struct Hand {
+    me: ValidatorId,
+    pub author: ValidatorId,
+    /// Oldest first, each with this validator's circle in it.
+    plans: VecDeque<(Arc<Plan>, Option<usize>)>,
+    parcels: BTreeMap<u64, Held>,
+    bytes: usize,
+    /// Parcels up to this serial are forgotten, or were dealt before this validator listened.
+    floor: u64,
+    newest: u64,
+    wants: BTreeMap<u64, Want>,
+    misses: Misses,
+    /// For the parcels that have not led to a commit.
+    idle: Debt,
+}
+
+fn price(bytes: usize) -> Duration {
+    Duration::from_secs_f64((bytes + PARCEL_COST_BYTES) as f64 / IDLE_BYTES_PER_SECOND)
+}
+
+impl Held {
+    fn new(now: Time, label: Label, shape: Shape, root: Node, signature: Signature) -> Self {
+        let bytes = PARCEL_COST_BYTES + shape.pieces * Lane::Pieces.frame_bytes_max() + shape.parcel_bytes;
+        let frames = vec![None; shape.pieces];
+        Self {
+            label,
+            shape,
+            root,
+            signature,
+            has_rival: false,
+            since: now,
+            frames,
+            count: 0,
+            batches: None,
+            bytes,
+        }
+    }
+}
+
+impl Hand {
+    pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan) -> Self {
+        let (plans, parcels, wants, misses, idle) = Default::default();
+        let (floor, newest) = (plan.dealt, plan.dealt);
+        let mut hand = Self { me, author, plans, parcels, bytes: 0, floor, newest, wants, misses, idle };
+        hand.add_plan(plan);
+        hand
+    }
+
+    pub fn is_of(&self, author: ValidatorId, start: u64, epoch: EpochNumber) -> bool {
+        (self.author, self.newest_plan().start, self.newest_plan().epoch) == (author, start, epoch)
+    }
+
+    pub fn add_plan(&mut self, plan: Plan) {
+        self.misses.keep_relays_of(&plan);
+        let own = plan.circle_of(self.me);
+        self.plans.push_back((Arc::new(plan), own));
+        if self.plans.len() > PLANS_KEPT {
+            self.plans.pop_front();
+        }
+    }
+
+    pub fn newest_plan(&self) -> &Arc<Plan> {
+        &self.plans.back().expect("a hand begins with a plan").0
+    }
+
+    /// The plan for the votes in `slot`, unless they go directly, and this validator's circle in it.
+    pub fn plan_for(&self, epoch: EpochNumber, slot: Slot) -> Option<(&Plan, Option<usize>)> {
+        let holds =
+            |plan: &Plan| (plan.epoch, plan.round) == (epoch, slot.round) && slot.sequence > plan.after;
+        let (plan, own) = self.plans.iter().rfind(|(plan, _)| holds(plan))?;
+        (!plan.circles.is_empty()).then_some((plan, *own))
+    }
+
+    fn plan_of(&self, label: &Label) -> Option<(Arc<Plan>, Option<usize>)> {
+        self.plans.iter().rfind(|(plan, _)| plan.number == label.plan && plan.carries()).cloned()
+    }
+
+    pub fn has_plan_of(&self, label: &Label) -> bool {
+        self.is_of(label.author, label.start, label.epoch) && self.plan_of(label).is_some()
+    }
+
+    pub fn keep_own(&mut self, now: Time, label: Label, parcel_bytes: usize, pieces: &[Bytes]) {
+        let shape = Shape::of(parcel_bytes).expect("it has been cut");
+        let mut held = Held::new(now, label, shape, Node::default(), Signature([0; 64]));
+        (held.frames, held.count) = (pieces.iter().cloned().map(Some).collect(), pieces.len());
+        held.bytes -= parcel_bytes;
+        self.keep(held);
+    }
+
+    fn keep(&mut self, held: Held) {
+        self.bytes += held.bytes;
+        self.parcels.insert(held.label.serial, held);
+        while self.bytes > PIECES_BYTES_MAX {
+            self.forget_oldest();
+        }
+    }
+
+    fn forget_oldest(&mut self) {
+        let (serial, oldest) = self.parcels.pop_first().expect("there is one to forget");
+        (self.bytes, self.floor) = (self.bytes - oldest.bytes, self.floor.max(serial));
+        self.wants = self.wants.split_off(&self.floor.saturating_add(1));
+    }
+
+    pub fn forget_old(&mut self, now: Time) {
+        while self.parcels.first_key_value().is_some_and(|(_, oldest)| now - oldest.since > PIECE_LIFETIME) {
+            self.forget_oldest();
+        }
+    }
+
+    /// The piece's plan must be known.
+    pub fn take_piece(
+        &mut self,
+        now: Time,
+        (from, piece, frame): (ValidatorId, &Piece, &[u8]),
+        epochs: &EpochChain,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Parcel>, Offence> {
+        let (serial, index) = (piece.label.serial, usize::from(piece.index));
+        let is_held = |held: &Held| held.frames.get(index).is_some_and(Option::is_some);
+        if serial <= self.floor || self.parcels.get(&serial).is_some_and(is_held) {
+            return Ok(None);
+        }
+        if !self.admit(now, from, piece, epochs)? {
+            return Ok(None);
+        }
+        let frame = Bytes::copy_from_slice(frame);
+        let onward = self.onward(&self.parcels[&serial], index);
+        outbox.send_frame(onward, Lane::Pieces, &frame);
+        // Pieces queue behind each other, so while they keep coming no later parcel is overdue.
+        for (_, want) in self.wants.range_mut(serial..).filter(|(_, want)| !want.has_asked_neighbour) {
+            want.due = want.due.max(now + PIECE_GRACE);
+        }
+        let held = self.parcels.get_mut(&serial).expect("it was admitted");
+        (held.frames[index], held.count) = (Some(frame), held.count + 1);
+        if held.count != held.shape.needed {
+            return Ok(None);
+        }
+        self.wants.remove(&serial);
+        let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
+        let Ok(mut parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
+        let proposal = parcel.note.proposals.first().ok_or(garbled)?;
+        held.batches = Some((proposal.id(), std::mem::take(&mut parcel.batches)));
+        Ok(Some(parcel))
+    }
+
+    /// True if the piece belongs to the one parcel that is held for its serial. Each root's signature is checked once.
+    fn admit(
+        &mut self,
+        now: Time,
+        from: ValidatorId,
+        piece: &Piece,
+        epochs: &EpochChain,
+    ) -> Result<bool, Offence> {
+        let forged = || Offence { by: from, what: "it passed on a false piece" };
+        let (Piece { label, signature, .. }, (shape, root)) = (piece, piece.claim().ok_or_else(forged)?);
+        let signer = &epochs.current().config.validators[self.author.index()];
+        let check = || piece.is_signed(epochs.network(), signer, root).then_some(()).ok_or_else(forged);
+        match self.parcels.get_mut(&label.serial) {
+            // The signature must be the one that was checked, or the next validator would blame this one for it.
+            Some(held)
+                if (held.label, held.shape, held.root, held.signature)
+                    == (*label, shape, root, *signature) =>
+            {
+                Ok(true)
+            }
+            Some(held) if held.has_rival => Ok(false),
+            Some(held) => {
+                check()?;
+                held.has_rival = true;
+                Err(Offence { by: self.author, what: "it signed two parcels for one serial" })
+            }
+            None if self.idle.owed(now) > price(IDLE_BYTES_MAX) => Ok(false),
+            None => {
+                check()?;
+                self.idle.charge(now, price(shape.parcel_bytes));
+                self.expect(label.serial, now + PIECE_GRACE);
+                self.keep(Held::new(now, *label, shape, root, *signature));
+                Ok(self.parcels.contains_key(&label.serial))
+            }
+        }
+    }
+
+    /// To whom this validator passes a piece.
+    fn onward(&self, held: &Held, index: usize) -> ValidatorSet {
+        let Some((plan, Some(own))) = self.plan_of(&held.label) else { return ValidatorSet::default() };
+        let relay = |circle| plan.piece_relay(circle, held.label.serial, index, held.shape.pieces);
+        if relay(own) != self.me {
+            return ValidatorSet::default();
+        }
+        let abroad = (1..plan.circles.len()).filter(|_| own == 0).map(relay);
+        abroad.chain(plan.circles[own].members()).filter(|&to| to != self.me && to != self.author).collect()
+    }
+
+    /// Notes that the parcels up to `serial` have been dealt, and should be here when they are `due`.
+    fn expect(&mut self, serial: u64, due: Time) {
+        let unseen = self.newest.max(self.floor).max(serial.saturating_sub(GAP_MAX))..serial;
+        self.wants.extend(unseen.map(|before| (before + 1, Want { due, has_asked_neighbour: false })));
+        self.newest = self.newest.max(serial);
+        while self.wants.len() > GAP_MAX as usize {
+            self.wants.pop_first();
+        }
+    }
+
+    /// A heartbeat comes directly and waits behind nothing, so it may be well ahead of the pieces.
+    pub fn hear_of(&mut self, now: Time, serial: u64) {
+        self.expect(serial, now + PIECE_GRACE * 3);
+    }
+
+    pub fn take_batches(&mut self, proposal: ProposalId) -> Option<Vec<Batch>> {
+        let is_its = |held: &&mut Held| held.batches.as_ref().is_some_and(|(id, _)| *id == proposal);
+        let held = self.parcels.values_mut().rfind(is_its)?;
+        held.bytes -= held.shape.parcel_bytes;
+        self.bytes -= held.shape.parcel_bytes;
+        held.batches.take().map(|(_, batches)| batches)
+    }
+
+    /// A parcel also holds its note, and perhaps a quorum, so a commit pays for twice its own size.
+    pub fn note_commit(&mut self, proposal: &Proposal) {
+        self.idle.forgive(price(proposal.batch_bytes() + proposal_bytes(proposal)) * 2);
+    }
+
+    /// Asks a neighbour for each overdue parcel, and soon afterwards the author. Returns how many were newly overdue.
+    pub fn ask(&mut self, now: Time, outbox: &mut Outbox) -> u64 {
+        let overdue: Vec<_> = self.wants.extract_if(.., |_, want| want.due <= now).collect();
+        let mut missed = 0;
+        for (serial, want) in overdue {
+            let (plan, own) = self.plans.back().expect("a hand begins with a plan").clone();
+            let (author, start, epoch) = (self.author, plan.start, plan.epoch);
+            let parcel = self.parcels.get(&serial);
+            let label =
+                parcel.map_or(Label { author, start, epoch, plan: plan.number, serial }, |its| its.label);
+            let held: Vec<_> = parcel.iter().flat_map(|its| &its.frames).map(Option::is_some).collect();
+            let mut asked = author;
+            if !want.has_asked_neighbour {
+                missed += 1;
+                if let Some((plan, Some(own))) = self.plan_of(&label) {
+                    self.misses.note(&plan, own, serial, &held);
+                }
+                if let Some(neighbour) = own.and_then(|own| self.neighbour(&plan.circles[own], serial)) {
+                    self.wants.insert(serial, Want { due: now + PIECE_GRACE / 2, has_asked_neighbour: true });
+                    asked = neighbour;
+                }
+            }
+            outbox.send_to(asked, &Message::Lacking { label, held });
+        }
+        missed
+    }
+
+    fn neighbour(&self, circle: &Circle, serial: u64) -> Option<ValidatorId> {
+        let others: Vec<_> = circle.relays.iter().copied().filter(|&relay| relay != self.me).collect();
+        others.get(serial.wrapping_add(self.me.0.into()) as usize % others.len().max(1)).copied()
+    }
+
+    /// Enough pieces to complete the parcel for one who has `held` those, as far as they are here.
+    pub fn pieces_beyond(&self, label: Label, held: &[bool]) -> impl Iterator<Item = &Bytes> {
+        let parcel =
+            self.parcels.get(&label.serial).filter(|_| self.is_of(label.author, label.start, label.epoch));
+        parcel.into_iter().flat_map(move |parcel| {
+            let short = parcel.shape.needed.saturating_sub(held.iter().filter(|is_held| **is_held).count());
+            let lacking =
+                parcel.frames.iter().enumerate().filter(move |(index, _)| held.get(*index) != Some(&true));
+            lacking.filter_map(|(_, frame)| frame.as_ref()).take(short)
+        })
+    }
+
+    pub fn blamed(&self) -> ValidatorSet {
+        self.misses.blamed()
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.wants.values().map(|want| want.due).min()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}

@@ -1,0 +1,320 @@
+//! How a steady leader's proposals and everybody's votes travel, at a cost that does not rise when things go wrong.
+//!
+//! The leader groups the validators into *circles* of neighbours, and tells everybody in a [`Plan`].
+//!
+//! - A proposal and its batches are one [`Parcel`], which the leader cuts into coded pieces. It deals them out among
+//!   its own neighbours. Each of those passes its pieces to the others at home, and to one relay in every other
+//!   circle, which passes them on there. A lost packet or a dead relay costs nothing, since parity makes up for it.
+//! - A vote goes to one relay in each circle, which changes with every proposal and hands on the whole quorum.
+//!   If one fails, the next proposal's quorum serves as well.
+//!
+//! Parity is for luck, and not for liars. A validator that is left short asks a neighbour and then the leader, over
+//! a reliable lane, and blames the relays whose pieces did not come. The leader benches those that many blame.
+//! None of this is needed for progress: the modules repeat their notes directly, and the fetcher gets the batches.
+
+mod blame;
+mod hand;
+mod sites;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_types::*;
+
+use self::blame::Bench;
+use self::hand::Hand;
+pub use self::hand::Offence;
+use self::sites::Sites;
+use crate::budget::PIECES_EARLY_BYTES_MAX;
+use crate::peers::debt::Debt;
+use crate::voting::outbox::Outbox;
+use crate::wire::{Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan};
+use crate::{Deal, Output};
+
+/// What one peer may have mended in a second, and at once. The first is enough to make up for half of the relays at
+/// 20,000 transfers/s, and the second for a whole parcel.
+const MENDING_BYTES_PER_SECOND: f64 = 2e6;
+const MENDING_BURST: Duration = Duration::from_secs(2);
+
+/// What the router needs to know of the other validators.
+#[derive(Clone, Copy)]
+pub struct Company {
+    /// Those that are worth sending to.
+    pub live: ValidatorSet,
+    /// Those that could serve as relays.
+    pub sound: ValidatorSet,
+}
+
+pub struct Router {
+    me: ValidatorId,
+    committee: Committee,
+    start: u64,
+    sites: Sites,
+    bench: Bench,
+    company: Company,
+    /// The plans and pieces of the leader, which may be this validator. It stays until a successor has sent a plan.
+    hand: Option<Hand>,
+    /// Each peer's newest plan, until that peer is found to lead.
+    offered: Vec<Option<Plan>>,
+    /// Unchecked pieces that have overtaken their plan, with who delivered them.
+    early: VecDeque<(ValidatorId, Bytes)>,
+    early_bytes: usize,
+    mending: Vec<Debt>,
+    /// What this validator has sent as a leader.
+    plans_made: u32,
+    dealt: u64,
+    proposed: Option<(EpochNumber, Round, Sequence)>,
+    /// Parcels for which parity was not enough.
+    pub parcels_missed: u64,
+}
+
+impl Router {
+    pub fn new(me: ValidatorId, committee: Committee, start: u64) -> Self {
+        Self {
+            me,
+            committee,
+            start,
+            sites: Sites::new(committee),
+            bench: Bench::new(committee),
+            company: Company { live: ValidatorSet::default(), sound: ValidatorSet::default() },
+            hand: None,
+            offered: vec![None; committee.size()],
+            early: VecDeque::new(),
+            early_bytes: 0,
+            mending: vec![Debt::default(); committee.size()],
+            plans_made: 0,
+            dealt: 0,
+            proposed: None,
+            parcels_missed: 0,
+        }
+    }
+
+    fn plan(&self) -> Option<&Arc<Plan>> {
+        self.hand.as_ref().map(Hand::newest_plan)
+    }
+
+    /// Whether batches go to the leader alone. A new leader is expected to do as the last one did.
+    pub fn carries(&self) -> bool {
+        self.plan().is_some_and(|plan| plan.carries())
+    }
+
+    /// To how many relays a vote goes, unless it goes to everybody.
+    pub fn fan_out(&self) -> Option<usize> {
+        self.plan().map(|plan| plan.circles.len()).filter(|&circles| circles > 0)
+    }
+
+    /// Where a vote goes, unless to everybody.
+    pub fn vote_relays(&self, epoch: EpochNumber, slot: Slot) -> Option<ValidatorSet> {
+        let (plan, _) = self.hand.as_ref()?.plan_for(epoch, slot)?;
+        let relays = plan.circles.iter().map(|circle| circle.vote_relay(slot.sequence));
+        Some(relays.filter(|&relay| relay != self.me).collect())
+    }
+
+    /// Who waits for this validator to hand on the quorum.
+    pub fn served(&self, epoch: EpochNumber, slot: Slot) -> ValidatorSet {
+        let plan = self.hand.as_ref().and_then(|hand| hand.plan_for(epoch, slot));
+        let circle = plan.and_then(|(plan, own)| Some(&plan.circles[own?]));
+        let circle = circle.filter(|circle| circle.vote_relay(slot.sequence) == self.me);
+        circle.into_iter().flat_map(Circle::members).filter(|&member| member != self.me).collect()
+    }
+
+    /// Every validator keeps the sites and the bench, so that it has a good plan from the moment that it leads.
+    pub fn review(
+        &mut self,
+        now: Time,
+        company: Company,
+        distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>,
+    ) {
+        self.company = company;
+        self.sites.review(now, distance);
+        if let Some(hand) = &mut self.hand {
+            self.bench.review(now, hand.newest_plan(), hand.blamed());
+            hand.forget_old(now);
+        }
+    }
+
+    /// For a leader: tells everybody if the circles have changed since its last plan.
+    pub fn revise_plan(&mut self, now: Time, epoch: EpochNumber, outbox: &mut Outbox) {
+        let Some(place) = self.proposed.filter(|place| place.0 == epoch) else { return };
+        let circles = self.draw(now);
+        if self.own_plan().is_some_and(|plan| plan.circles != circles) {
+            self.announce(place, circles, outbox);
+        }
+    }
+
+    fn own_plan(&self) -> Option<&Arc<Plan>> {
+        self.hand.as_ref().filter(|hand| hand.author == self.me).map(Hand::newest_plan)
+    }
+
+    fn draw(&self, now: Time) -> Vec<Circle> {
+        let may_serve = |member| self.company.sound.contains(member) && !self.bench.holds(now, member);
+        self.sites.circles(self.me, self.company.live, may_serve)
+    }
+
+    fn announce(&mut self, place: (EpochNumber, Round, Sequence), circles: Vec<Circle>, outbox: &mut Outbox) {
+        let (epoch, round, after) = place;
+        self.plans_made = self.plans_made.wrapping_add(1);
+        let (start, number, dealt) = (self.start, self.plans_made, self.dealt);
+        let plan = Plan { start, epoch, number, dealt, round, after, circles };
+        // Followers of a leader that has never used relays need not hear that it still does not.
+        if !plan.circles.is_empty() || self.fan_out().is_some() {
+            outbox.send(crate::Recipient::Others, &Message::Plan(Box::new(plan.clone())));
+        }
+        self.adopt(self.me, plan);
+    }
+
+    fn adopt(&mut self, author: ValidatorId, plan: Plan) {
+        match &mut self.hand {
+            Some(hand) if hand.is_of(author, plan.start, plan.epoch) => hand.add_plan(plan),
+            hand => *hand = Some(Hand::new(self.me, author, plan)),
+        }
+    }
+
+    /// For a leader that is about to send its proposal: true if it should [deal](Self::deal) it.
+    ///
+    /// A round's first plan follows the note that opens the round, on the same lane, and pieces wait for their plan.
+    /// So no proposal overtakes that note.
+    pub fn prepare(
+        &mut self,
+        now: Time,
+        epoch: EpochNumber,
+        proposal: &Proposal,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let place = (epoch, proposal.round, proposal.sequence);
+        if self.proposed.is_some_and(|last| place <= last) {
+            return false;
+        }
+        self.proposed = Some(place);
+        if self.own_plan().is_none_or(|plan| (plan.epoch, plan.round) != (epoch, proposal.round)) {
+            self.announce((epoch, proposal.round, Sequence(0)), self.draw(now), outbox);
+        }
+        self.carries()
+    }
+
+    /// `cut` signs the pieces.
+    pub fn deal(
+        &mut self,
+        now: Time,
+        parcel: Parcel,
+        cut: impl FnOnce(Label, Vec<u8>) -> Vec<Bytes>,
+        outbox: &mut Outbox,
+    ) {
+        let hand = self.hand.as_mut().expect("preparing made a plan");
+        let plan = hand.newest_plan().clone();
+        self.dealt += 1;
+        let label = Label {
+            author: self.me,
+            start: self.start,
+            epoch: plan.epoch,
+            plan: plan.number,
+            serial: self.dealt,
+        };
+        let contents = encode(&parcel);
+        let (parcel_bytes, pieces) = (contents.len(), cut(label, contents));
+        hand.keep_own(now, label, parcel_bytes, &pieces);
+        outbox.push(Output::Deal(Box::new(Deal { label, parcel, plan, pieces })));
+    }
+
+    pub fn take_plan(&mut self, from: ValidatorId, plan: Plan) -> Result<(), Offence> {
+        if !plan.is_sound(self.committee) {
+            return Err(Offence { by: from, what: "its plan is not sound" });
+        }
+        self.offered[from.index()] = Some(plan);
+        Ok(())
+    }
+
+    /// Takes up the plan of `leader`, if it has sent a new one. Returns the frames that should then be tried again.
+    pub fn follow(&mut self, leader: ValidatorId, epoch: EpochNumber) -> VecDeque<(ValidatorId, Bytes)> {
+        let Some(plan) = self.offered[leader.index()].take_if(|plan| plan.epoch == epoch) else {
+            return VecDeque::new();
+        };
+        self.adopt(leader, plan);
+        self.early_bytes = 0;
+        std::mem::take(&mut self.early)
+    }
+
+    /// Checks a piece, passes it on if that is this validator's turn, and returns the parcel that it completes,
+    /// without the batches. Those wait for [`Self::take_batches`].
+    pub fn take_piece(
+        &mut self,
+        now: Time,
+        (from, piece, frame): (ValidatorId, &Piece, &[u8]),
+        epochs: &EpochChain,
+        outbox: &mut Outbox,
+    ) -> Result<Option<Parcel>, Offence> {
+        let epoch = epochs.current().config.number;
+        if piece.label.epoch < epoch || piece.label.author == self.me {
+            return Ok(None);
+        }
+        if let Some(hand) = self.hand.as_mut().filter(|hand| hand.has_plan_of(&piece.label)) {
+            return hand.take_piece(now, (from, piece, frame), epochs, outbox);
+        }
+        self.early_bytes += frame.len();
+        self.early.push_back((from, Bytes::copy_from_slice(frame)));
+        while let Some((_, oldest)) = self.early.pop_front_if(|_| self.early_bytes > PIECES_EARLY_BYTES_MAX) {
+            self.early_bytes -= oldest.len();
+        }
+        Ok(None)
+    }
+
+    /// The batches that came with `proposal`, and who answers for them.
+    pub fn take_batches(&mut self, proposal: ProposalId) -> Option<(ValidatorId, Vec<Batch>)> {
+        let hand = self.hand.as_mut()?;
+        Some((hand.author, hand.take_batches(proposal)?))
+    }
+
+    pub fn note_commit(&mut self, proposal: &Proposal) {
+        self.hand.iter_mut().for_each(|hand| hand.note_commit(proposal));
+    }
+
+    /// Asks for the parcels that have stayed short of pieces.
+    pub fn mend(&mut self, now: Time, outbox: &mut Outbox) {
+        self.parcels_missed += self.hand.as_mut().map_or(0, |hand| hand.ask(now, outbox));
+    }
+
+    /// Answers with as many pieces as `from` is short of, and only with ones that were received as they are.
+    pub fn serve(&mut self, now: Time, from: ValidatorId, label: Label, held: &[bool], outbox: &mut Outbox) {
+        let pieces = self.hand.iter().flat_map(|hand| hand.pieces_beyond(label, held));
+        for frame in pieces {
+            let price = Duration::from_secs_f64(frame.len() as f64 / MENDING_BYTES_PER_SECOND);
+            if !self.mending[from.index()].try_charge(now, price, MENDING_BURST) {
+                return;
+            }
+            outbox.send_frame([from].into_iter().collect(), Lane::Batches, frame);
+        }
+    }
+
+    /// Fills in the router's part of this validator's heartbeat.
+    pub fn report(&self, heartbeat: &mut Heartbeat) {
+        heartbeat.dealt = self.dealt;
+        heartbeat.blamed = self.hand.as_ref().map(Hand::blamed).unwrap_or_default();
+    }
+
+    pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {
+        self.bench.take_blame(from, heartbeat.blamed);
+        if let Some(hand) = self.hand.as_mut().filter(|hand| hand.author == from) {
+            hand.hear_of(now, heartbeat.dealt);
+        }
+    }
+
+    pub fn on_link(&mut self, peer: ValidatorId, up: bool, outbox: &mut Outbox) {
+        self.offered[peer.index()] = None;
+        self.bench.take_blame(peer, ValidatorSet::default());
+        if let Some(plan) = self.own_plan().filter(|plan| up && !plan.circles.is_empty()) {
+            outbox.send_to(peer, &Message::Plan(Box::new(Plan { dealt: self.dealt, ..(**plan).clone() })));
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.hand.as_ref()?.due()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.early_bytes + self.hand.as_ref().map_or(0, Hand::bytes)
+    }
+}

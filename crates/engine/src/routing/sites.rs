@@ -1,0 +1,91 @@
+//! Groups the validators into sites by their distances, and the sites into a plan's circles.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use crate::tuning::{NEIGHBOUR_DISTANCE_MAX, SWEEP};
+use crate::wire::Circle;
+
+/// Among fewer validators a relay's extra hop costs more than the packets that it saves.
+const VALIDATORS_MIN: usize = 13;
+/// Busy machines look far apart, just when they most need to save packets. So a validator leaves its site only
+/// at this many times the distance at which it would join.
+const STICKINESS: u32 = 6;
+
+pub struct Sites {
+    /// For each validator, the one after which its site is named. A liar can seem further from that one than it is,
+    /// but not nearer.
+    hubs: Vec<ValidatorId>,
+    next_review: Time,
+}
+
+impl Sites {
+    pub fn new(committee: Committee) -> Self {
+        Self { hubs: committee.validators().collect(), next_review: Time(0) }
+    }
+
+    pub fn review(&mut self, now: Time, distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + SWEEP;
+        let mut hubs = Vec::new();
+        for (validator, index) in (0..).map(ValidatorId).zip(0..self.hubs.len()) {
+            let old = self.hubs[index];
+            let stays = old != validator
+                && self.hubs[old.index()] == old
+                && distance(old, validator).is_none_or(|its| its <= NEIGHBOUR_DISTANCE_MAX * STICKINESS);
+            let is_near = |hub: &ValidatorId| {
+                distance(*hub, validator).is_some_and(|its| its <= NEIGHBOUR_DISTANCE_MAX)
+            };
+            if !stays {
+                self.hubs[index] = hubs.iter().copied().find(is_near).unwrap_or(validator);
+            }
+            hubs.extend((self.hubs[index] == validator).then_some(validator));
+        }
+    }
+
+    /// The circles of the `live` for a plan of `author`'s, or none if relays would save little.
+    ///
+    /// A piece costs a packet for each member of a circle, and a vote one for each circle. So a large site is split
+    /// into circles of about the square root of the network's size.
+    pub fn circles(
+        &self,
+        author: ValidatorId,
+        live: ValidatorSet,
+        may_serve: impl Fn(ValidatorId) -> bool,
+    ) -> Vec<Circle> {
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        (0..)
+            .zip(&self.hubs)
+            .for_each(|(member, hub)| sites.entry(hub).or_default().push(ValidatorId(member)));
+        let size_max = (self.hubs.len().isqrt() * 3 / 2).max(VALIDATORS_MIN);
+        let mut circles = Vec::new();
+        for site in sites.values() {
+            let parts = site.len().div_ceil(size_max);
+            for part in 0..parts {
+                let members = site[part..].iter().step_by(parts).copied();
+                let members: Vec<_> = members.filter(|&its| its == author || live.contains(its)).collect();
+                let place = if members.contains(&author) { 0 } else { circles.len() };
+                if !members.is_empty() {
+                    circles.insert(place, circle(members, author, &may_serve));
+                }
+            }
+        }
+        if self.hubs.len() < VALIDATORS_MIN || circles.len() * 2 > live.len() { Vec::new() } else { circles }
+    }
+}
+
+/// The author is busy enough, so it serves only where it is alone. Half of a circle serve, whatever their record.
+fn circle(
+    mut relays: Vec<ValidatorId>,
+    author: ValidatorId,
+    may_serve: impl Fn(ValidatorId) -> bool,
+) -> Circle {
+    relays.sort_by_key(|&member| (member == author, !may_serve(member)));
+    let able = relays.iter().filter(|&&member| member != author && may_serve(member)).count();
+    let rest = relays.split_off(able.max(relays.len().div_ceil(2)));
+    Circle { relays, rest }
+}

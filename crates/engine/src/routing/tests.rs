@@ -1,0 +1,281 @@
+//! Routers alone, joined by wires that take no time.
+
+use super::*;
+use crate::tuning::PIECE_GRACE;
+use crate::wire::{Shape, WireNote};
+use crate::{Recipient, ms};
+
+const VALIDATORS: usize = 49;
+const SITES: u16 = 5;
+const LEADER: ValidatorId = ValidatorId(7);
+
+struct Network {
+    now: Time,
+    epochs: EpochChain,
+    key: SecretKey,
+    routers: Vec<Router>,
+    sent_bytes: Vec<usize>,
+    /// These pass nothing on.
+    withholders: ValidatorSet,
+    proposals: u64,
+}
+
+fn site(validator: ValidatorId) -> u16 {
+    validator.0 % SITES
+}
+
+impl Network {
+    fn new() -> Self {
+        let (committee, keys) =
+            (Committee::new(VALIDATORS), TestNetwork { seed: 1, accounts: 1, opening_balance: 0 });
+        let mut network = Self {
+            now: Time(0),
+            epochs: EpochChain::new(&keys.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(0))),
+            key: keys.key(TestKey::Validator(LEADER)),
+            routers: committee.validators().map(|me| Router::new(me, committee, 1)).collect(),
+            sent_bytes: vec![0; VALIDATORS],
+            withholders: ValidatorSet::default(),
+            proposals: 0,
+        };
+        network.review();
+        network
+    }
+
+    fn epoch(&self) -> EpochNumber {
+        self.epochs.current().config.number
+    }
+
+    /// Time passes, heartbeats go to the leader, and it revises its plan.
+    fn review(&mut self) {
+        let all: ValidatorSet = Committee::new(VALIDATORS).validators().collect();
+        let distance = |one, other| Some(ms(if site(one) == site(other) { 2 } else { 70 }));
+        for member in all.iter() {
+            let mut heartbeat = Heartbeat::default();
+            self.routers[member.index()].report(&mut heartbeat);
+            self.routers[member.index()].review(self.now, Company { live: all, sound: all }, distance);
+            if member != LEADER {
+                self.routers[LEADER.index()].take_heartbeat(self.now, member, &heartbeat);
+            }
+        }
+        let (mut outbox, epoch) = (Outbox::default(), self.epoch());
+        self.routers[LEADER.index()].revise_plan(self.now, epoch, &mut outbox);
+        self.carry(LEADER, outbox);
+    }
+
+    /// Deals a parcel of so many bytes, and returns who has rebuilt it without asking.
+    fn deal(&mut self, bytes: usize) -> ValidatorSet {
+        self.proposals += 1;
+        let batch =
+            Batch::new((0..bytes).map(|place| (place as u64 * self.proposals) as u8).collect()).unwrap();
+        let proposal = Proposal::new(ProposalContent {
+            parent: Digest::ZERO,
+            sequence: Sequence(self.proposals),
+            round: Round(0),
+            proposer: LEADER,
+            time: Timestamp(0),
+            memo: Vec::new(),
+            batches: vec![BatchRef { id: batch.id(), source: LEADER }],
+        });
+        let (mut outbox, epoch, router) =
+            (Outbox::default(), self.epoch(), &mut self.routers[LEADER.index()]);
+        assert!(router.prepare(self.now, epoch, &proposal, &mut outbox));
+        let note = WireNote { proposals: vec![proposal.clone()], ..WireNote::default() };
+        let cut = |label, contents| Piece::cut(self.epochs.network(), &self.key, label, contents);
+        router.deal(self.now, Parcel { note, mark: None, batches: vec![batch.clone()] }, cut, &mut outbox);
+        let rebuilt = self.carry(LEADER, outbox);
+        for member in rebuilt.iter() {
+            let carried = self.routers[member.index()].take_batches(proposal.id());
+            assert_eq!(carried, Some((LEADER, vec![batch.clone()])));
+        }
+        rebuilt
+    }
+
+    /// Lets everybody ask a neighbour and then the leader. Returns who has rebuilt a parcel by that.
+    fn mend(&mut self) -> ValidatorSet {
+        let mut rebuilt = Vec::new();
+        for _ in 0..2 {
+            self.now = self.now + PIECE_GRACE * 3;
+            for member in Committee::new(VALIDATORS).validators() {
+                let mut outbox = Outbox::default();
+                self.routers[member.index()].mend(self.now, &mut outbox);
+                rebuilt.extend(self.carry(member, outbox).iter());
+            }
+        }
+        rebuilt.into_iter().collect()
+    }
+
+    fn carry(&mut self, from: ValidatorId, outbox: Outbox) -> ValidatorSet {
+        let (mut under_way, mut rebuilt) = (VecDeque::from([(from, outbox)]), ValidatorSet::default());
+        while let Some((from, outbox)) = under_way.pop_front() {
+            for (to, frame) in sends(from, outbox) {
+                self.sent_bytes[from.index()] += frame.len();
+                let (mut outbox, epoch, router) =
+                    (Outbox::default(), self.epoch(), &mut self.routers[to.index()]);
+                match Message::decode(&frame).unwrap() {
+                    Message::Plan(plan) => {
+                        router.take_plan(from, *plan).unwrap();
+                        router.follow(from, epoch);
+                    }
+                    Message::Piece(_) if self.withholders.contains(from) => {}
+                    Message::Piece(piece) => {
+                        let taken =
+                            router.take_piece(self.now, (from, &piece, &frame), &self.epochs, &mut outbox);
+                        assert!(taken.unwrap().is_none() || rebuilt.insert(to));
+                    }
+                    Message::Lacking { label, held } => {
+                        router.serve(self.now, from, label, &held, &mut outbox)
+                    }
+                    other => panic!("a router sent {other:?}"),
+                }
+                under_way.push_back((to, outbox));
+            }
+        }
+        rebuilt
+    }
+
+    /// Gives validator 0 a frame from validator 5.
+    fn offer(&mut self, frame: &[u8]) -> Result<Option<Parcel>, Offence> {
+        let Ok(Message::Piece(piece)) = Message::decode(frame) else { return Ok(None) };
+        self.routers[0].take_piece(
+            self.now,
+            (ValidatorId(5), &piece, frame),
+            &self.epochs,
+            &mut Outbox::default(),
+        )
+    }
+
+    fn cut(&self, serial: u64, contents: Vec<u8>) -> Vec<Bytes> {
+        let label = Label { author: LEADER, start: 1, epoch: self.epoch(), plan: 1, serial };
+        Piece::cut(self.epochs.network(), &self.key, label, contents)
+    }
+}
+
+fn sends(from: ValidatorId, mut outbox: Outbox) -> Vec<(ValidatorId, Bytes)> {
+    let mut outputs = Vec::new();
+    outbox.drain_into(&mut outputs);
+    let of = |output| match output {
+        Output::Send { to: Recipient::One(to), frame, .. } => vec![(to, frame)],
+        Output::Send { frame, .. } => Committee::new(VALIDATORS)
+            .validators()
+            .filter(|&to| to != from)
+            .map(|to| (to, frame.clone()))
+            .collect(),
+        Output::Deal(deal) => deal.sends().map(|(to, frame)| (to, frame.clone())).collect(),
+        other => panic!("a router put out {other:?}"),
+    };
+    outputs.into_iter().flat_map(of).collect()
+}
+
+#[test]
+fn every_piece_fits_a_packet() {
+    let network = Network::new();
+    for bytes in [1, 2, 1_259, 1_260, 5_000, 28_001, 140_000, limits::PROPOSAL_BYTES_MAX + (64 << 10)] {
+        let frames = network.cut(1, vec![1; bytes]);
+        assert_eq!(frames.len(), Shape::of(bytes).unwrap().pieces);
+        assert!(frames.iter().all(|frame| frame.len() <= Lane::Pieces.frame_bytes_max()), "{bytes} bytes");
+    }
+}
+
+#[test]
+fn a_parcel_reaches_everybody_and_nobody_sends_much_more_than_twice_its_bytes() {
+    let mut network = Network::new();
+    assert_eq!(network.deal(1).len(), VALIDATORS - 1);
+    network.sent_bytes.fill(0);
+    (0..20).for_each(|_| assert_eq!(network.deal(28_000).len(), VALIDATORS - 1));
+    let busiest = network.sent_bytes.iter().max().unwrap() / 20;
+    assert!(busiest < 28_000 * 23 / 10, "{busiest} bytes");
+}
+
+#[test]
+fn parity_makes_up_for_one_dead_relay_at_every_site() {
+    let mut network = Network::new();
+    network.withholders = (10..15).map(ValidatorId).collect();
+    for bytes in [100, 3_000, 9_000, 28_000, 28_500] {
+        assert_eq!(network.deal(bytes).len(), VALIDATORS - 1, "{bytes} bytes");
+    }
+}
+
+#[test]
+fn sixteen_withholders_are_made_up_for_by_asking_until_they_are_benched() {
+    let mut network = Network::new();
+    network.withholders = (10..26).map(ValidatorId).collect();
+    for _ in 0..20 {
+        assert_eq!(network.deal(28_000).len() + network.mend().len(), VALIDATORS - 1);
+        network.review();
+    }
+    let plan = network.routers[0].plan().unwrap();
+    let benched: ValidatorSet = plan.circles.iter().flat_map(|circle| circle.rest.iter().copied()).collect();
+    assert!(
+        benched.iter().all(|member| member == LEADER || network.withholders.contains(member)),
+        "{plan:?}"
+    );
+    assert_eq!(network.deal(28_000).len(), VALIDATORS - 1);
+}
+
+#[test]
+fn a_damaged_piece_is_never_kept_and_never_blamed_on_its_author() {
+    let mut network = Network::new();
+    network.deal(1);
+    let frames = network.cut(2, vec![3; 1_400]);
+    for has_true_piece in [false, true] {
+        let bytes = network.routers[0].hand.as_ref().unwrap().bytes();
+        for place in 0..frames[1].len() {
+            let mut damaged = frames[1].to_vec();
+            damaged[place] ^= 1 << (place % 8);
+            // Were it kept, it would complete the parcel, which is no parcel, and so convict the author.
+            assert!(network.offer(&damaged).map_or_else(|offence| offence.by != LEADER, |its| its.is_none()));
+            assert_eq!(network.routers[0].hand.as_ref().unwrap().bytes(), bytes);
+        }
+        assert_eq!(network.offer(&frames[usize::from(has_true_piece)]).is_err(), has_true_piece);
+    }
+}
+
+#[test]
+fn two_parcels_for_one_serial_convict_their_author() {
+    let mut network = Network::new();
+    network.deal(1);
+    let [one, other] = [1, 2].map(|byte| network.cut(2, vec![byte; 5_000]));
+    assert_eq!(network.offer(&one[0]), Ok(None));
+    assert_eq!(network.offer(&other[1]).unwrap_err().by, LEADER);
+}
+
+#[test]
+fn half_built_parcels_stay_within_their_room() {
+    let mut network = Network::new();
+    network.deal(1);
+    for serial in 2..40 {
+        assert_eq!(network.offer(&network.cut(serial, vec![0; 500_000])[0]), Ok(None));
+        assert!(network.routers[0].bytes() <= crate::budget::PIECES_BYTES_MAX);
+    }
+}
+
+/// Otherwise liars could use up a quiet author's allowance at a validator that has restarted.
+#[test]
+fn pieces_that_were_dealt_before_a_validator_listened_cost_their_author_nothing() {
+    let mut network = Network::new();
+    (0..3).for_each(|_| _ = network.deal(1));
+    network.routers[0] = Router::new(ValidatorId(0), Committee::new(VALIDATORS), 2);
+    let mut outbox = Outbox::default();
+    network.routers[LEADER.index()].on_link(ValidatorId(0), true, &mut outbox);
+    network.carry(LEADER, outbox);
+    for serial in 1..=4 {
+        assert_eq!(network.routers[0].bytes(), 0);
+        assert_eq!(network.offer(&network.cut(serial, vec![0; 5_000])[0]), Ok(None));
+    }
+    assert!(network.routers[0].bytes() > 0);
+}
+
+#[test]
+fn a_plan_that_loads_one_validator_with_a_whole_circle_is_refused() {
+    let circles = vec![Circle { relays: vec![ValidatorId(0)], rest: (1..10).map(ValidatorId).collect() }];
+    let plan = Plan {
+        circles,
+        start: 1,
+        epoch: EpochNumber(1),
+        number: 1,
+        dealt: 0,
+        round: Round(0),
+        after: Sequence(0),
+    };
+    assert!(Network::new().routers[0].take_plan(LEADER, plan).is_err());
+}
