@@ -16,6 +16,8 @@ use crate::witness::Words;
 use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
+/// With their proofs, this many make a long message.
+const BULK_ACCOUNTS_MIN: usize = 8;
 
 /// What a read of accounts rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,8 +146,10 @@ impl Client {
     ) -> Result<Accounts, Error> {
         let first = question.request.accounts.first();
         let prefer = first.and_then(|account| self.validator_for(Scope::Account(AccountId(*account))));
-        let ask = |validator| question.clone().ask(self.link(validator).clone());
-        self.race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge).await
+        let client =
+            if question.request.accounts.len() >= BULK_ACCOUNTS_MIN { &self.for_bulk() } else { self };
+        let ask = |validator| question.clone().ask(client.link(validator).clone());
+        client.race(Plan { kind: Kind::Read, prefer, width, queues: false }, ask, judge).await
     }
 }
 

@@ -1,13 +1,18 @@
 //! Connections to the validators' client APIs. Each opens on first use and reopens by itself.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioIo;
 use switchyard_api::{REPLY_BYTES_MAX, ValidatorClient};
 use switchyard_types::ValidatorId;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tower::ServiceExt;
 
 use crate::file::read_text;
+use crate::line::{Line, Watched};
 use crate::{Credentials, Error, Network};
 
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -17,7 +22,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(10);
 pub(crate) type Api = ValidatorClient<Channel>;
 
 /// One for each validator. Needs a Tokio runtime.
-pub(crate) fn open_all(network: &Network) -> Result<Vec<Api>, Error> {
+pub(crate) fn open_all(network: &Network) -> Result<Vec<(Api, Arc<Line>)>, Error> {
     let tls = network.tls.as_ref().map(tls_config).transpose()?;
     let open = |validator: ValidatorId| {
         let address = &network.validators[validator.index()].api;
@@ -36,7 +41,7 @@ fn tls_config(credentials: &Credentials) -> Result<ClientTlsConfig, Error> {
     Ok(ClientTlsConfig::new().ca_certificate(authorities).identity(identity))
 }
 
-fn open(address: &str, tls: Option<ClientTlsConfig>) -> Result<Api, String> {
+fn open(address: &str, tls: Option<ClientTlsConfig>) -> Result<(Api, Arc<Line>), String> {
     let scheme = if tls.is_some() { "https" } else { "http" };
     let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
         .ok()
@@ -56,7 +61,16 @@ fn open(address: &str, tls: Option<ClientTlsConfig>) -> Result<Api, String> {
             );
         }
     };
-    Ok(ValidatorClient::new(endpoint.connect_lazy()).max_decoding_message_size(REPLY_BYTES_MAX))
+    let (mut dialler, line) = (HttpConnector::new(), Arc::<Line>::default());
+    dialler.enforce_http(false);
+    dialler.set_nodelay(true);
+    // It shares this time among a name's addresses.
+    dialler.set_connect_timeout(Some(CONNECT_WAIT_MAX));
+    let watched = line.clone();
+    let watch =
+        move |socket: TokioIo<_>| TokioIo::new(Watched { socket: socket.into_inner(), line: watched });
+    let channel = endpoint.connect_with_connector_lazy(dialler.map_response(watch));
+    Ok((ValidatorClient::new(channel).max_decoding_message_size(REPLY_BYTES_MAX), line))
 }
 
 fn is_loopback(host: &str) -> bool {

@@ -9,6 +9,7 @@ use tokio::sync::Semaphore;
 use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::health::Health;
+use crate::line::{TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
@@ -23,7 +24,7 @@ const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
 pub struct Options {
     /// Ask this validator and no other.
     pub only: Option<ValidatorId>,
-    /// For each request, retries included.
+    /// For each request, retries included. An answer that is still arriving gets longer.
     pub timeout: Duration,
 }
 
@@ -40,6 +41,8 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) only: Option<ValidatorId>,
     pub(crate) timeout: Duration,
+    /// See [`Self::for_bulk`].
+    pub(crate) is_bulk: bool,
 }
 
 pub(crate) struct Shared {
@@ -47,8 +50,7 @@ pub(crate) struct Shared {
     id: NetworkId,
     pub chain: Arc<Chain>,
     pub links: Vec<Arc<Link>>,
-    /// Second streams on the same connections, so that single transfers do not queue behind a file.
-    series_links: Vec<Arc<Link>>,
+    bulk_links: Vec<Arc<Link>>,
     /// Asked first when nothing speaks for another.
     pub home: ValidatorId,
     pub in_flight: Semaphore,
@@ -60,7 +62,7 @@ pub(crate) struct Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         let closed = Setback::unreachable("the client has closed");
-        self.links.iter().chain(&self.series_links).for_each(|link| link.end(&closed));
+        self.links.iter().chain(&self.bulk_links).for_each(|link| link.end(&closed));
     }
 }
 
@@ -75,11 +77,12 @@ impl Client {
         let committee = network.committee();
         let chain = Arc::new(Chain::new(&network));
         let link = |(validator, api)| Arc::new(Link::new(validator, api, chain.clone()));
-        let apis: Vec<_> = committee.validators().zip(channel::open_all(&network)?).collect();
+        let links =
+            || channel::open_all(&network).map(|apis| committee.validators().zip(apis).map(link).collect());
         let shared = Shared {
             id: network.genesis.id(),
-            links: apis.iter().cloned().map(link).collect(),
-            series_links: apis.into_iter().map(link).collect(),
+            links: links()?,
+            bulk_links: links()?,
             chain,
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
@@ -88,7 +91,8 @@ impl Client {
             submissions: Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED)),
             network,
         };
-        let client = Self { shared: Arc::new(shared), only: options.only, timeout: options.timeout };
+        let client =
+            Self { shared: Arc::new(shared), only: options.only, timeout: options.timeout, is_bulk: false };
         options.only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
     }
@@ -103,6 +107,26 @@ impl Client {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// A clone for long messages. They have a second connection to each validator, so single payments do not queue
+    /// behind them, and they are not asked for again while bytes arrive on it.
+    #[must_use]
+    pub fn for_bulk(&self) -> Self {
+        Self { is_bulk: true, ..self.clone() }
+    }
+
+    /// Waits for `answer` to a call on [`Self::api`]: for the timeout, and then while `validator` keeps sending.
+    pub async fn await_answer<T>(
+        &self,
+        validator: ValidatorId,
+        answer: impl Future<Output = T>,
+    ) -> Option<T> {
+        self.link(validator).line.wait(self.timeout, self.transfer_max(), answer).await
+    }
+
+    pub(crate) fn transfer_max(&self) -> Duration {
+        if self.is_bulk { TRANSFER_MAX } else { TRICKLE_MAX }
     }
 
     pub fn network(&self) -> &Network {
@@ -147,16 +171,16 @@ impl Client {
     }
 
     pub(crate) fn checked_link(&self, validator: ValidatorId) -> Result<&Arc<Link>, Error> {
-        let links = &self.shared.links;
+        let links = self.links();
         links.get(validator.index()).ok_or(Error::NoSuchValidator { validator, validators: links.len() })
     }
 
     pub(crate) fn link(&self, validator: ValidatorId) -> &Arc<Link> {
-        &self.shared.links[validator.index()]
+        &self.links()[validator.index()]
     }
 
-    pub(crate) fn series_link(&self, validator: ValidatorId) -> &Arc<Link> {
-        &self.shared.series_links[validator.index()]
+    fn links(&self) -> &[Arc<Link>] {
+        if self.is_bulk { &self.shared.bulk_links } else { &self.shared.links }
     }
 
     pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {

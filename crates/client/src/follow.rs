@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use switchyard_api::{BlockReply, Span};
 use switchyard_types::{Height, ValidatorId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tonic::Streaming;
 
+use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::setback::Setback;
 use crate::{Client, Error, FinalBlock};
@@ -33,7 +34,7 @@ impl Client {
     /// Follows from block `from`, or from block 1 if that is 0.
     pub fn follow(&self, from: Height) -> Follower {
         let next_height = from.max(Height(1));
-        Follower { client: self.clone(), next_height, until: None, prefer: None, source: None }
+        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None }
     }
 
     /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
@@ -46,9 +47,7 @@ impl Client {
         let mut follower = Follower { until: Some(until), prefer: Some(prefer), ..self.follow(from) };
         let mut blocks = Vec::new();
         while follower.next_height <= until {
-            let height = follower.next_height;
-            let unserved = |_| Error::Unavailable { detail: format!("no validator serves block {height}") };
-            blocks.push(timeout(self.timeout, follower.next()).await.map_err(unserved)??);
+            blocks.push(follower.next().await?);
         }
         Ok(blocks)
     }
@@ -65,13 +64,19 @@ impl Follower {
         let mut served_at = Instant::now();
         loop {
             if let Some(mut source) = self.source.take()
-                && let Ok(Ok(block)) = timeout(SILENCE_MAX, receive(&mut source, self.next_height)).await
+                && let Some(Ok(block)) = self.receive(&mut source).await
             {
                 return Ok(self.advance(source, block));
             }
             match self.open().await {
                 Ok(Some((source, block))) => return Ok(self.advance(source, block)),
-                Ok(None) => served_at = Instant::now(),
+                Ok(None) if self.until.is_none() => served_at = Instant::now(),
+                Ok(None) if served_at.elapsed() <= self.client.timeout => {}
+                Ok(None) => {
+                    return Err(Error::Unavailable {
+                        detail: format!("no validator serves block {}", self.next_height),
+                    });
+                }
                 Err(error)
                     if matches!(error, Error::Pruned { .. }) || served_at.elapsed() > self.client.timeout =>
                 {
@@ -96,16 +101,23 @@ impl Follower {
             Ok((link, blocks.into_inner()))
         };
         let mut source = self.client.read(Some(first), open).await?;
-        match timeout(SILENCE_MAX, receive(&mut source, height)).await {
-            Ok(Ok(block)) => Ok(Some((source, block))),
-            Err(_) => Ok(None),
+        match self.receive(&mut source).await {
+            Some(Ok(block)) => Ok(Some((source, block))),
+            None => Ok(None),
             // A plain read asks the others, and tells a pruned block from one validator's failure.
-            Ok(Err(_)) => self.client.block(height).await.map(|block| Some((source, block))),
+            Some(Err(_)) => self.client.block(height).await.map(|block| Some((source, block))),
         }
     }
-}
 
-async fn receive((link, blocks): &mut Source, height: Height) -> Result<FinalBlock, Setback> {
-    let reply = blocks.message().await?.ok_or_else(|| Setback::unreachable("it ended the stream"))?;
-    FinalBlock::check(reply, height, link).await
+    /// None if the stream stays quiet.
+    async fn receive(&self, (link, blocks): &mut Source) -> Option<Result<FinalBlock, Setback>> {
+        let next = async {
+            let reply = blocks.message().await?.ok_or_else(|| Setback::unreachable("it ended the stream"))?;
+            FinalBlock::check(reply, self.next_height, link).await
+        };
+        let asked_at = Instant::now();
+        let cut_off = || Err(Setback::unreachable("its block did not arrive"));
+        let block = link.line.wait(SILENCE_MAX, TRICKLE_MAX, next).await;
+        block.or_else(|| (asked_at.elapsed() >= TRICKLE_MAX).then(cut_off))
+    }
 }

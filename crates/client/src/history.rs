@@ -52,7 +52,7 @@ impl Client {
                 finality: None,
             });
         }
-        self.read(None, |link| async move { block(&link, height).await }).await
+        self.for_bulk().read(None, |link| async move { block(&link, height).await }).await
     }
 
     /// The hash of the block that `validator` holds at `height`, on its signed word.
@@ -65,7 +65,7 @@ impl Client {
                 _ => Ok(FinalBlock::check(reply, height, &link).await?.hash),
             }
         };
-        self.only(validator).read(None, ask).await
+        self.only(validator).for_bulk().read(None, ask).await
     }
 
     /// A header from `time` or later, which proves that no further block can precede `time`. An idle network is
@@ -111,7 +111,7 @@ impl Client {
         if newest.time < time || newest.height == Height(0) {
             return Ok(newest.height);
         }
-        self.read(None, |link| height_before(link, time)).await
+        self.for_bulk().read(None, |link| height_before(link, time)).await
     }
 }
 

@@ -16,6 +16,7 @@ mod genesis_file;
 mod health;
 mod history;
 pub mod key_file;
+mod line;
 mod link;
 mod movements;
 mod names;

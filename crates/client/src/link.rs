@@ -14,6 +14,7 @@ use tokio::task::AbortHandle;
 
 use crate::chain::Chain;
 use crate::channel::Api;
+use crate::line::Line;
 use crate::setback::Setback;
 use crate::{Confirmation, stream};
 
@@ -35,6 +36,7 @@ impl Ticket {
 pub(crate) struct Link {
     pub validator: ValidatorId,
     pub api: Api,
+    pub line: Arc<Line>,
     pub chain: Arc<Chain>,
     outbox: Mutex<Outbox>,
 }
@@ -53,8 +55,8 @@ struct Outbox {
 }
 
 impl Link {
-    pub fn new(validator: ValidatorId, api: Api, chain: Arc<Chain>) -> Self {
-        Self { validator, api, chain, outbox: Mutex::default() }
+    pub fn new(validator: ValidatorId, (api, line): (Api, Arc<Line>), chain: Arc<Chain>) -> Self {
+        Self { validator, api, line, chain, outbox: Mutex::default() }
     }
 
     /// Copies reach the validator in the order of these calls.

@@ -8,9 +8,10 @@ use futures_util::future::OptionFuture;
 use switchyard_api::question::Call;
 use switchyard_api::{Movements, MovementsDigest, MovementsRequest, Span, movements_request};
 use switchyard_types::*;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tonic::Streaming;
 
+use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
@@ -95,13 +96,17 @@ impl Client {
 
     /// From a validator picked at random. The page may end before `last`.
     async fn fetch_page(&self, holder: Holder, first: Height, last: Height) -> Result<Page, Error> {
-        let mut source =
-            self.read(Some(self.any_validator()), |link| open(link, request(holder, first, last))).await?;
+        let mut source = self
+            .for_bulk()
+            .read(Some(self.any_validator()), |link| open(link, request(holder, first, last)))
+            .await?;
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
+        let line = source.0.line.clone();
         while next <= last
             && transfers < PAGE_TRANSFERS_MAX
             && began.elapsed() < PAGE_TIME_MAX
-            && let Ok(Ok((height, proved))) = timeout(SILENCE_MAX, receive(&mut source, next..=last)).await
+            && let Some(Ok((height, proved))) =
+                line.wait(SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await
         {
             transfers += proved.iter().map(|one| one.outcomes().len()).sum::<usize>();
             entries.extend(proved);

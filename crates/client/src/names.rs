@@ -14,6 +14,7 @@ use crate::setback::{Setback, decode};
 use crate::{Client, Error};
 
 const REQUESTS_AT_ONCE: usize = 4;
+const BULK_PARTS_MIN: usize = 100;
 
 #[derive(Clone, Debug, Default)]
 pub struct FirstUses {
@@ -35,8 +36,9 @@ impl Client {
     pub async fn first_uses(&self, label: &str, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
         let prefer = parts.first().and_then(|(scope, _)| self.validator_for(*scope));
         let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
+        let client = if parts.len() >= BULK_PARTS_MIN { &self.for_bulk() } else { self };
         let pages: Vec<_> =
-            parts.chunks(READ_NAMES_MAX).map(|page| self.agreed_uses(label, page, plan)).collect();
+            parts.chunks(READ_NAMES_MAX).map(|page| client.agreed_uses(label, page, plan)).collect();
         let (mut all, mut pages) = (FirstUses::default(), stream::iter(pages).buffered(REQUESTS_AT_ONCE));
         while let Some(page) = pages.try_next().await? {
             all.extend(page);

@@ -27,6 +27,8 @@ pub const IN_FLIGHT_MAX: usize = 200_000;
 const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How much of a series travels ahead of its first unconfirmed part.
 const SERIES_BYTES_AHEAD: usize = 2 << 20;
+/// A submission of this size travels as a series does.
+const BULK_BYTES_MIN: usize = 16 << 10;
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
@@ -90,7 +92,8 @@ impl Client {
         let outgoing = Outgoing::new(submission)?;
         let prefer = self.first_choice(&outgoing.content, prefer)?;
         let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
-        self.confirm(&outgoing, plan, |validator| self.link(validator).send(outgoing.bytes.clone())).await
+        let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
+        client.confirm(&outgoing, plan, |validator| client.link(validator).send(outgoing.bytes.clone())).await
     }
 
     /// Submits consecutive parts of one name, many at a time, and passes on their receipts in order.
@@ -105,20 +108,20 @@ impl Client {
         let parts: Vec<_> = parts.iter().map(Outgoing::new).collect::<Result<_, _>>()?;
         let Some(first) = parts.first() else { return Ok(()) };
         let mut prefer = self.first_choice(&first.content, prefer)?;
-        let mut pipeline = Pipeline::default();
+        let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
         for (place, part) in parts.iter().enumerate() {
             let mut first_attempt = true;
             let send = |validator| {
                 if std::mem::take(&mut first_attempt) {
-                    return pipeline.advance(self, validator, &parts[place..]);
+                    return pipeline.advance(client, validator, &parts[place..]);
                 }
                 // Parts that went ahead of a failed one are refused as out of order.
                 pipeline = Pipeline::default();
-                self.series_link(validator).send(part.bytes.clone())
+                client.link(validator).send(part.bytes.clone())
             };
             // A series would queue anew for each part, even one that has gone ahead.
             let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
-            let confirmation = self.confirm(part, plan, send).await.map_err(|error| match error {
+            let confirmation = client.confirm(part, plan, send).await.map_err(|error| match error {
                 // A copy may have gone ahead.
                 Error::Unavailable { detail } if place > 0 => Error::Unknown { last: None, detail },
                 error => error,
@@ -187,7 +190,7 @@ impl Pipeline {
             bytes <= SERIES_BYTES_AHEAD
         });
         let unsent = window.skip(self.tickets.len());
-        self.tickets.extend(unsent.map(|part| client.series_link(validator).send(part.bytes.clone())));
+        self.tickets.extend(unsent.map(|part| client.link(validator).send(part.bytes.clone())));
         self.tickets.pop_front().expect("the window holds the largest submission")
     }
 }

@@ -116,6 +116,9 @@ struct Flow {
 impl Socket {
     fn wrote(&self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.flow.clogged.store(result.is_pending(), Relaxed);
+        if let Poll::Ready(Ok(bytes)) = result {
+            self.caller.written_bytes.fetch_add(bytes, Relaxed);
+        }
         result
     }
 }
@@ -132,6 +135,7 @@ impl AsyncRead for Socket {
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
         let bytes = buffer.filled().len() - before;
         self.flow.turn_bytes_left.store(left.saturating_sub(bytes), Relaxed);
+        self.caller.read_bytes.fetch_add(bytes, Relaxed);
         let hidden = &mut *self.caller.hidden.lock();
         if hidden.unread_calls > 0 {
             hidden.unread.set(hidden.unread.bytes() + bytes);

@@ -31,10 +31,17 @@ pub const CODEC_BUFFER_BYTES: usize = 8 << 10;
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
-pub const KEEPALIVE_WAIT_MAX: Duration = Duration::from_secs(20);
+/// On a slow line, a ping waits behind the replies that are on their way.
+pub const KEEPALIVE_WAIT_MAX: Duration = Duration::from_secs(60);
 pub const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
-/// A stream is closed when its client takes no message for this long.
+/// A stream is closed when its client takes no message for this long, and its connection less than so many bytes.
 pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(10);
+pub const TAKEN_BYTES_MIN: usize = 16 << 10;
+/// What the kernel may hold unsent. With more, a client that reads slowly would look like one that has stopped.
+pub const UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// While so many bytes of submissions arrive in each interval, an empty message of answers tells their client so.
+pub const ARRIVING_BYTES_MIN: usize = 1 << 10;
+pub const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a large reply looks for room.
 pub const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 

@@ -52,9 +52,13 @@ impl<T: Message + 'static> Outlet<T> {
             let held = self.caller.charge(message.encoded_len());
             (message, held)
         };
-        let unread = |_| Status::aborted(format!("the client read nothing for {UNREAD_TIME_MAX:?}"));
+        let unread = || Status::aborted(format!("the client read nothing for {UNREAD_TIME_MAX:?}"));
         for charged in messages.into_iter().map(charge).collect::<Vec<_>>() {
-            self.sender.send_timeout(Ok(charged), UNREAD_TIME_MAX).await.map_err(unread)?;
+            self.caller
+                .while_reading(self.sender.send(Ok(charged)))
+                .await
+                .and_then(Result::ok)
+                .ok_or_else(unread)?;
         }
         Ok(())
     }

@@ -5,11 +5,14 @@
 //! 3. While the room is overdrawn no socket is read, and the connections that hold the most are closed.
 //! 4. A connection takes a place with its first call: a free one, or else that of the one that has been idle longest.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::allowance::{Allowance, Charge};
 use crate::limits::*;
@@ -45,6 +48,9 @@ pub struct Caller {
     pub calls: Arc<Allowance>,
     standing: Arc<Mutex<Standing>>,
     pub hidden: Mutex<Hidden>,
+    /// All that its socket has read and written.
+    pub read_bytes: AtomicUsize,
+    pub written_bytes: AtomicUsize,
     _buffers: Charge,
 }
 
@@ -86,6 +92,8 @@ impl Room {
             calls: all.part(),
             standing: standing.clone(),
             hidden: Mutex::new(Hidden { unread_calls: 0, unread, open_calls: 0, ended_calls: 0, tables }),
+            read_bytes: 0.into(),
+            written_bytes: 0.into(),
             _buffers: all.charge(CONNECTION_OVERHEAD_BYTES),
         };
         places.push(Place { all, standing, task: Some(serve(Arc::new(caller))) });
@@ -170,17 +178,29 @@ impl Caller {
     /// the connection's earlier replies do not leave in time.
     pub async fn reserve_reply(&self, bytes: usize) -> Option<Charge> {
         // The encoder makes a copy.
-        let (bytes, deadline) = (2 * bytes, Instant::now() + UNREAD_TIME_MAX);
+        let bytes = 2 * bytes;
+        let room = async {
+            loop {
+                let held = self.calls.charge(bytes);
+                if bytes <= CODEC_BUFFER_BYTES || !self.is_greedy(0) {
+                    return held;
+                }
+                drop(held);
+                tokio::time::sleep(REPLY_POLL_INTERVAL).await;
+            }
+        };
+        self.while_reading(room).await
+    }
+
+    /// Waits for something that takes the client's reading. None once the client has stopped reading.
+    pub async fn while_reading<T>(&self, wanted: impl Future<Output = T>) -> Option<T> {
+        let mut wanted = pin!(wanted);
         loop {
-            let held = self.calls.charge(bytes);
-            if bytes <= CODEC_BUFFER_BYTES || !self.is_greedy(0) {
-                return Some(held);
+            let before = self.written_bytes.load(Relaxed);
+            match timeout(UNREAD_TIME_MAX, &mut wanted).await {
+                Err(_) if self.written_bytes.load(Relaxed) - before >= TAKEN_BYTES_MIN => {}
+                result => return result.ok(),
             }
-            drop(held);
-            if Instant::now() >= deadline {
-                return None;
-            }
-            tokio::time::sleep(REPLY_POLL_INTERVAL).await;
         }
     }
 

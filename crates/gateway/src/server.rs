@@ -1,10 +1,12 @@
 //! The listener: TLS, health and reflection around the service.
 
+use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
 use switchyard_api::{DESCRIPTORS, REQUEST_BYTES_MAX};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
@@ -51,7 +53,7 @@ async fn report_health(context: &Context, reporter: HealthReporter) {
 async fn accept(listener: TcpListener, tls: Option<watch::Receiver<Tls>>, routes: Routes, room: Arc<Room>) {
     let listener = tokio::net::TcpListener::from_std(listener).expect("a bound listener can be polled");
     loop {
-        match listener.accept().await.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
+        match listener.accept().await.and_then(|(socket, _)| configure(socket)) {
             Ok(socket) => room.admit(|caller| {
                 tokio::spawn(connection::serve(socket, tls.clone(), routes.clone(), caller)).abort_handle()
             }),
@@ -63,6 +65,12 @@ async fn accept(listener: TcpListener, tls: Option<watch::Receiver<Tls>>, routes
         // A connection that has given way is gone before the next comes.
         tokio::task::yield_now().await;
     }
+}
+
+fn configure(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+    Ok(socket)
 }
 
 fn routes(context: &Arc<Context>) -> Routes {

@@ -72,8 +72,12 @@ impl<T: Send + 'static> Attempts<T> {
     }
 
     /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = Attempt> {
+        self.0.iter().map(|(attempt, _)| *attempt)
+    }
+
     pub fn validators(&self) -> impl Iterator<Item = ValidatorId> {
-        self.0.iter().map(|(attempt, _)| attempt.validator)
+        self.iter().map(|attempt| attempt.validator)
     }
 
     /// The next to end. Waits for ever if there is none.

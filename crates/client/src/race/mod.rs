@@ -12,6 +12,8 @@
 //! 7. A refusal stands only when more validators sign it than can lie.
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
+//! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
+//!    timeout unless it is a single payment. A short message is cheap to ask for again, so a liar cannot delay it.
 
 mod attempt;
 mod tally;
@@ -28,6 +30,7 @@ use self::tally::Tally;
 pub(crate) use self::tally::is_final;
 use crate::backlog::Place;
 use crate::health::Health;
+use crate::line::TRICKLE_MAX;
 use crate::setback::Setback;
 use crate::{Client, Error};
 
@@ -75,7 +78,7 @@ impl Client {
         F: Future<Output = Result<T, Setback>> + Send + 'static,
     {
         let mut race = Race::new(self, &plan, ask);
-        let deadline = race.began + self.timeout;
+        let mut deadline = race.began + self.timeout;
         if race.queues && self.shared.backlog.is_full() {
             race.health.give_retry();
             timeout_at(deadline, race.take_place()).await.map_err(|_| Error::Unavailable {
@@ -103,6 +106,7 @@ impl Client {
                             Verdict::Done(result) => return Ok(race.won_by(attempt, result)),
                             Verdict::Needs(more) => {
                                 race.tally.answers += 1;
+                                race.needed = more;
                                 race.widen(more);
                             }
                         }
@@ -111,6 +115,9 @@ impl Client {
                 },
                 () = sleep_until(wake_at) => {
                     let now = Instant::now();
+                    if now >= deadline {
+                        deadline = race.arriving_until();
+                    }
                     if now >= deadline || !race.on_timer(now) {
                         break;
                     }
@@ -133,6 +140,8 @@ struct Race<'a, T, A> {
     running: Attempts<T>,
     /// In this round of the validators.
     asked: ValidatorSet,
+    /// How many more good answers it takes, at least.
+    needed: usize,
     /// Attempts that are wanted and have not started.
     owed: usize,
     pauses: u32,
@@ -162,6 +171,7 @@ where
             began,
             running: Attempts::default(),
             asked: ValidatorSet::default(),
+            needed: plan.width,
             owed: 0,
             pauses: 0,
             retry_at: None,
@@ -295,7 +305,7 @@ where
         }
         let looks = self.look_at.take_if(|look_at| *look_at <= now).is_some();
         if self.hedge_at <= now || (looks && self.waits_on_suspects()) {
-            if self.kind == Kind::Read && self.pick().is_none() && self.only_the_silent_remain() {
+            if self.kind == Kind::Read && self.pick().is_none() && self.only_the_silent_remain(now) {
                 return false;
             }
             self.hedge(now);
@@ -307,8 +317,23 @@ where
         self.running.validators().all(|validator| self.health.is_suspected(validator))
     }
 
-    fn only_the_silent_remain(&self) -> bool {
-        self.client.only.is_none() && self.running.len() <= self.client.network().committee().liars_max()
+    /// Rule 9. Attempts that start after the timeout do not count, or they could take turns for ever.
+    fn arriving_until(&self) -> Instant {
+        let may_wait = self.kind == Kind::Read || self.client.is_bulk;
+        let in_time = |attempt: &Attempt| may_wait && attempt.started < self.began + self.client.timeout;
+        let excuses =
+            self.running.iter().filter(in_time).map(|one| self.excuse(one, self.client.transfer_max()));
+        excuses.max().unwrap_or(self.began)
+    }
+
+    fn excuse(&self, attempt: Attempt, longest: Duration) -> Instant {
+        self.client.link(attempt.validator).line.excuse(attempt.started, longest)
+    }
+
+    fn only_the_silent_remain(&self, now: Instant) -> bool {
+        self.client.only.is_none()
+            && self.arriving_until() <= now
+            && self.running.len() <= self.client.network().committee().liars_max()
     }
 
     /// Rule 3.
@@ -325,7 +350,9 @@ where
     fn hedge(&mut self, now: Instant) {
         self.hedge_at = now + HEDGE_RECHECK_MIN.max((now - self.began) / 8);
         let on_suspects = self.waits_on_suspects();
-        let overdue = self.running.len();
+        let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, TRICKLE_MAX) > now;
+        let (running, arriving) = (self.running.len(), self.running.iter().filter(is_arriving).count());
+        let overdue = if arriving >= self.needed { 0 } else { running - arriving };
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
             if !((on_suspects && !self.health.is_suspected(next)) || self.health.take_hedge(now)) {
@@ -333,7 +360,7 @@ where
             }
             self.launch(next, now);
         }
-        self.hedges += u32::from(self.running.len() > overdue);
+        self.hedges += u32::from(self.running.len() > running);
     }
 
     /// Rule 5, and rule 2 for refusals that the answer has shown to be the refuser's fault.

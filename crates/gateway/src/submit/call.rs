@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use switchyard_api::*;
@@ -53,6 +54,7 @@ async fn serve(
     let mut writer =
         Writer { outlet: &outlet, carried: VecDeque::new(), message: Answers::default(), bytes: 0 };
     loop {
+        let read_before = outlet.caller.read_bytes.load(Relaxed);
         tokio::select! {
             biased;
             reply = received.recv() => {
@@ -70,6 +72,11 @@ async fn serve(
                 }
                 (Some(request), Some(entrance)) => entrance.admit(request.submissions),
                 _ => entrance = None,
+            },
+            () = tokio::time::sleep(ARRIVING_INTERVAL) => {
+                if outlet.caller.read_bytes.load(Relaxed) - read_before >= ARRIVING_BYTES_MIN {
+                    outlet.send(vec![Answers::default()]).await?;
+                }
             }
         }
     }

@@ -9,7 +9,6 @@ use switchyard_client::{Client, Error};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::timeout;
 
 use self::auditor::{Auditor, Flaw, SignedCommit, Totals};
 use crate::failure::{Exit, Failure};
@@ -82,7 +81,7 @@ pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duratio
     };
     let mut auditor = Auditor::new(&genesis);
     drop(genesis);
-    let flaw = replay_from_any(client, &views, &mut auditor, patience).await?;
+    let flaw = replay_from_any(&client.with_timeout(patience).for_bulk(), &views, &mut auditor).await?;
     let client = client.with_timeout(patience.min(PATIENCE_MAX));
     let (agreeing, disagreements) = compare(&client, &views, &auditor.hashes).await;
     let problems: Vec<_> = flaw.into_iter().chain(disagreements).collect();
@@ -106,13 +105,12 @@ async fn replay_from_any(
     client: &Client,
     views: &[View],
     auditor: &mut Auditor,
-    patience: Duration,
 ) -> Result<Option<String>, Failure> {
     let mut sources: Vec<_> = views.iter().collect();
     sources.sort_by_key(|view| (view.node.oldest_height > 1, std::cmp::Reverse(view.node.height)));
     let mut failure = Failure::not_now("unavailable", "no validator answers");
     for View { validator, node, .. } in sources {
-        match replay(client, *validator, Height(node.height), auditor, patience).await {
+        match replay(client, *validator, Height(node.height), auditor).await {
             Ok(()) => return Ok(None),
             Err(Stop::Flaw(flaw)) => {
                 let height = auditor.newest().height;
@@ -141,19 +139,18 @@ async fn replay(
     source: ValidatorId,
     until: Height,
     auditor: &mut Auditor,
-    patience: Duration,
 ) -> Result<(), Stop> {
     if auditor.newest().height >= until {
         return Ok(());
     }
     let span = Span { from_height: auditor.newest().height.next().0, until_height: Some(until.0) };
     let mut api = client.api(source).expect("it has answered");
-    let mut commits = served(patience, api.follow_commits(span)).await?.into_inner();
+    let mut commits = served(client, source, api.follow_commits(span)).await?.into_inner();
     let (network, threads) = (*client.network_id(), switchyard_harness::cores());
     let (mut checks, mut ended, mut shown) = (VecDeque::new(), false, Instant::now());
     while auditor.newest().height < until {
         while !ended && checks.len() < threads {
-            match served(patience, commits.message()).await? {
+            match served(client, source, commits.message()).await? {
                 Some(reply) => {
                     checks.push_back(spawn_blocking(move || SignedCommit::check(&network, &reply.commit)))
                 }
@@ -171,8 +168,13 @@ async fn replay(
     Ok(())
 }
 
-async fn served<T>(patience: Duration, call: impl Future<Output = tonic::Result<T>>) -> Result<T, Stop> {
-    let answer = timeout(patience, call).await.map_err(|_| Stop::Unserved("it has gone silent".into()))?;
+async fn served<T>(
+    client: &Client,
+    source: ValidatorId,
+    call: impl Future<Output = tonic::Result<T>>,
+) -> Result<T, Stop> {
+    let answer =
+        client.await_answer(source, call).await.ok_or_else(|| Stop::Unserved("it has gone silent".into()))?;
     answer.map_err(|status| match Refusal::from_status(&status) {
         Some(refusal) if refusal.cause() == Cause::Pruned => Stop::Pruned,
         _ => Stop::Unserved(status.message().into()),
