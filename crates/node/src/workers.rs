@@ -23,6 +23,9 @@ use crate::replies::ReplyRoom;
 
 /// What a record is taken to hold beside its batches.
 const RECORD_BYTES: usize = 4 << 10;
+/// When cores are short, a vote goes before a signature check. Checks still get a third as much as other threads.
+#[cfg(target_os = "linux")]
+const VERIFIER_NICENESS: i32 = 5;
 
 /// Work with the time at which it was asked for.
 type Job<T> = (Instant, T);
@@ -177,6 +180,9 @@ impl Worker {
     }
 
     fn verify(&self, network: &NetworkId, jobs: &Shared<Job<Check>>) -> Result<(), NodeError> {
+        // Linux gives each thread its own niceness, and anybody may raise it.
+        #[cfg(target_os = "linux")]
+        rustix::process::nice(VERIFIER_NICENESS).ok();
         let mut allocations = self.monitor.allocations("verifier");
         for (asked, (job, batches)) in std::iter::from_fn(|| jobs.lock().ok()?.recv().ok()) {
             self.answer(

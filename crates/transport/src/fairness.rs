@@ -1,9 +1,9 @@
 //! Whose turn it is, and how much of the processor each peer's frames may take.
 //!
-//! On each lane, every peer has an equal share, and as many as can lie have a quarter of a core between them.
-//! One that has used up its share is served after all the others, from a reserve that such peers have in common.
-//! So a flood costs a bounded part of a core and is never ahead of an honest vote, while a busy honest peer is
-//! rarely held up.
+//! Every peer has an equal share, and as many as can lie have a quarter of a core between them. One that has used up
+//! its share is served after all the others, from a reserve of half a core that such peers have in common. So a
+//! leader or a relay may be far busier than the rest, while a flood costs a bounded part of a core and is never
+//! ahead of an honest vote.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -11,48 +11,49 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
+use crate::bucket::Bucket;
+
 const LIARS_DILUTION: u32 = 4;
-const RESERVE_DILUTION: u32 = 5;
+const RESERVE_DILUTION: u32 = 2;
 const SAVINGS_MAX: Duration = Duration::from_millis(10);
-/// An empty reserve waits for this much, so that it is not spent in tiny wake-ups.
-const RESERVE_REFILL: Duration = Duration::from_micros(500);
+/// Lasts through the largest honest burst.
+const RESERVE_SAVINGS_MAX: Duration = Duration::from_millis(100);
 
 /// Processor time that accrues at a fixed rate.
 pub(crate) struct Allowance {
     /// The allowance is one part in this many of a core.
     dilution: u32,
-    /// When all that has been spent will have accrued.
-    even_at: Instant,
+    bucket: Bucket,
 }
 
 impl Allowance {
     pub fn of_peer(now: Instant, committee: Committee) -> Self {
-        Self::full(now, LIARS_DILUTION * committee.liars_max().max(2) as u32)
+        Self::full(now, LIARS_DILUTION * committee.liars_max().max(2) as u32, SAVINGS_MAX)
     }
 
     pub fn reserve(now: Instant) -> Self {
-        Self::full(now, RESERVE_DILUTION)
+        Self::full(now, RESERVE_DILUTION, RESERVE_SAVINGS_MAX)
     }
 
-    fn full(now: Instant, dilution: u32) -> Self {
-        Self { dilution, even_at: now }
+    fn full(now: Instant, dilution: u32, savings: Duration) -> Self {
+        Self { dilution, bucket: Bucket::full(now, savings * dilution) }
     }
 
     pub fn is_spent(&self, now: Instant) -> bool {
-        self.owes(now, SAVINGS_MAX)
+        self.bucket.is_empty(now)
     }
 
-    fn owes(&self, now: Instant, more_than: Duration) -> bool {
-        self.even_at > now && self.even_at > now + more_than * self.dilution
+    pub fn is_ample(&self, now: Instant) -> bool {
+        self.bucket.is_nearly_full(now)
     }
 
     pub fn spend(&mut self, now: Instant, cost: Duration) {
-        self.even_at = self.even_at.max(now) + cost * self.dilution;
+        self.bucket.spend(now, cost * self.dilution);
     }
 
     /// When it is worth trying again.
     pub fn usable_at(&self, now: Instant) -> Instant {
-        if self.is_spent(now) { self.even_at - (SAVINGS_MAX - RESERVE_REFILL) * self.dilution } else { now }
+        self.bucket.usable_at(now)
     }
 }
 
@@ -67,11 +68,7 @@ pub(crate) enum Stopwatch {
 impl Stopwatch {
     /// Only a peer with nearly all its savings is timed by the clock, so a busy machine cannot exhaust them.
     pub fn start(now: Instant, allowance: &Allowance) -> Self {
-        if allowance.owes(now, SAVINGS_MAX / 4) {
-            Self::Processor(thread_time())
-        } else {
-            Self::Clock(Instant::now())
-        }
+        if allowance.is_ample(now) { Self::Clock(now) } else { Self::Processor(thread_time()) }
     }
 
     pub fn stop(self) -> Duration {

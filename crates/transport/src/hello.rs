@@ -87,6 +87,8 @@ pub enum LinkError {
     Proof(#[from] ProofError),
     #[error("the peer announced {bytes} bytes where at most {bytes_max} are allowed")]
     Oversized { bytes: usize, bytes_max: usize },
+    #[error("the peer sent a packet that makes no sense")]
+    BadPacket,
     #[error("the peer broke the order of the handshake")]
     OutOfTurn,
     #[error("this machine cannot look up {name}: {cause}")]

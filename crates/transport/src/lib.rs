@@ -5,27 +5,26 @@
 //!
 //! 1. [`Transport::poll`] sleeps until there is work, and hands over frames in fair turns.
 //! 2. [`Transport::send`] queues the answers.
-//! 3. [`Transport::flush`] writes them, with one system call for each connection.
+//! 3. [`Transport::flush`] sends them. Frames for one peer share packets and system calls.
 
 mod alarm;
-mod congestion;
+mod bucket;
 mod connector;
+mod envelope;
 mod fairness;
-#[cfg(test)]
-mod fixture;
-mod gauge;
+mod flow;
 mod hello;
 mod inbox;
+mod link;
 mod lobby;
-mod mirror;
 mod route;
 mod send_queue;
 mod stalls;
 mod stream;
-mod tcp_info;
 mod tls;
 mod transport;
 mod twins;
+mod udp;
 mod wan;
 
 pub use connector::{Connection, Connector, Link, Options};

@@ -5,10 +5,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
+use crate::flow::Message;
 use crate::wan::Path;
 
 struct Waiting {
-    frame: Bytes,
+    message: Message<Bytes>,
     due: Instant,
 }
 
@@ -24,33 +25,29 @@ impl SendQueue {
         Self { waiting: VecDeque::new(), bytes: 0, path }
     }
 
-    /// The memory that `frame` takes while it waits.
-    pub fn charge(frame: &Bytes) -> usize {
-        frame.len() + size_of::<Waiting>()
+    /// The memory that `message` takes while it waits.
+    fn charge((Message::Frame(bytes) | Message::Packet(bytes)): &Message<Bytes>) -> usize {
+        bytes.len() + size_of::<Waiting>()
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn push(&mut self, now: Instant, frame: Bytes) {
+    pub fn push(&mut self, now: Instant, message: Message<Bytes>) {
         let due = now + self.path.delay();
-        self.bytes += Self::charge(&frame);
-        self.waiting.push_back(Waiting { frame, due });
+        self.bytes += Self::charge(&message);
+        self.waiting.push_back(Waiting { message, due });
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         self.waiting.front().map(|first| first.due)
     }
 
-    pub fn is_due(&self, by: Instant) -> bool {
-        self.deadline().is_some_and(|deadline| deadline <= by)
-    }
-
-    pub fn pop_due(&mut self, by: Instant) -> Option<Bytes> {
+    pub fn pop_due(&mut self, by: Instant) -> Option<Message<Bytes>> {
         let first = self.waiting.pop_front_if(|first| first.due <= by)?;
-        self.bytes -= Self::charge(&first.frame);
-        Some(first.frame)
+        self.bytes -= Self::charge(&first.message);
+        Some(first.message)
     }
 }
 
@@ -71,9 +68,9 @@ mod tests {
         for ms in 0..500 * gap_ms {
             let now = start + Duration::from_millis(ms);
             if ms % gap_ms == 0 {
-                send_queue.push(now, Bytes::copy_from_slice(&ms.to_le_bytes()));
+                send_queue.push(now, Message::Frame(Bytes::copy_from_slice(&ms.to_le_bytes())));
             }
-            while let Some(frame) = send_queue.pop_due(now) {
+            while let Some(Message::Frame(frame)) = send_queue.pop_due(now) {
                 let sent = u64::from_le_bytes(frame[..].try_into().unwrap());
                 assert_eq!(sent, delays.len() as u64 * gap_ms, "frames keep their order");
                 delays.push(ms - sent);

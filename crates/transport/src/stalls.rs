@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use crate::gauge::Reading;
-use crate::wan::{Path, packets};
+use crate::wan::Path;
 
 struct Stalled {
     write: Vec<u8>,
@@ -16,12 +15,11 @@ pub(crate) struct Stalls {
     path: Path,
     held: VecDeque<Stalled>,
     bytes: usize,
-    reading: Reading,
 }
 
 impl Stalls {
     pub fn new(path: Path) -> Self {
-        Self { path, held: VecDeque::new(), bytes: 0, reading: Reading::default() }
+        Self { path, held: VecDeque::new(), bytes: 0 }
     }
 
     /// Whether `write` arrives now. If not, a copy is held.
@@ -33,8 +31,6 @@ impl Stalls {
             previous.due = previous.due.min(now + self.path.fast_recovery());
         }
         let lost = self.path.loses(write.len());
-        self.reading =
-            self.reading + Reading { sent: packets(write.len()), lost: lost.into(), ..Reading::default() };
         if !lost && self.held.is_empty() {
             return true;
         }
@@ -56,11 +52,6 @@ impl Stalls {
 
     pub fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    /// What the kernel would report, were the loss real.
-    pub fn reading(&self) -> Reading {
-        self.reading
     }
 }
 

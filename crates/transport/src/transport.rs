@@ -1,6 +1,5 @@
 //! All of a validator's links, driven by one thread.
 
-mod loss;
 mod receiving;
 mod sending;
 
@@ -9,30 +8,26 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mio::{Events, Interest, Poll, Registry, Token, Waker};
-use switchyard_types::link::Lane;
-use switchyard_types::link::Recipient;
-use switchyard_types::{Committee, EpochChain, PublicKey, ValidatorId};
-use tokio::sync::oneshot;
+use mio::{Events, Poll, Token, Waker};
+use switchyard_types::link::{Lane, Recipient};
+use switchyard_types::{Committee, EpochChain, ValidatorId, ValidatorSet};
 
-use self::loss::LossWatch;
 use self::receiving::Receiving;
 use self::sending::Sending;
 use crate::alarm::Alarm;
-use crate::congestion::Control;
-use crate::gauge::Gauge;
-use crate::mirror::Mirror;
-use crate::stream::Stream;
+use crate::flow::Class;
+use crate::link::{OpenLink, SOCKETS};
 use crate::wan::Path;
 use crate::{Connector, Link, LinkError, Options, Wan};
 
-const LANES: [Lane; 2] = [Lane::Votes, Lane::Bulk];
-/// A link's sockets: one for each lane, and then its mirror's.
-const SOCKETS: usize = LANES.len() + 1;
 const WAKE: Token = Token(usize::MAX);
+/// Each link is inspected this often, and so many of them at a time.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(250);
-/// The longest that the thread reads or writes bulk data before it looks for votes again.
-const BULK_SLICE: Duration = Duration::from_micros(300);
+const INSPECTED_TOGETHER: usize = 64;
+/// The longest that the thread reads or writes heavy frames before it looks for votes again.
+const SLICE: Duration = Duration::from_micros(300);
+/// Every link begins on TCP, and returns to it for a moment when its peer pauses.
+const DIVERSION_UNREMARKED: Duration = Duration::from_secs(3);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event<'a> {
@@ -40,7 +35,7 @@ pub enum Event<'a> {
         from: ValidatorId,
         frame: &'a [u8],
     },
-    /// Both lanes came up, or went down with all that they had queued. A peer's frames come only in between.
+    /// The link came up, or went down with all that it had queued. A peer's frames come only in between.
     Link {
         peer: ValidatorId,
         up: bool,
@@ -55,20 +50,21 @@ pub struct Counters {
     pub bytes_sent: u64,
     /// For want of room in the receiver's share.
     pub frames_dropped: u64,
-    /// Turns of peers that had used up their share of the processor.
+    /// Turns that had to wait, because their peer's share of the processor and the reserve were both used up.
     pub turns_throttled: u64,
     pub links_lost: u64,
-    /// At present.
-    pub links_lossy: u32,
-    /// Those of them to which this validator sends copies.
-    pub links_mirrored: u32,
+    pub datagrams_sent: u64,
     pub datagrams_received: u64,
-    /// Bytes that datagrams brought sooner than TCP.
-    pub bytes_rescued: u64,
+    /// Lost segments that parity restored. A copy that stands in for one is not counted.
+    pub segments_mended: u64,
+    pub segments_resent: u64,
+    /// At present: the peers that answer by TCP, but that datagrams do not reach.
+    pub without_udp: ValidatorSet,
 }
 
 pub struct Transport {
     me: ValidatorId,
+    port: u16,
     wan: Option<Wan>,
     poll: Poll,
     events: Events,
@@ -79,8 +75,8 @@ pub struct Transport {
     links: Links,
     receiving: Receiving,
     sending: Sending,
-    loss: LossWatch,
     next_inspection: Instant,
+    next_inspected: usize,
     woke: Instant,
 }
 
@@ -90,46 +86,21 @@ struct Links {
     open: Vec<Option<OpenLink>>,
     /// Closed, and not yet reported.
     lost: Vec<ValidatorId>,
+    /// What all the flows hold of frames that are incomplete or out of turn.
+    held_bytes: usize,
     counters: Counters,
-}
-
-struct OpenLink {
-    key: PublicKey,
-    lanes: [Stream; 2],
-    mirror: Option<Mirror>,
-    gauge: Gauge,
-    control: Control,
-    _lease: oneshot::Sender<()>,
-}
-
-impl OpenLink {
-    fn new(key: PublicKey, lanes: [Stream; 2], mirror: Option<Mirror>, lease: oneshot::Sender<()>) -> Self {
-        Self { key, lanes, mirror, gauge: Gauge::default(), control: Control::Cubic, _lease: lease }
-    }
-
-    fn watch(&mut self, registry: &Registry, peer: ValidatorId) -> io::Result<()> {
-        let token = |socket| Token(SOCKETS * peer.index() + socket);
-        for (socket, stream) in self.lanes.iter_mut().enumerate() {
-            registry.register(&mut stream.socket, token(socket), Interest::READABLE | Interest::WRITABLE)?;
-        }
-        let Some(mirror) = &mut self.mirror else { return Ok(()) };
-        registry.register(&mut mirror.socket, token(LANES.len()), Interest::READABLE)
-    }
 }
 
 impl Links {
     fn new(committee: Committee) -> Self {
         let open = committee.validators().map(|_| None).collect();
-        Self { committee, open, lost: Vec::new(), counters: Counters::default() }
-    }
-
-    fn stream(&mut self, peer: ValidatorId, lane: Lane) -> Option<&mut Stream> {
-        self.open[peer.index()].as_mut().map(|link| &mut link.lanes[usize::from(lane == Lane::Bulk)])
+        Self { committee, open, lost: Vec::new(), held_bytes: 0, counters: Counters::default() }
     }
 
     fn close(&mut self, peer: ValidatorId, error: &LinkError) {
-        if self.open[peer.index()].take().is_some() {
+        if let Some(link) = self.open[peer.index()].take() {
             tracing::info!(%peer, %error, "link down");
+            self.held_bytes -= link.flow.held_bytes();
             self.counters.links_lost += 1;
             self.lost.push(peer);
         }
@@ -144,7 +115,7 @@ impl Transport {
     /// At most `outbound_bytes_per_peer` wait to be sent to each peer.
     pub fn start(options: Options, outbound_bytes_per_peer: usize, wan: Option<Wan>) -> io::Result<Self> {
         let (me, committee, now) = (options.me, options.epochs.current().committee(), Instant::now());
-        let (poll, loss) = (Poll::new()?, LossWatch::new(now, &options)?);
+        let (poll, port) = (Poll::new()?, options.listener.local_addr()?.port());
         let waker = Arc::new(Waker::new(poll.registry(), WAKE)?);
         let (arrive, arrivals) = mpsc::sync_channel(committee.size());
         let ring = waker.clone();
@@ -156,6 +127,7 @@ impl Transport {
         })?;
         Ok(Self {
             me,
+            port,
             wan,
             events: Events::with_capacity(SOCKETS * committee.size() + 2),
             alarm: Alarm::new(poll.registry(), WAKE)?,
@@ -165,9 +137,9 @@ impl Transport {
             arrivals,
             links: Links::new(committee),
             receiving: Receiving::new(now, committee),
-            sending: Sending::new(outbound_bytes_per_peer, committee),
-            loss,
+            sending: Sending::new(now, outbound_bytes_per_peer, committee),
             next_inspection: now,
+            next_inspected: 0,
             woke: now,
         })
     }
@@ -185,9 +157,9 @@ impl Transport {
         while let Ok(link) = self.arrivals.try_recv() {
             self.adopt(link, &mut deliver);
         }
-        self.receiving.serve(&mut self.links, &mut deliver);
+        self.receiving.serve(&mut self.links, &mut self.sending, &mut deliver);
         if self.woke >= self.next_inspection {
-            self.inspect(self.woke);
+            self.inspect_some(self.woke);
         }
         self.links.report_lost(&mut deliver);
         Ok(())
@@ -205,16 +177,15 @@ impl Transport {
             "{} bytes do not fit a frame of {lane:?}",
             frame.len()
         );
-        let lane = if matches!(lane, Lane::Signals | Lane::Votes) { Lane::Votes } else { Lane::Bulk };
-        let now = Instant::now();
-        for peer in self.links.committee.validators() {
-            if to == Recipient::Others || to == Recipient::One(peer) {
-                self.sending.queue(now, &mut self.links, peer, lane, frame);
-            }
+        let (now, committee) = (Instant::now(), self.links.committee);
+        let mut queue = |peer| self.sending.queue(now, &mut self.links, peer, lane, frame);
+        match to {
+            Recipient::One(peer) => queue(peer),
+            Recipient::Others => committee.validators().for_each(queue),
         }
     }
 
-    /// Writes all votes that are due and a slice of the bulk data. The next poll does not wait if any is left.
+    /// Sends all signals and votes, and a slice of the rest. The next poll ends when more can be sent.
     pub fn flush(&mut self) {
         self.sending.flush(&mut self.links);
     }
@@ -222,7 +193,8 @@ impl Transport {
     /// Judges peers by the keys of the newest epoch, and closes the links of those that were replaced.
     pub fn pin(&mut self, epochs: &EpochChain) {
         self.connector.pin(epochs);
-        self.inspect(Instant::now());
+        let now = Instant::now();
+        self.links.committee.validators().for_each(|peer| self.inspect(now, peer));
     }
 
     pub fn connector(&self) -> &Connector {
@@ -230,15 +202,22 @@ impl Transport {
     }
 
     pub fn counters(&self) -> Counters {
-        self.links.counters
+        let lacks_udp = |peer: &ValidatorId| {
+            let since = self.links.open[peer.index()].as_ref().and_then(|link| link.flow.diverted_since());
+            since.is_some_and(|since| self.woke > since + DIVERSION_UNREMARKED)
+        };
+        Counters {
+            without_udp: self.links.committee.validators().filter(lacks_udp).collect(),
+            ..self.links.counters
+        }
     }
 
     /// The transport's terms of the buffer cap, by owner.
     pub fn buffered_bytes(&self) -> [(&'static str, usize); 3] {
-        let streams = || self.links.open.iter().flatten().flat_map(|link| &link.lanes);
+        let links = || self.links.open.iter().flatten();
         [
-            ("inbound", streams().map(|stream| stream.inbox.allocated_bytes()).sum()),
-            ("outbound", streams().map(Stream::outbound_bytes).sum()),
+            ("inbound", self.links.held_bytes + links().map(OpenLink::inbox_bytes).sum::<usize>()),
+            ("outbound", links().map(OpenLink::outbound_bytes).sum()),
             ("handshakes", self.connector.handshake_bytes()),
         ]
     }
@@ -254,65 +233,60 @@ impl Transport {
         }
         for event in self.events.iter().filter(|event| event.token() != WAKE) {
             let peer = ValidatorId((event.token().0 / SOCKETS) as u16);
-            let Some(&lane) = LANES.get(event.token().0 % SOCKETS) else {
-                self.receiving.notice_datagrams(peer);
-                continue;
-            };
-            let Some(stream) = self.links.stream(peer, lane) else { continue };
+            let Some(link) = &mut self.links.open[peer.index()] else { continue };
             let hung_up = event.is_read_closed() || event.is_error();
             if event.is_readable() || hung_up {
-                stream.on_readable(hung_up);
-                self.receiving.notice(peer, lane);
+                self.receiving.notice(peer, link.on_readable(event.token().0 % SOCKETS, hung_up));
             }
-            if event.is_writable() && stream.is_blocked() {
-                self.sending.notice(peer, lane);
+            if event.is_writable() {
+                link.retry_writes();
+                self.sending.notice(peer);
             }
         }
         Ok(())
     }
 
     fn adopt(&mut self, link: Link, deliver: &mut impl FnMut(Event<'_>)) {
-        let Link { peer, key, votes, bulk, lease } = link;
-        if self.connector.check_key(peer, key).is_err() {
+        let peer = link.peer;
+        if self.connector.check_key(peer, link.key).is_err() {
             return;
         }
         self.links.close(peer, &LinkError::Replaced);
         self.links.report_lost(deliver);
         let path = self.wan.as_ref().map_or_else(Path::default, |wan| wan.path(self.me, peer));
-        let mirror = self.loss.open_mirror(peer, &votes, path);
-        let stream = |connection, lane| Stream::new(self.woke, connection, lane, path, self.links.committee);
-        let lanes = [stream(votes, Lane::Votes), stream(bulk, Lane::Bulk)];
-        let mut link = OpenLink::new(key, lanes, mirror, lease);
-        if let Err(error) = link.watch(self.poll.registry(), peer) {
-            return tracing::warn!(%peer, %error, "cannot watch a new link");
+        let ends = [(self.me, Some(self.port)), (peer, self.connector.port(peer))];
+        let watched = OpenLink::new(self.woke, link, ends, path)
+            .and_then(|mut link| Ok(link.watch(self.poll.registry(), peer).map(|()| link)?));
+        match watched {
+            Ok(link) => self.links.open[peer.index()] = Some(link),
+            Err(error) => return tracing::warn!(%peer, %error, "cannot use a new link"),
         }
-        LANES.into_iter().for_each(|lane| self.receiving.notice(peer, lane));
-        self.links.open[peer.index()] = Some(link);
+        [Class::Urgent, Class::Heavy].into_iter().for_each(|class| self.receiving.notice(peer, class));
+        self.sending.notice(peer);
         tracing::info!(%peer, "link up");
         deliver(Event::Link { peer, up: true });
     }
 
-    fn inspect(&mut self, now: Instant) {
-        self.next_inspection = now + INSPECTION_INTERVAL;
-        for peer in self.links.committee.validators() {
-            if let Err(error) = self.inspect_link(now, peer) {
-                self.links.close(peer, &error);
-            }
-        }
-        self.loss.inspect(now, &mut self.links);
+    fn inspect_some(&mut self, now: Instant) {
+        let (size, first) = (self.links.committee.size(), self.next_inspected);
+        let end = size.min(first + INSPECTED_TOGETHER);
+        self.next_inspection = now + INSPECTION_INTERVAL / size.div_ceil(INSPECTED_TOGETHER) as u32;
+        self.next_inspected = end % size;
+        (first..end).for_each(|index| self.inspect(now, ValidatorId(index as u16)));
     }
 
-    fn inspect_link(&mut self, now: Instant, peer: ValidatorId) -> Result<(), LinkError> {
-        let Some(link) = &self.links.open[peer.index()] else { return Ok(()) };
-        self.connector.check_key(peer, link.key).map_err(LinkError::Refused)?;
-        for lane in LANES {
-            let stream = self.links.stream(peer, lane).expect("the link is open");
-            stream.check_alive(now)?;
-            stream.inbox.shrink_if_empty();
-            if stream.needs_keepalive(now) {
-                self.sending.queue(now, &mut self.links, peer, lane, &Bytes::new());
-            }
+    fn inspect(&mut self, now: Instant, peer: ValidatorId) {
+        let Some(link) = &mut self.links.open[peer.index()] else { return };
+        self.links.held_bytes -= link.flow.held_bytes();
+        link.flow.tidy();
+        self.links.held_bytes += link.flow.held_bytes();
+        let (mended, resent) = link.flow.take_counts();
+        self.links.counters.segments_mended += mended;
+        self.links.counters.segments_resent += resent;
+        let checked = self.connector.check_key(peer, link.key).map_err(LinkError::Refused);
+        match checked.and_then(|()| link.inspect(now)) {
+            Ok(()) => self.sending.notice(peer),
+            Err(error) => self.links.close(peer, &error),
         }
-        Ok(())
     }
 }

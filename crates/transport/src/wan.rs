@@ -7,7 +7,8 @@ use switchyard_types::ValidatorId;
 
 const ROUND_TRIP_MS_MAX: f64 = 2_000.0;
 const LOSS_PERCENT_MAX: f64 = 20.0;
-const PACKET_BYTES: usize = 1_448;
+/// What a datagram carries on a path of 1,500-byte packets.
+const PACKET_BYTES: usize = 1_460;
 /// What Linux adds to the round trip before it resends a lone packet.
 const RETRANSMISSION_FLOOR: Duration = Duration::from_millis(200);
 
@@ -75,6 +76,10 @@ impl Path {
         if self.jitter.is_zero() { self.one_way } else { self.one_way + self.jitter.mul_f64(rand::random()) }
     }
 
+    pub fn is_emulated(&self) -> bool {
+        self.is_lossy() || !(self.one_way + self.jitter).is_zero()
+    }
+
     pub fn is_lossy(&self) -> bool {
         self.loss > 0.0
     }
@@ -85,7 +90,8 @@ impl Path {
     }
 
     pub fn loses(&self, bytes: usize) -> bool {
-        self.is_lossy() && rand::random::<f64>() >= (1.0 - self.loss).powf(packets(bytes).into())
+        self.is_lossy()
+            && rand::random::<f64>() >= (1.0 - self.loss).powi(bytes.div_ceil(PACKET_BYTES) as i32)
     }
 
     /// How much later a lost write arrives if nothing follows it, so that only a timer can resend it.
@@ -98,8 +104,4 @@ impl Path {
     pub fn fast_recovery(&self) -> Duration {
         self.one_way * 5 / 2
     }
-}
-
-pub(crate) fn packets(bytes: usize) -> u32 {
-    bytes.div_ceil(PACKET_BYTES) as u32
 }

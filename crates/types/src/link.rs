@@ -9,6 +9,9 @@ pub const WIRE_VERSION: u16 = 3;
 /// Connections that are not yet authenticated.
 pub const HANDSHAKE_BYTES_MAX: usize = 2 << 20;
 
+/// What datagrams have brought of frames that are incomplete or out of turn, for all peers together.
+pub const HELD_BYTES_MAX: usize = 16 << 20;
+
 /// The largest frame of [`Lane::Pieces`]. One fits a packet of 1,500 bytes.
 pub const PIECE_FRAME_BYTES: usize = 1_400;
 

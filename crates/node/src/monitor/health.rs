@@ -82,7 +82,10 @@ impl Snapshot {
         let failures = failures.filter_map(|(peer, failure)| {
             Some(format!("no link to validator {peer}: {}", failure.as_ref()?))
         });
-        clones.chain(switch).chain(failures)
+        let without_udp = self.links.without_udp.iter().map(|peer| {
+            format!("UDP does not reach validator {peer}, so its link uses TCP alone and is slower when packets are lost")
+        });
+        clones.chain(switch).chain(failures).chain(without_udp)
     }
 }
 

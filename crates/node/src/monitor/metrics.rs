@@ -157,14 +157,19 @@ impl Page<'_> {
         self.counter("sent_bytes", "Bytes queued for peers", links.bytes_sent);
         self.counter(
             "turns_throttled",
-            "Turns of peers past their share of the processor",
+            "Turns that waited because busy peers had used up the processor's reserve",
             links.turns_throttled,
         );
         self.counter("links_lost", "Links that went down", links.links_lost);
-        self.gauge("links_lossy", "Links that are losing packets", links.links_lossy);
-        self.gauge("links_mirrored", "Lossy links that are sent copies by UDP", links.links_mirrored);
+        self.gauge("links_without_udp", "Links that use TCP alone", links.without_udp.len() as f64);
+        self.counter("datagrams_sent", "Datagrams for peers", links.datagrams_sent);
         self.counter("datagrams_received", "Datagrams from peers", links.datagrams_received);
-        self.counter("rescued_bytes", "Bytes that datagrams brought sooner than TCP", links.bytes_rescued);
+        self.counter("segments_mended", "Lost parts of frames that parity restored", links.segments_mended);
+        self.counter(
+            "segments_resent",
+            "Parts of frames sent again for want of an answer",
+            links.segments_resent,
+        );
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: impl Into<f64>) {

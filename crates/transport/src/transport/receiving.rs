@@ -1,196 +1,123 @@
-//! Reads in turns: votes, then bulk data, then datagrams, then one peer that has used up its share.
+//! Reads in turns: datagrams and votes, then bulk data, then the peers that have used up their shares.
 
 use std::time::{Duration, Instant};
 
-use switchyard_types::link::Lane;
+use switchyard_types::link::HELD_BYTES_MAX;
 use switchyard_types::{Committee, ValidatorId};
 
-use super::{BULK_SLICE, Event, LANES, Links, OpenLink};
-use crate::LinkError;
+use super::sending::Sending;
+use super::{Event, Links, SLICE};
 use crate::fairness::{Allowance, Line, Stopwatch};
-use crate::stream::TURN_BYTES;
+use crate::flow::Class;
+use crate::link::Scratch;
+use crate::udp::{SLOT_BYTES, SLOTS};
 
-/// A peer's turn ends with the first frame past this.
-const TURN: Duration = Duration::from_micros(100);
-/// Charged in place of the system call, whose cost says more of the machine than of the peer.
-const READ_COST: Duration = Duration::from_micros(4);
+const CLASSES: [Class; 2] = [Class::Urgent, Class::Heavy];
 /// Charged for each frame, for work that it causes after it is handed over.
 const FRAME_COST: Duration = Duration::from_micros(2);
+/// Enough for a largest frame and its parity.
+const HELD_BYTES_PER_PEER_MIN: usize = 256 << 10;
 
 pub(super) struct Receiving {
     ready: [Line; 2],
-    /// By peer and lane, so that a busy member's batches do not use up its votes' turns.
-    allowances: Vec<[Allowance; 2]>,
-    throttled: [Line; 2],
+    allowances: Vec<Allowance>,
+    /// The peers that draw on the reserve.
+    busy: [Line; 2],
     reserve: Allowance,
-    datagrams: Line,
-    /// Looked at again on any wake-up, since a full socket raises no more events.
-    unread_datagrams: Line,
-    /// Apart from the lanes', since anyone who can forge a peer's address can use it up.
-    datagram_allowances: Vec<Allowance>,
-    datagram_reserve: Allowance,
-    scratch: Box<[u8]>,
+    held_bytes_per_peer: usize,
+    slots: Box<[u8]>,
+    scratch: Scratch,
 }
 
 impl Receiving {
     pub fn new(now: Instant, committee: Committee) -> Self {
         Self {
             ready: Default::default(),
-            allowances: committee
-                .validators()
-                .map(|_| LANES.map(|_| Allowance::of_peer(now, committee)))
-                .collect(),
-            throttled: Default::default(),
+            allowances: committee.validators().map(|_| Allowance::of_peer(now, committee)).collect(),
+            busy: Default::default(),
             reserve: Allowance::reserve(now),
-            datagrams: Line::default(),
-            unread_datagrams: Line::default(),
-            datagram_allowances: committee.validators().map(|_| Allowance::of_peer(now, committee)).collect(),
-            datagram_reserve: Allowance::reserve(now),
-            scratch: vec![0; TURN_BYTES].into(),
+            // All who can lie leave room for two who do not.
+            held_bytes_per_peer: HELD_BYTES_PER_PEER_MIN.max(HELD_BYTES_MAX / (committee.liars_max() + 2)),
+            slots: vec![0; SLOTS * SLOT_BYTES].into(),
+            scratch: Scratch::default(),
         }
     }
 
-    pub fn notice(&mut self, peer: ValidatorId, lane: Lane) {
-        self.ready[lane as usize].join(peer);
-    }
-
-    pub fn notice_datagrams(&mut self, peer: ValidatorId) {
-        self.datagrams.join(peer);
+    pub fn notice(&mut self, peer: ValidatorId, class: Class) {
+        self.ready[class as usize].join(peer);
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        let waiting = |lines: &[Line; 2]| lines.iter().any(|line| !line.is_empty());
-        if waiting(&self.ready) || !self.datagrams.is_empty() {
+        if is_waiting(&self.ready) {
             Some(now)
         } else {
-            waiting(&self.throttled).then(|| self.reserve.usable_at(now))
+            is_waiting(&self.busy).then(|| self.reserve.usable_at(now))
         }
     }
 
-    pub fn serve(&mut self, links: &mut Links, deliver: &mut impl FnMut(Event<'_>)) {
-        for lane in LANES {
-            let start = Instant::now();
-            for _ in 0..self.ready[lane as usize].len() {
+    pub fn serve(&mut self, links: &mut Links, sending: &mut Sending, deliver: &mut impl FnMut(Event<'_>)) {
+        for class in CLASSES {
+            let end = Instant::now() + SLICE;
+            for _ in 0..self.ready[class as usize].len() {
                 let now = Instant::now();
-                if lane == Lane::Bulk && now - start >= BULK_SLICE {
+                if class == Class::Heavy && now >= end {
                     break;
                 }
-                let peer = self.ready[lane as usize].next().expect("the line was counted");
-                if self.allowances[peer.index()][lane as usize].is_spent(now) {
-                    self.throttled[lane as usize].join(peer);
+                let peer = self.ready[class as usize].next().expect("the line was counted");
+                if self.allowances[peer.index()].is_spent(now) {
+                    self.busy[class as usize].join(peer);
+                    links.counters.turns_throttled += u64::from(self.reserve.is_spent(now));
                 } else {
-                    let cost = self.take_turn(now, links, peer, lane, deliver);
-                    self.allowances[peer.index()][lane as usize].spend(now, cost);
+                    let cost = self.take_turn(links, (peer, class), SLOTS, deliver);
+                    self.allowances[peer.index()].spend(now, cost);
+                    sending.notice(peer);
                 }
             }
         }
-        while let Some(peer) = self.unread_datagrams.next() {
-            self.datagrams.join(peer);
-        }
-        for _ in 0..self.datagrams.len() {
-            let peer = self.datagrams.next().expect("the line was counted");
-            self.read_datagrams(links, peer);
-        }
-        let now = Instant::now();
-        if !self.reserve.is_spent(now) {
-            for lane in LANES {
-                let Some(peer) = self.throttled[lane as usize].next() else { continue };
-                links.counters.turns_throttled += 1;
-                let cost = self.take_turn(now, links, peer, lane, deliver);
+        let (mut now, end) = (Instant::now(), Instant::now() + SLICE);
+        while is_waiting(&self.busy) && now < end && !self.reserve.is_spent(now) {
+            for class in CLASSES {
+                let Some(peer) = self.busy[class as usize].next() else { continue };
+                // Turns are short while somebody floods.
+                let slots = if self.reserve.is_ample(now) { SLOTS } else { 1 };
+                let cost = self.take_turn(links, (peer, class), slots, deliver);
                 self.reserve.spend(now, cost);
+                sending.notice(peer);
             }
-        }
-    }
-
-    /// Past its allowance and the reserve, a peer's datagrams are left for the kernel to drop.
-    fn read_datagrams(&mut self, links: &mut Links, peer: ValidatorId) {
-        let Some(OpenLink { lanes, mirror: Some(mirror), .. }) = &mut links.open[peer.index()] else {
-            return;
-        };
-        let allowances = [&mut self.datagram_allowances[peer.index()], &mut self.datagram_reserve];
-        let now = Instant::now();
-        let Some(allowance) = allowances.into_iter().find(|allowance| !allowance.is_spent(now)) else {
-            return self.unread_datagrams.join(peer);
-        };
-        let (stopwatch, before) =
-            (Stopwatch::start(now, allowance), lanes.each_ref().map(|lane| lane.inbox.end()));
-        if mirror.receive(now, lanes, &mut self.scratch, &mut links.counters) {
-            self.datagrams.join(peer);
-        }
-        allowance.spend(now, READ_COST + stopwatch.stop());
-        for lane in LANES {
-            let gained = lanes[lane as usize].inbox.end() - before[lane as usize];
-            if gained > 0 {
-                links.counters.bytes_rescued += gained;
-                self.notice(peer, lane);
-            }
+            now = Instant::now();
         }
     }
 
     /// Returns what the turn cost.
     fn take_turn(
         &mut self,
-        now: Instant,
         links: &mut Links,
-        peer: ValidatorId,
-        lane: Lane,
+        (peer, class): (ValidatorId, Class),
+        slots: usize,
         deliver: &mut impl FnMut(Event<'_>),
     ) -> Duration {
-        let Links { open, counters, .. } = links;
-        let Some(link) = &mut open[peer.index()] else { return Duration::ZERO };
-        let stream = &mut link.lanes[lane as usize];
-        let read = stream.read(now, &mut self.scratch);
-        let stopwatch = Stopwatch::start(now, &self.allowances[peer.index()][lane as usize]);
-        let mut cost = READ_COST;
-        let more: Result<bool, LinkError> = read.and_then(|bytes| {
-            counters.bytes_received += bytes.len() as u64;
-            stream.decrypt(bytes)?;
-            let end = Instant::now() + TURN;
-            while let Some(frame) = stream.inbox.pop()? {
-                cost += FRAME_COST;
-                if !frame.is_empty() {
-                    counters.frames_received += 1;
-                    deliver(Event::Frame { from: peer, frame });
-                }
-                if Instant::now() >= end {
-                    break;
-                }
+        let Some(link) = &mut links.open[peer.index()] else { return Duration::ZERO };
+        let stopwatch = Stopwatch::start(Instant::now(), &self.allowances[peer.index()]);
+        let (others_bytes, mut frames) = (links.held_bytes - link.flow.held_bytes(), 0);
+        let held_bytes_max = self.held_bytes_per_peer.min(HELD_BYTES_MAX.saturating_sub(others_bytes));
+        let buffers = (&mut self.slots[..slots * SLOT_BYTES], &mut self.scratch);
+        let more = link.take_turn(class, buffers, held_bytes_max, &mut links.counters, &mut |frame| {
+            if !frame.is_empty() {
+                frames += 1;
+                deliver(Event::Frame { from: peer, frame });
             }
-            stream.has_more_to_read()
         });
+        links.held_bytes = others_bytes + link.flow.held_bytes();
+        links.counters.frames_received += u64::from(frames);
         match more {
-            Ok(true) => self.notice(peer, lane),
+            Ok(true) => self.notice(peer, class),
             Ok(false) => {}
             Err(error) => links.close(peer, &error),
         }
-        cost + stopwatch.stop()
+        frames * FRAME_COST + stopwatch.stop()
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use switchyard_types::PublicKey;
-    use tokio::sync::oneshot;
-
-    use super::*;
-    use crate::fixture::{Side, link, peek};
-    use crate::mirror::Datagram;
-
-    #[test]
-    fn datagrams_wait_while_their_allowances_are_spent_and_need_no_new_notice() {
-        let (now, committee, peer) = (Instant::now(), Committee::new(2), ValidatorId(1));
-        let ([Side { mirror, lanes }, mut sender], mut links) = (link(now), Links::new(committee));
-        sender.mirror.send(Datagram::Call);
-        peek(&mirror);
-        links.open[1] = Some(OpenLink::new(PublicKey([0; 32]), lanes, Some(mirror), oneshot::channel().0));
-        let mut receiving = Receiving::new(now, committee);
-        receiving.datagram_allowances[1].spend(now, Duration::from_secs(60));
-        receiving.datagram_reserve.spend(now, Duration::from_secs(60));
-        receiving.notice_datagrams(peer);
-        receiving.serve(&mut links, &mut |_| {});
-        assert_eq!((links.counters.datagrams_received, receiving.deadline(now)), (0, None));
-        receiving.datagram_reserve = Allowance::reserve(now);
-        receiving.serve(&mut links, &mut |_| {});
-        assert_eq!(links.counters.datagrams_received, 1);
-    }
+fn is_waiting(lines: &[Line; 2]) -> bool {
+    lines.iter().any(|line| !line.is_empty())
 }

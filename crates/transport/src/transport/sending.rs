@@ -1,89 +1,141 @@
-//! Queues frames within each peer's share, and writes votes before bulk data.
+//! Queues frames within each peer's share. Sends all that is urgent, then heavy datagrams, then bulk data.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use switchyard_types::link::Lane;
 use switchyard_types::{Committee, ValidatorId};
 
-use super::{BULK_SLICE, LANES, Links};
+use super::{Links, SLICE};
+use crate::bucket::Bucket;
 use crate::fairness::Line;
-use crate::send_queue::SendQueue;
-use crate::stream::Stream;
+use crate::flow::Class;
+use crate::link::{DELAY_SLACK, OpenLink, Scratch};
 
-/// Delayed frames leave up to this much early, which offsets a wake-up's lateness and lets them share it.
-const DELAY_SLACK: Duration = Duration::from_micros(100);
+/// All links' heavy datagrams together leave no faster than this, so that a burst for many peers does not overflow
+/// the queue of the machine's own interface.
+const DATAGRAM_INTERVAL: Duration = Duration::from_micros(16);
+const BURST_DATAGRAMS: u32 = 256;
+/// The heavy datagrams of one peer's turn.
+const TURN_DATAGRAMS: u32 = 16;
 
 pub(super) struct Sending {
-    /// A lane's frames are taken only while both lanes together hold less than this for the peer.
-    bytes_max: [usize; 2],
-    ready: [Line; 2],
-    /// By lane and peer: when a connection that is not ready must next be written.
-    delayed: [Vec<Option<Instant>>; 2],
-    scratch: Vec<u8>,
+    share_bytes: usize,
+    urgent: Line,
+    heavy: Line,
+    bulk: Line,
+    pace: Bucket,
+    /// When each link next has something to send, in order and by peer.
+    timers: BTreeSet<(Instant, ValidatorId)>,
+    wakes: Vec<Option<Instant>>,
+    scratch: Scratch,
 }
 
 impl Sending {
-    pub fn new(share: usize, committee: Committee) -> Self {
+    pub fn new(now: Instant, share_bytes: usize, committee: Committee) -> Self {
         Self {
-            // Bulk data never takes the last eighth, so it cannot crowd out votes.
-            bytes_max: [share, share - share / 8],
-            ready: Default::default(),
-            delayed: LANES.map(|_| vec![None; committee.size()]),
-            scratch: Vec::new(),
+            share_bytes,
+            urgent: Line::default(),
+            heavy: Line::default(),
+            bulk: Line::default(),
+            pace: Bucket::full(now, BURST_DATAGRAMS * DATAGRAM_INTERVAL),
+            timers: BTreeSet::new(),
+            wakes: vec![None; committee.size()],
+            scratch: Scratch::default(),
         }
     }
 
     pub fn queue(&mut self, now: Instant, links: &mut Links, peer: ValidatorId, lane: Lane, frame: &Bytes) {
         let Some(Some(link)) = links.open.get_mut(peer.index()) else { return };
-        let queued: usize = link.lanes.iter().map(Stream::outbound_bytes).sum();
-        if queued + SendQueue::charge(frame) > self.bytes_max[lane as usize] {
+        // Heavy frames never take the last eighth, so they cannot crowd out votes.
+        let kept_bytes = if matches!(lane, Lane::Signals | Lane::Votes) { 0 } else { self.share_bytes / 8 };
+        if link.outbound_bytes() + frame.len() + kept_bytes > self.share_bytes {
             links.counters.frames_dropped += 1;
             return;
         }
-        links.counters.frames_sent += u64::from(!frame.is_empty());
+        links.counters.frames_sent += 1;
         links.counters.bytes_sent += frame.len() as u64;
-        let stream = &mut link.lanes[lane as usize];
-        stream.spoke = now;
-        stream.send_queue.push(now, frame.clone());
-        self.delayed[lane as usize][peer.index()] = stream.deadline();
+        link.push(now, lane, frame);
+        self.notice(peer);
     }
 
-    pub fn notice(&mut self, peer: ValidatorId, lane: Lane) {
-        self.ready[lane as usize].join(peer);
+    /// The link may have something new to send.
+    pub fn notice(&mut self, peer: ValidatorId) {
+        self.urgent.join(peer);
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if self.ready.iter().any(|line| !line.is_empty()) {
+        if !self.urgent.is_empty() || !self.bulk.is_empty() {
             return Some(now);
         }
-        self.delayed.iter().flatten().flatten().min().copied()
+        let paced = (!self.heavy.is_empty()).then(|| self.pace.usable_at(now));
+        self.timers.first().map(|(due, _)| *due).into_iter().chain(paced).min()
     }
 
     pub fn flush(&mut self, links: &mut Links) {
         let by = Instant::now() + DELAY_SLACK;
-        for lane in LANES {
-            let (ready, delayed) = (&mut self.ready[lane as usize], &mut self.delayed[lane as usize]);
-            for (peer, deadline) in links.committee.validators().zip(&mut *delayed) {
-                if deadline.take_if(|deadline| *deadline <= by).is_some() {
-                    ready.join(peer);
+        for (_, peer) in self.timers.iter().take_while(|(due, _)| *due <= by) {
+            self.urgent.join(*peer);
+        }
+        for _ in 0..self.urgent.len() {
+            let peer = self.urgent.next().expect("the line was counted");
+            self.take_turn(links, peer, |sending, link, now| {
+                let count = link.send_datagrams(now, Class::Urgent, u32::MAX, &mut sending.scratch);
+                link.divert(now);
+                link.write(now, Class::Urgent, &mut sending.scratch).map(|()| count)
+            });
+        }
+        let within = |end: Instant| Some(Instant::now()).filter(|now| *now < end);
+        let end = Instant::now() + SLICE;
+        while within(end).is_some_and(|now| !self.pace.is_empty(now))
+            && let Some(peer) = self.heavy.next()
+        {
+            self.take_turn(links, peer, |sending, link, now| {
+                let count = link.send_datagrams(now, Class::Heavy, TURN_DATAGRAMS, &mut sending.scratch);
+                sending.pace.spend(now, count * DATAGRAM_INTERVAL);
+                Ok(count)
+            });
+        }
+        let end = Instant::now() + SLICE;
+        while within(end).is_some()
+            && let Some(peer) = self.bulk.next()
+        {
+            self.take_turn(links, peer, |sending, link, now| {
+                link.write(now, Class::Heavy, &mut sending.scratch).map(|()| 0)
+            });
+        }
+    }
+
+    /// `send` returns how many datagrams it sent. Afterwards the peer waits wherever it has more to send.
+    fn take_turn(
+        &mut self,
+        links: &mut Links,
+        peer: ValidatorId,
+        send: impl FnOnce(&mut Self, &mut OpenLink, Instant) -> std::io::Result<u32>,
+    ) {
+        let (now, mut deadlines) = (Instant::now(), [None; 3]);
+        if let Some(link) = &mut links.open[peer.index()] {
+            match send(self, link, now) {
+                Ok(count) => {
+                    links.counters.datagrams_sent += u64::from(count);
+                    link.divert(now);
+                    deadlines = link.deadlines(now);
                 }
+                Err(error) => links.close(peer, &error.into()),
             }
-            let start = Instant::now();
-            let mut now = start;
-            while (lane == Lane::Votes || now - start < BULK_SLICE)
-                && let Some(peer) = ready.next()
-            {
-                let Some(link) = &mut links.open[peer.index()] else { continue };
-                let stream = &mut link.lanes[lane as usize];
-                match stream.write(now, by, &mut self.scratch, link.mirror.as_mut()) {
-                    Ok(true) => ready.join(peer),
-                    // A blocked connection is noticed again when it can be written.
-                    Ok(false) => delayed[peer.index()] = stream.deadline().filter(|&next| next > by),
-                    Err(error) => links.close(peer, &error.into()),
-                }
-                now = Instant::now();
+        }
+        let lines = [(&mut self.urgent, now), (&mut self.heavy, now), (&mut self.bulk, now + DELAY_SLACK)];
+        for ((line, by), deadline) in lines.into_iter().zip(&mut deadlines) {
+            if deadline.take_if(|due| *due <= by).is_some() {
+                line.join(peer);
             }
+        }
+        let wake = deadlines.into_iter().flatten().min();
+        let before = std::mem::replace(&mut self.wakes[peer.index()], wake);
+        if before != wake {
+            before.map(|due| self.timers.remove(&(due, peer)));
+            self.timers.extend(wake.map(|due| (due, peer)));
         }
     }
 }

@@ -1,6 +1,6 @@
+mod datagrams;
 mod dialling;
 mod fixture;
-mod mirror;
 
 use std::net::TcpStream;
 
@@ -17,7 +17,7 @@ fn frames_of_every_size_arrive_whole_and_in_order() {
     let network = Network::new(2);
     let mut nodes = [network.start(0), network.start(1)];
     link(&mut nodes);
-    for lane in [Lane::Votes, Lane::Bulk] {
+    for lane in [Lane::Votes, Lane::Batches, Lane::Bulk] {
         let sizes = [1, 4_092, 16_384, lane.frame_bytes_max(), 7, lane.frame_bytes_max(), 300];
         let frame = |size| (0, (0..size).map(|byte| (byte % 251) as u8).collect::<Vec<_>>());
         let sent = sizes.map(frame);

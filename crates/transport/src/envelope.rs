@@ -1,0 +1,122 @@
+//! A datagram is its number, which is also its nonce, and then a sealed body.
+
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
+use switchyard_types::ValidatorId;
+
+/// What a datagram holds beside its body.
+pub(crate) const ENVELOPE_BYTES: usize = NUMBER_BYTES + MAX_TAG_LEN;
+const NUMBER_BYTES: usize = size_of::<u64>();
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-switchyard-datagram-1";
+/// A datagram that is overtaken by so many blocks of 64 numbers is taken for a replay.
+const BLOCKS: usize = 32;
+
+/// The key of what `sender` sends beside `session`. No other direction or session has it.
+pub(crate) fn secret(session: &rustls::Connection, sender: ValidatorId) -> Result<[u8; 32], rustls::Error> {
+    session.export_keying_material([0; 32], EXPORTER_LABEL, Some(&sender.0.to_le_bytes()))
+}
+
+pub(crate) struct Sealer(LessSafeKey);
+
+impl Sealer {
+    pub fn new(secret: &[u8; 32]) -> Self {
+        Self(key(secret))
+    }
+
+    /// Appends the datagram to `out`. No number may be used twice.
+    pub fn seal(&self, number: u64, body: &[u8], out: &mut Vec<u8>) {
+        out.extend_from_slice(&number.to_le_bytes());
+        let start = out.len();
+        out.extend_from_slice(body);
+        let tag = self.0.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
+        out.extend_from_slice(tag.expect("a datagram is short").as_ref());
+    }
+}
+
+pub(crate) struct Opener {
+    key: LessSafeKey,
+    /// The newest blocks, each with a bit for every number of it that has come.
+    seen: [(u64, u64); BLOCKS],
+}
+
+impl Opener {
+    pub fn new(secret: &[u8; 32]) -> Self {
+        Self { key: key(secret), seen: [(0, 0); BLOCKS] }
+    }
+
+    /// The datagram's number and body, unless it is forged, damaged or replayed.
+    pub fn open<'a>(&mut self, sealed: &'a mut [u8]) -> Option<(u64, &'a [u8])> {
+        let (number, body) = sealed.split_first_chunk_mut()?;
+        let number = u64::from_le_bytes(*number);
+        let (block, bit) = (number / 64, 1 << (number % 64));
+        let slot = &mut self.seen[block as usize % BLOCKS];
+        let bits = if slot.0 == block { slot.1 } else { 0 };
+        if slot.0 > block || bits & bit != 0 {
+            return None;
+        }
+        let body = self.key.open_in_place(nonce(number), Aad::empty(), body).ok()?;
+        *slot = (block, bits | bit);
+        Some((number, body))
+    }
+}
+
+/// Unlike AES-GCM, it needs no new key however long a link lasts.
+fn key(secret: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, secret).expect("its keys have 32 bytes"))
+}
+
+fn nonce(number: u64) -> Nonce {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[..NUMBER_BYTES].copy_from_slice(&number.to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    const SECRET: [u8; 32] = [7; 32];
+
+    fn seal(number: u64, body: &[u8]) -> Vec<u8> {
+        let mut sealed = Vec::new();
+        Sealer::new(&SECRET).seal(number, body, &mut sealed);
+        sealed
+    }
+
+    /// The expected bytes are from another library, following docs/wire.md.
+    #[test]
+    fn datagrams_keep_their_layout() {
+        assert_eq!(hex::encode(seal(2, &[2])), "0200000000000000ca763c6e01a40d4db24bceccb39e86d4ee");
+    }
+
+    proptest! {
+        #[test]
+        fn a_datagram_opens_only_unchanged_and_with_its_key(
+            number: u64, body in vec(any::<u8>(), 0..2_000), place: Index, change in 1..=255u8,
+        ) {
+            let (sealed, mut opener) = (seal(number, &body), Opener::new(&SECRET));
+            prop_assert_eq!(sealed.len(), body.len() + ENVELOPE_BYTES);
+            let [mut whole, mut foreign, mut cut, mut changed] = [(); 4].map(|()| sealed.clone());
+            *place.get_mut(&mut changed) ^= change;
+            prop_assert_eq!(Opener::new(&[8; 32]).open(&mut foreign), None);
+            prop_assert_eq!(opener.open(&mut cut[..place.index(sealed.len())]), None);
+            prop_assert_eq!(opener.open(&mut changed), None);
+            prop_assert_eq!(opener.open(&mut whole), Some((number, &body[..])));
+        }
+
+        #[test]
+        fn no_datagram_opens_twice_and_a_recent_one_opens_once(numbers in vec((0..100u64, 0..3u64), 0..300)) {
+            let (mut opener, mut seen, mut highest) = (Opener::new(&SECRET), HashSet::new(), 0);
+            for number in numbers.into_iter().map(|(block, bit)| 64 * block + bit) {
+                let (opened, is_new) = (opener.open(&mut seal(number, b"")).is_some(), seen.insert(number));
+                highest = highest.max(number);
+                prop_assert!(opened == is_new || !opened && highest - number > 64 * (BLOCKS as u64 - 1));
+            }
+        }
+    }
+}

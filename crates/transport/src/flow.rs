@@ -1,0 +1,324 @@
+//! One link's four lanes of datagrams, as a state machine with no socket or clock.
+//!
+//! A datagram's body is a `u32` stamp of the sender's clock, and then a packet. While datagrams do not get through,
+//! everything is handed to TCP instead, so the reliable lanes' promise rests on TCP alone.
+
+#[cfg(test)]
+mod fixture;
+mod inflow;
+mod outflow;
+mod pace;
+mod packet;
+mod parity;
+mod passage;
+#[cfg(test)]
+mod tests;
+mod unreliable;
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use switchyard_types::link::Lane;
+
+use self::inflow::{Held, Inflow};
+use self::outflow::Outflow;
+use self::pace::Pace;
+use self::packet::{Head, Receipt, Reliable, take_item};
+pub(crate) use self::packet::{ITEM_OVERHEAD_BYTES, Packet};
+use self::passage::{Passage, Tally};
+use self::unreliable::{Joiner, Queue};
+use crate::LinkError;
+use crate::envelope::ENVELOPE_BYTES;
+
+/// The least fits a packet on any IPv4 path.
+pub(crate) const DATAGRAM_BYTES_MIN: usize = 512;
+pub(crate) const DATAGRAM_BYTES_MAX: usize = 32 << 10;
+const STAMP_BYTES: usize = size_of::<u32>();
+/// How long an acknowledgement or a receipt waits for a packet that is leaving anyway.
+const REPORT_WAIT: Duration = Duration::from_millis(40);
+/// The memory that a queued or held part takes beside its bytes.
+const ENTRY_BYTES: usize = 80;
+
+/// Signals, the votes lane and reports are urgent. Pieces and batches wait for every link's urgent packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Urgent,
+    Heavy,
+}
+
+/// What a TCP connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Message<B> {
+    Frame(B),
+    Packet(B),
+}
+
+pub(crate) struct Flow {
+    began: Instant,
+    body_bytes_max: usize,
+    signals: Queue,
+    pieces: Queue,
+    splits: u32,
+    joiner: Joiner,
+    outflows: [Outflow; 2],
+    inflows: [Inflow; 2],
+    /// The number of the next datagram.
+    sent: u64,
+    confirmed: Receipt,
+    /// When the newest datagram that is known to have arrived was sent.
+    pub reached: Instant,
+    passage: Passage,
+    pace: Pace,
+    tally: Tally,
+}
+
+impl Flow {
+    pub fn new(now: Instant, datagram_bytes: usize) -> Self {
+        let body_bytes_max = datagram_bytes - ENVELOPE_BYTES;
+        Self {
+            began: now,
+            body_bytes_max,
+            signals: Queue::default(),
+            pieces: Queue::default(),
+            splits: 0,
+            joiner: Joiner::default(),
+            outflows: Reliable::ALL.map(|lane| Outflow::new(now, lane, payload_bytes_max(body_bytes_max))),
+            inflows: Reliable::ALL.map(Inflow::new),
+            sent: 0,
+            confirmed: Receipt::default(),
+            reached: now,
+            passage: Passage::closed(now, 0),
+            pace: Pace::new(now, datagram_bytes),
+            tally: Tally::new(now),
+        }
+    }
+
+    pub fn push(&mut self, now: Instant, lane: Lane, frame: &Bytes) {
+        match lane {
+            Lane::Signals => self.signals.push(now, frame.clone()),
+            Lane::Pieces => self.pieces.push(now, frame.clone()),
+            Lane::Votes => self.outflows[Reliable::Votes as usize].push(frame),
+            Lane::Batches => self.outflows[Reliable::Batches as usize].push(frame),
+            Lane::Bulk => unreachable!("bulk frames go straight to TCP"),
+        }
+    }
+
+    /// When there is next a datagram of `class` to send. What [`Self::divert`] has is not counted.
+    pub fn deadline(&self, now: Instant, class: Class) -> Option<Instant> {
+        let (is_urgent, is_open) = (class == Class::Urgent, self.passage.is_open());
+        let unpaced = [
+            self.passage.deadline(),
+            self.report_due(),
+            (is_open && !self.signals.is_empty()).then_some(now),
+        ];
+        let pieces = (!is_urgent && !self.pieces.is_empty()).then_some(now);
+        let paced = self.outflows[class as usize].deadline(now, &self.pace).into_iter().chain(pieces).min();
+        let paced = paced.filter(|_| is_open).map(|due| due.max(self.pace.bucket.usable_at(now)));
+        unpaced.into_iter().flatten().filter(|_| is_urgent).chain(paced).min()
+    }
+
+    /// Fills `body` and returns its number, if a datagram of `class` is due. Anything else may share it.
+    pub fn next_datagram(&mut self, now: Instant, class: Class, body: &mut Packet) -> Option<u64> {
+        self.deadline(now, class).filter(|due| *due <= now)?;
+        body.begin(self.body_bytes_max);
+        body.bytes.extend_from_slice(&self.stamp(now).to_le_bytes());
+        let (calls, is_open) =
+            (self.passage.calls(now, self.pace.round_trip(), self.sent), self.passage.is_open());
+        if calls {
+            body.put(Head::Call, &vec![0; if is_open { 0 } else { body.room() - ITEM_OVERHEAD_BYTES }]);
+        }
+        if is_open {
+            self.put_reports(now, body, false);
+            if self.put_frames(now, body) {
+                self.passage.expect(now, self.pace.round_trip(), self.confirmed.end, self.sent + 1);
+            }
+        }
+        if body.bytes.len() == STAMP_BYTES {
+            return None;
+        }
+        if is_open {
+            self.put_reports(now, body, true);
+        }
+        self.sent += 1;
+        if self.outflows.iter_mut().any(Outflow::take_exhausted) {
+            self.passage = Passage::closed(now, self.sent);
+        }
+        Some(self.sent - 1)
+    }
+
+    /// The next message for the TCP connection of `class`. Frames that may be lost wait while it is blocked.
+    pub fn divert(&mut self, now: Instant, class: Class, is_blocked: bool) -> Option<Message<Bytes>> {
+        if self.passage.is_open() {
+            return None;
+        }
+        if class == Class::Urgent && self.report_due().is_some_and(|due| due <= now) {
+            let mut packet = Packet::default();
+            packet.begin(DATAGRAM_BYTES_MAX);
+            self.put_reports(now, &mut packet, true);
+            return (!is_blocked).then(|| Message::Packet(packet.bytes.into()));
+        }
+        let queue = if class == Class::Urgent { &mut self.signals } else { &mut self.pieces };
+        queue.expire(now);
+        let frame = if is_blocked { None } else { queue.pop() };
+        frame.map(Message::Frame).or_else(|| self.outflows[class as usize].pop_whole().map(Message::Packet))
+    }
+
+    /// Delivers the frames that may be lost, and keeps the others for [`Self::work`], up to `held_bytes_max`.
+    pub fn take_datagram(
+        &mut self,
+        now: Instant,
+        (number, body): (u64, &[u8]),
+        held_bytes_max: usize,
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> Result<(), LinkError> {
+        let (stamp, mut items) = body.split_first_chunk().ok_or(LinkError::BadPacket)?;
+        self.tally.count(now, number, u32::from_le_bytes(*stamp), body.len() + ENVELOPE_BYTES);
+        while !items.is_empty() {
+            let (head, payload) = take_item(&mut items)?;
+            let has_room = self.held_bytes() + payload.len() + 4 * ENTRY_BYTES <= held_bytes_max;
+            match head {
+                Head::Frame => deliver(payload),
+                Head::Part { frame, index, count } if has_room => {
+                    self.joiner.take(frame, index, count, payload).inspect(|frame| deliver(frame));
+                }
+                Head::Segment { lane, number, place, is_last } => {
+                    let inflow = &mut self.inflows[lane as usize];
+                    inflow.owe_ack(now);
+                    if has_room && inflow.wants(number) {
+                        inflow.take_segment(number, Held { bytes: payload.to_vec(), place, is_last });
+                    }
+                }
+                Head::Parity { lane, group, index } if has_room => {
+                    self.inflows[lane as usize].take_parity(group, index, payload)
+                }
+                Head::Part { .. } | Head::Parity { .. } | Head::Call => {}
+                Head::Ack { .. } | Head::Receipt(_) | Head::Whole { .. } => {
+                    self.take_report(now, head, payload)?;
+                    continue;
+                }
+            }
+            self.tally.owe(now, head == Head::Call);
+        }
+        Ok(())
+    }
+
+    /// Takes a packet that came by TCP, and returns the frame to deliver, if any. There must be no work left.
+    pub fn take_packet<'a>(&mut self, now: Instant, mut items: &'a [u8]) -> Result<&'a [u8], LinkError> {
+        while !items.is_empty() {
+            match take_item(&mut items)? {
+                (Head::Whole { lane, end }, frame)
+                    if self.inflows[lane as usize].take_whole(end, frame)? =>
+                {
+                    return Ok(frame);
+                }
+                (Head::Whole { .. }, _) => {}
+                (head, payload) => self.take_report(now, head, payload)?,
+            }
+        }
+        Ok(&[])
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.inflows.iter().any(Inflow::has_work)
+    }
+
+    /// Does one short step, and leaves in `frame` the frame to deliver, if any. There must be work.
+    pub fn work(&mut self, now: Instant, frame: &mut Vec<u8>) -> Result<(), LinkError> {
+        self.inflows.iter_mut().find(|inflow| inflow.has_work()).expect("there is work").work(now, frame)
+    }
+
+    /// Call it a few times a second, to free what a quiet lane no longer needs.
+    pub fn tidy(&mut self) {
+        self.joiner.tidy();
+        self.inflows.iter_mut().for_each(Inflow::tidy);
+    }
+
+    /// Since when frames have gone by TCP.
+    pub fn diverted_since(&self) -> Option<Instant> {
+        if let Passage::Closed { since, .. } = self.passage { Some(since) } else { None }
+    }
+
+    pub fn outbound_bytes(&self) -> usize {
+        self.signals.bytes + self.pieces.bytes + self.outflows[0].bytes + self.outflows[1].bytes
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.joiner.bytes + self.inflows[0].bytes + self.inflows[1].bytes
+    }
+
+    /// The segments that were mended and resent since the last call.
+    pub fn take_counts(&mut self) -> (u64, u64) {
+        let mended = self.inflows.iter_mut().map(|inflow| std::mem::take(&mut inflow.mended)).sum();
+        (mended, self.outflows.iter_mut().map(|outflow| std::mem::take(&mut outflow.resent)).sum())
+    }
+
+    /// Returns whether there were any.
+    fn put_frames(&mut self, now: Instant, body: &mut Packet) -> bool {
+        let (start, payload_bytes_max) = (body.bytes.len(), payload_bytes_max(self.body_bytes_max));
+        self.signals.fill(body, payload_bytes_max, &mut self.splits);
+        let unpaced = body.bytes.len();
+        if !self.pace.bucket.is_empty(now) {
+            let [votes, batches] = &mut self.outflows;
+            votes.fill(now, &self.pace, body);
+            self.pieces.expire(now);
+            // Pieces and batches take turns to go first, so that neither starves the other.
+            for are_pieces in [self.sent.is_multiple_of(2), !self.sent.is_multiple_of(2)] {
+                if are_pieces {
+                    self.pieces.fill(body, payload_bytes_max, &mut self.splits);
+                } else {
+                    batches.fill(now, &self.pace, body);
+                }
+            }
+        }
+        if body.bytes.len() > unpaced {
+            self.pace.spend(now, body.bytes.len() - unpaced + STAMP_BYTES + ENVELOPE_BYTES);
+        }
+        body.bytes.len() > start
+    }
+
+    fn report_due(&self) -> Option<Instant> {
+        [self.tally.due, self.inflows[0].ack_due, self.inflows[1].ack_due].into_iter().flatten().min()
+    }
+
+    fn put_reports(&mut self, now: Instant, packet: &mut Packet, early_too: bool) {
+        for inflow in &mut self.inflows {
+            if inflow.ack_due.is_some_and(|due| early_too || due <= now) {
+                inflow.put_ack(packet);
+            }
+        }
+        if self.tally.due.is_some_and(|due| due <= now) || early_too && self.tally.may_ride(now) {
+            self.tally.put(now, packet);
+        }
+    }
+
+    fn take_report(&mut self, now: Instant, head: Head, payload: &[u8]) -> Result<(), LinkError> {
+        match head {
+            Head::Ack { lane, next } => self.outflows[lane as usize].on_ack(now, next, payload),
+            Head::Receipt(receipt) if receipt.end <= self.confirmed.end => {}
+            Head::Receipt(receipt) if receipt.end <= self.sent => self.take_receipt(now, receipt),
+            _ => return Err(LinkError::BadPacket),
+        }
+        Ok(())
+    }
+
+    fn take_receipt(&mut self, now: Instant, receipt: Receipt) {
+        let age = Duration::from_micros(self.stamp(now).wrapping_sub(receipt.stamp).into());
+        let round_trip = age.saturating_sub(Duration::from_micros(receipt.held_us.into()));
+        self.reached = now - age.min(now - self.began);
+        let receipts = [std::mem::replace(&mut self.confirmed, receipt), receipt];
+        if !self.passage.is_open() {
+            self.pace.restart(now, round_trip);
+        } else if !self.pace.on_receipt(now, receipts, round_trip, self.sent) {
+            self.passage = Passage::closed(now, self.sent);
+        }
+        self.passage.confirm(now, self.pace.round_trip(), receipt.end);
+    }
+
+    fn stamp(&self, now: Instant) -> u32 {
+        (now - self.began).as_micros() as u32
+    }
+}
+
+fn payload_bytes_max(body_bytes_max: usize) -> usize {
+    body_bytes_max - STAMP_BYTES - ITEM_OVERHEAD_BYTES
+}

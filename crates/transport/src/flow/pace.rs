@@ -1,0 +1,171 @@
+//! What receipts tell of a path: its round trip, its loss, and the rate that it can bear.
+//!
+//! A link starts at the highest rate, and an idle one returns to it. Only congestion lowers the rate: loss well
+//! beyond what parity is made for, or a queue that stands for a whole round. The rate then falls below what got
+//! through and climbs back slowly, so the queue drains and TCP has its turn.
+
+use std::time::{Duration, Instant};
+
+use super::REPORT_WAIT;
+use super::packet::Receipt;
+use crate::bucket::Bucket;
+
+/// At these rates, a default socket buffer lasts through a pause of several milliseconds.
+const DATAGRAMS_PER_S_MAX: f64 = 24_000.0;
+const BYTES_PER_S_MAX: f64 = 48e6;
+const BYTES_PER_S_MIN: f64 = 16e3;
+const BURST: Duration = Duration::from_millis(4);
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(5);
+
+/// A round lasts at least this long, and up to ten times as long if it has too few datagrams.
+const ROUND: Duration = Duration::from_millis(100);
+const ROUND_DATAGRAMS: f64 = 20.0;
+/// Random loss of 5% passes this share and this many datagrams in about one round of 50,000.
+const CONGESTED_LOSS: (f64, f64) = (0.12, 4.0);
+const CONGESTED_QUEUE: Duration = Duration::from_millis(50);
+const BACK_OFF: f64 = 0.6;
+/// One bad round may be a paused receiver, so it costs no more than this.
+const CUT_MAX: f64 = 4.0;
+/// Loss that so many cuts in a row have not cured may be that of every large datagram.
+const OVERFLOWS_MAX: u32 = 4;
+const GROWTH: f64 = 1.05;
+const IDLE_GROWTH: f64 = 2.0;
+
+/// Loss is averaged over about so many datagrams.
+const LOSS_MEMORY: f64 = 500.0;
+/// A path counts as clean once the weight of its losses has faded to this.
+const CLEAN_WEIGHT: f64 = 0.3;
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    sent: f64,
+    lost: f64,
+    bytes: f64,
+}
+
+struct Round {
+    began: Instant,
+    counts: Counts,
+    shortest: Duration,
+}
+
+impl Round {
+    fn new(began: Instant) -> Self {
+        Self { began, counts: Counts::default(), shortest: Duration::MAX }
+    }
+}
+
+pub(super) struct Pace {
+    pub bucket: Bucket,
+    bytes_per_s: f64,
+    bytes_per_s_max: f64,
+    round_trip: Duration,
+    variation: Duration,
+    /// The round trip with no queue of this link's making.
+    unqueued: Duration,
+    recent: Counts,
+    round: Round,
+    /// Datagrams before this number say nothing of the present rate.
+    judged_from: u64,
+    /// In the last rounds, without a break.
+    overflows: u32,
+}
+
+impl Pace {
+    pub fn new(now: Instant, datagram_bytes: usize) -> Self {
+        let bytes_per_s_max = BYTES_PER_S_MAX.min(DATAGRAMS_PER_S_MAX * datagram_bytes as f64);
+        Self {
+            bucket: Bucket::full(now, BURST),
+            bytes_per_s: bytes_per_s_max,
+            bytes_per_s_max,
+            round_trip: Duration::ZERO,
+            variation: Duration::ZERO,
+            unqueued: Duration::MAX,
+            // A path is taken to lose 1% until it shows otherwise.
+            recent: Counts { sent: 100.0, lost: 1.0, bytes: 0.0 },
+            round: Round::new(now),
+            judged_from: 0,
+            overflows: 0,
+        }
+    }
+
+    pub fn spend(&mut self, now: Instant, bytes: usize) {
+        self.bucket.spend(now, Duration::from_secs_f64(bytes as f64 / self.bytes_per_s));
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn loss(&self) -> f64 {
+        if self.recent.lost < CLEAN_WEIGHT { 0.0 } else { self.recent.lost / self.recent.sent }
+    }
+
+    /// How long a group stays open, and a copy waits for a packet that is leaving anyway.
+    pub fn parity_wait(&self) -> Duration {
+        (self.round_trip / 10).clamp(Duration::from_millis(5), Duration::from_millis(20))
+    }
+
+    /// It leaves time for parity, and for one acknowledgement to be lost.
+    pub fn resend_wait(&self) -> Duration {
+        self.round_trip + 4 * self.variation + self.parity_wait() + 2 * REPORT_WAIT
+    }
+
+    /// Begins anew on a path that has just answered.
+    pub fn restart(&mut self, now: Instant, round_trip: Duration) {
+        (self.round_trip, self.round) = (round_trip.min(ROUND_TRIP_MAX), Round::new(now));
+        (self.variation, self.unqueued, self.overflows) = (Duration::ZERO, self.round_trip, 0);
+    }
+
+    /// `sent` is the number of the next datagram. Returns whether datagrams are of any use on this path.
+    pub fn on_receipt(
+        &mut self,
+        now: Instant,
+        [old, new]: [Receipt; 2],
+        round_trip: Duration,
+        sent: u64,
+    ) -> bool {
+        let round_trip = round_trip.min(ROUND_TRIP_MAX);
+        self.variation = (3 * self.variation + self.round_trip.abs_diff(round_trip)) / 4;
+        self.round_trip = (7 * self.round_trip + round_trip) / 8;
+        self.unqueued = self.unqueued.min(round_trip);
+        // An overtaken datagram counts as lost, and is taken off again when it comes.
+        let covered = (new.end - old.end) as f64;
+        let lost = covered - f64::from(new.datagrams.wrapping_sub(old.datagrams));
+        let fading = (-covered / LOSS_MEMORY).exp();
+        self.recent.sent = self.recent.sent * fading + covered;
+        self.recent.lost = (self.recent.lost * fading + lost).max(0.0);
+        if old.end < self.judged_from {
+            self.round = Round::new(now);
+            return true;
+        }
+        let Round { began, counts, shortest } = &mut self.round;
+        (counts.sent, counts.lost) = (counts.sent + covered, counts.lost + lost);
+        counts.bytes += f64::from(new.bytes.wrapping_sub(old.bytes));
+        *shortest = round_trip.min(*shortest);
+        now < *began + ROUND * if counts.sent < ROUND_DATAGRAMS { 10 } else { 1 } || self.judge(now, sent)
+    }
+
+    fn judge(&mut self, now: Instant, sent: u64) -> bool {
+        let Round { began, counts, shortest } = std::mem::replace(&mut self.round, Round::new(now));
+        let (delivered, is_sparse) =
+            (counts.bytes / (now - began).as_secs_f64(), counts.sent < ROUND_DATAGRAMS);
+        let overflows = counts.lost > CONGESTED_LOSS.0 * counts.sent + CONGESTED_LOSS.1;
+        let queues = !is_sparse && shortest > self.unqueued + CONGESTED_QUEUE;
+        self.overflows = if overflows { self.overflows + 1 } else { 0 };
+        let rate = if overflows || queues {
+            self.judged_from = sent;
+            (delivered * BACK_OFF).clamp(self.bytes_per_s / CUT_MAX, self.bytes_per_s)
+        } else if delivered < self.bytes_per_s / 2.0 {
+            self.bytes_per_s * IDLE_GROWTH.powf((now - began).div_duration_f64(ROUND))
+        } else {
+            self.bytes_per_s * GROWTH
+        };
+        self.bytes_per_s = rate.clamp(BYTES_PER_S_MIN, self.bytes_per_s_max);
+        // A delay that outlasts a real cut is a longer route or somebody else's queue, and is not yielded to twice.
+        if is_sparse || queues && rate < delivered.max(BYTES_PER_S_MIN) {
+            self.unqueued = shortest;
+        }
+        self.overflows < OVERFLOWS_MAX
+    }
+}

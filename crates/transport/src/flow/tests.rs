@@ -1,0 +1,240 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use proptest::test_runner::RngSeed;
+use switchyard_types::link::PIECE_FRAME_BYTES;
+
+use super::fixture::*;
+use super::packet::Group;
+use super::*;
+
+const fn pieces(count: usize) -> (Lane, usize, usize) {
+    (Lane::Pieces, PIECE_FRAME_BYTES, count)
+}
+
+fn slowest(pair: &Pair) -> Duration {
+    pair.arrived.iter().map(|frame| frame.2).max().unwrap()
+}
+
+#[test]
+fn items_keep_their_layout() {
+    let (lane, mut packet) = (Reliable::Batches, Packet::default());
+    let receipt = Receipt { end: 1, stamp: 2, held_us: 3, datagrams: 4, bytes: 5 };
+    for (head, expected) in [
+        (Head::Frame, "00"),
+        (Head::Part { frame: 1, index: 2, count: 3 }, "01 01000000 02 03"),
+        (Head::Segment { lane, number: 2, place: 3, is_last: true }, "02 01 0200000000000000 03 01"),
+        (
+            Head::Parity { lane, group: Group { first: 2, count: 3, spares: 4 }, index: 5 },
+            "03 01 0200000000000000 03 04 05",
+        ),
+        (Head::Ack { lane, next: 2 }, "04 01 0200000000000000"),
+        (Head::Receipt(receipt), "05 0100000000000000 02000000 03000000 04000000 05000000"),
+        (Head::Call, "06"),
+    ] {
+        packet.begin(100);
+        packet.put(head, &[0xab]);
+        assert_eq!(hex::encode(&packet.bytes), expected.replace(' ', "") + "0100ab");
+        assert_eq!(take_item(&mut &packet.bytes[..]).unwrap(), (head, &[0xab][..]));
+    }
+    assert_eq!(hex::encode(packet::whole(lane, 2, &[0xab])), "07010200000000000000ab");
+}
+
+#[test]
+fn an_origins_batches_are_hardly_ever_held_up_and_take_few_packets() {
+    const BATCHES: usize = 20_000;
+    for (bytes, loss, packets_max) in [
+        (300, 0.0, 1.01),
+        (300, 0.01, 1.05),
+        (300, 0.05, 1.1),
+        (1_200, 0.0, 1.02),
+        (1_200, 0.01, 1.6),
+        (1_200, 0.05, 1.9),
+    ] {
+        let mut pair = Pair::new(Weather { loss, ..OCEAN }, 1);
+        pair.stream((Lane::Batches, bytes, 1), ms(4), BATCHES);
+        pair.run(ms(1_000));
+        pair.assert_reliable_frames_arrived_once_and_in_order();
+        let held_up = pair.arrived.iter().filter(|frame| frame.2 > OCEAN.one_way + ms(50)).count();
+        let [packets, answers] = pair.datagrams.map(|count| count as f64 / BATCHES as f64);
+        println!("{bytes} B, loss {loss}: {held_up} held up, {packets} packets, {answers} answers");
+        assert!(held_up < BATCHES / 100 && packets < packets_max && answers < 0.15);
+        assert_eq!(pair.bytes_by_tcp, 0);
+    }
+}
+
+#[test]
+fn neither_idleness_nor_random_loss_slows_a_burst() {
+    for loss in [0.0, 0.01, 0.05] {
+        let mut pair = Pair::new(Weather { loss, ..OCEAN }, 2);
+        pair.stream(pieces(20), ms(10), 1_000);
+        pair.run(ms(5_000));
+        pair.stream(pieces(1_000), ms(1_000), 1);
+        assert!(slowest(&pair) < OCEAN.one_way + ms(50), "{:?}", slowest(&pair));
+        assert!(pair.arrived.len() as f64 >= pair.sent.len() as f64 * (1.0 - 1.2 * loss));
+    }
+}
+
+#[test]
+fn a_signal_overtakes_a_burst() {
+    let mut pair = Pair::new(OCEAN, 3);
+    (0..20).for_each(|_| pair.send(Lane::Batches, 100_000));
+    pair.stream(pieces(1_000), ms(10), 1);
+    pair.stream((Lane::Signals, 100, 1), ms(500), 1);
+    assert_eq!(pair.arrived.iter().find(|frame| frame.0 == Lane::Signals).unwrap().2, OCEAN.one_way);
+    assert_eq!(pair.arrived.len(), pair.sent.len());
+}
+
+#[test]
+fn a_bottleneck_of_twice_the_load_costs_nothing_at_one_percent_loss() {
+    let mut pair = Pair::new(Weather { loss: 0.01, bottleneck: Some((2.9e6, ms(50))), ..OCEAN }, 4);
+    pair.stream(pieces(10), ms(10), 2_000);
+    assert!(slowest(&pair) < OCEAN.one_way + ms(10));
+}
+
+#[test]
+fn overload_neither_collapses_nor_fills_a_bottleneck_and_is_soon_forgotten() {
+    for queue_max in [ms(20), ms(100), ms(1_000)] {
+        let mut pair = Pair::new(Weather { bottleneck: Some((1e6, queue_max)), ..OCEAN }, 5);
+        pair.stream(pieces(30), ms(10), 500);
+        (pair.arrived, pair.datagrams, pair.bottleneck_idle) = Default::default();
+        pair.stream(pieces(30), ms(10), 2_000);
+        let used = (pair.arrived.len() * PIECE_FRAME_BYTES) as f64 / 20e6;
+        let (passed, idle) = (pair.arrived.len() as f64 / pair.datagrams[0] as f64, pair.bottleneck_idle);
+        println!("queue {queue_max:?}: {used} used, {passed} passed, idle {idle:?}");
+        assert!(used > 0.7 && passed > 0.85 && idle > ms(1_000));
+        pair.weather = OCEAN;
+        pair.stream(pieces(1), ms(10), 300);
+        pair.arrived.clear();
+        pair.stream(pieces(1_000), ms(1_000), 1);
+        assert!(slowest(&pair) < OCEAN.one_way + ms(50));
+    }
+}
+
+#[test]
+fn a_longer_route_is_not_taken_for_congestion() {
+    let mut pair = Pair::new(Weather { one_way: ms(1), ..OCEAN }, 6);
+    pair.stream(pieces(10), ms(10), 100);
+    pair.weather = OCEAN;
+    pair.stream(pieces(10), ms(10), 500);
+    pair.arrived.clear();
+    pair.stream(pieces(10), ms(10), 500);
+    assert!(slowest(&pair) < OCEAN.one_way + ms(5));
+}
+
+#[test]
+fn frames_go_by_tcp_while_all_datagrams_or_the_large_ones_are_lost() {
+    for (datagram_bytes_max, lane, patience) in
+        [(0, Lane::Pieces, 1), (1_000, Lane::Pieces, 2), (1_000, Lane::Batches, 2)]
+    {
+        let mut pair = Pair::new(OCEAN, 7);
+        let run = |pair: &mut Pair, seconds: usize| {
+            for _ in 0..100 * seconds {
+                pair.send(Lane::Signals, 100);
+                pair.stream((lane, 1_400, 2), ms(10), 1);
+            }
+        };
+        pair.weather.datagram_bytes_max = datagram_bytes_max;
+        run(&mut pair, patience);
+        let (since, first) = (pair.ends[0].diverted_since().unwrap(), pair.sent.len());
+        run(&mut pair, 5);
+        assert_eq!(pair.ends[0].diverted_since(), Some(since));
+        pair.weather = OCEAN;
+        run(&mut pair, 3);
+        pair.run(ms(1_000));
+        assert_eq!(pair.ends[0].diverted_since(), None);
+        assert_eq!(pair.arrived.iter().filter(|frame| frame.1 >= first).count(), pair.sent.len() - first);
+        pair.assert_reliable_frames_arrived_once_and_in_order();
+    }
+}
+
+fn weather() -> impl Strategy<Value = Weather> {
+    let (losses, sizes) = (select(&[0.0, 0.05, 0.3, 1.0]), select(&[usize::MAX, usize::MAX, 700]));
+    let rooms = select(&[0, 20_000, 1 << 20, 1 << 20]);
+    (0..100u64, 0..20u64, losses, sizes, rooms).prop_map(
+        |(one_way, jitter, loss, datagram_bytes_max, held_bytes_max)| Weather {
+            one_way: ms(one_way),
+            jitter: ms(jitter),
+            loss,
+            datagram_bytes_max,
+            bottleneck: None,
+            held_bytes_max,
+        },
+    )
+}
+
+/// Mostly items that decode, with numbers near those in use.
+fn hostile_item() -> impl Strategy<Value = Vec<u8>> {
+    let (lane, number, small) = (
+        select(&Reliable::ALL),
+        prop_oneof![9 => 0..12u64, 1 => u64::MAX - 3..],
+        prop_oneof![9 => 0..4u8, 1 => any::<u8>()],
+    );
+    let payload = prop_oneof![vec(0..3u8, 0..7), vec(any::<u8>(), 0..2_000)];
+    (0..40, lane, number, [small.clone(), small.clone(), small], any::<[u32; 4]>(), payload).prop_map(
+        |(kind, lane, number, [a, b, c], [stamp, held_us, datagrams, bytes], payload)| {
+            let mut packet = Packet::default();
+            packet.begin(DATAGRAM_BYTES_MAX);
+            let head = match kind {
+                0 => return payload,
+                1..4 => return packet::whole(lane, number, &payload).into(),
+                4..8 => Head::Part { frame: a.into(), index: b, count: c },
+                8..20 => Head::Segment { lane, number, place: a, is_last: b == 0 },
+                20..28 => {
+                    Head::Parity { lane, group: Group { first: number, count: a, spares: b }, index: c }
+                }
+                28..33 => Head::Ack { lane, next: number },
+                33..39 => Head::Receipt(Receipt { end: number, stamp, held_us, datagrams, bytes }),
+                _ => Head::Call,
+            };
+            packet.put(head, &payload);
+            packet.bytes
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn reliable_frames_arrive_once_and_in_order_whatever_befalls_datagrams(
+        spells in vec((weather(), vec((select(&Lane::ALL[..4]), prop_oneof![8..3_000usize, 8..96_000usize], 0..60u64), 0..20)), 1..6),
+        seed: u64,
+    ) {
+        let mut pair = Pair::new(OCEAN, seed);
+        for (weather, frames) in spells {
+            pair.weather = weather;
+            for (lane, bytes, pause) in frames {
+                pair.stream((lane, bytes.min(lane.frame_bytes_max()), 1), ms(pause), 1);
+            }
+        }
+        pair.run(ms(20_000));
+        pair.assert_reliable_frames_arrived_once_and_in_order();
+        (0..2).for_each(|_| pair.ends[1].tidy());
+        prop_assert_eq!((pair.ends[0].outbound_bytes(), pair.ends[1].held_bytes()), (0, 0));
+    }
+
+    #[test]
+    fn no_packet_panics_or_takes_more_than_its_room(packets in vec((hostile_item(), any::<bool>(), 0..200u64), 0..300)) {
+        const ROOM: usize = 10_000;
+        let mut now = Instant::now();
+        let (mut flow, mut frame, mut body) = (Flow::new(now, DATAGRAM_BYTES), Vec::new(), Packet::default());
+        for (number, (items, by_tcp, pause)) in (0..).zip(packets) {
+            now += ms(pause);
+            flow.push(now, Lane::ALL[number as usize % 4], &vec![0; 1_000].into());
+            // An error would end the link. Going on reaches more states.
+            if by_tcp {
+                flow.take_packet(now, &items).ok();
+            } else {
+                flow.take_datagram(now, (number, &[&[0; 4], &items[..]].concat()), ROOM, &mut |_| {}).ok();
+            }
+            while flow.has_work() {
+                flow.work(now, &mut frame).ok();
+            }
+            for class in [Class::Urgent, Class::Heavy] {
+                while flow.next_datagram(now, class, &mut body).is_some() || flow.divert(now, class, false).is_some() {}
+            }
+            prop_assert!(flow.held_bytes() <= ROOM);
+        }
+    }
+}

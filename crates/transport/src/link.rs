@@ -1,0 +1,224 @@
+//! A link that is up: two TCP connections, a UDP socket, and the flow that uses them.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::{Interest, Registry, Token};
+use socket2::SockRef;
+use switchyard_types::link::Lane;
+use switchyard_types::{PublicKey, ValidatorId};
+use tokio::sync::oneshot;
+
+use crate::envelope::{self, ENVELOPE_BYTES, Opener, Sealer};
+use crate::flow::{Class, DATAGRAM_BYTES_MAX, DATAGRAM_BYTES_MIN, Flow, Message, Packet};
+use crate::stream::{Stream, TURN_BYTES};
+use crate::udp::{SLOT_BYTES, Train, Udp};
+use crate::wan::Path;
+use crate::{Counters, Link, LinkError};
+
+/// A connection for each class, and then the UDP socket.
+pub(crate) const SOCKETS: usize = 3;
+/// How long a peer may go without hearing from this validator, and how long the link outlasts the peer's silence.
+const LINK_KEEPALIVE: Duration = Duration::from_secs(1);
+const LINK_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// The same for one connection, while datagrams or the other connection show that the peer is there.
+const CONNECTION_KEEPALIVE: Duration = Duration::from_secs(10);
+const CONNECTION_SILENCE_MAX: Duration = Duration::from_secs(30);
+/// A UDP header is so much shorter than the shortest TCP header.
+const HEADER_SAVING_BYTES: usize = 12;
+/// A peer's turn ends with the first frame past this.
+const TURN: Duration = Duration::from_micros(100);
+/// A slot holds fewer of an honest peer's pieces. Frames that may be lost cannot wait for another turn.
+const FRAMES_PER_SLOT_MAX: usize = 64;
+/// Delayed bytes leave up to this much early, which offsets a wake-up's lateness and lets them share it.
+pub(crate) const DELAY_SLACK: Duration = Duration::from_micros(100);
+
+/// One end of a link, with its peer port if that is known.
+pub(crate) type End = (ValidatorId, Option<u16>);
+
+/// Buffers that all links use in turn.
+#[derive(Default)]
+pub(crate) struct Scratch {
+    bytes: Vec<u8>,
+    packet: Packet,
+    train: Train,
+}
+
+pub(crate) struct OpenLink {
+    pub key: PublicKey,
+    streams: [Stream; 2],
+    udp: Option<Udp>,
+    sealer: Sealer,
+    opener: Opener,
+    pub flow: Flow,
+    datagram_heard: Instant,
+    _lease: oneshot::Sender<()>,
+}
+
+impl OpenLink {
+    pub fn new(now: Instant, link: Link, [me, peer]: [End; 2], path: Path) -> Result<Self, LinkError> {
+        let Link { key, votes, bulk, lease, .. } = link;
+        let at = |address: SocketAddr, (_, port): End| {
+            Ok(SocketAddr::new(address.ip().to_canonical(), port.ok_or(io::ErrorKind::AddrNotAvailable)?))
+        };
+        let (local, remote) = (votes.socket.local_addr()?, votes.socket.peer_addr()?);
+        let udp = at(local, me).and_then(|local| Udp::open(local, at(remote, peer)?, path));
+        // TCP's segments fit the path.
+        let datagram_bytes = SockRef::from(&votes.socket).tcp_mss()? as usize + HEADER_SAVING_BYTES;
+        Ok(Self {
+            key,
+            udp: udp
+                .inspect_err(|error| tracing::warn!(peer = %peer.0, %error, "cannot open a UDP socket"))
+                .ok(),
+            sealer: Sealer::new(&envelope::secret(&votes.tls, me.0)?),
+            opener: Opener::new(&envelope::secret(&votes.tls, peer.0)?),
+            streams: [Stream::new(now, votes, Lane::Votes, path), Stream::new(now, bulk, Lane::Bulk, path)],
+            flow: Flow::new(
+                now,
+                path.packet_bytes(datagram_bytes).clamp(DATAGRAM_BYTES_MIN, DATAGRAM_BYTES_MAX),
+            ),
+            datagram_heard: now,
+            _lease: lease,
+        })
+    }
+
+    pub fn watch(&mut self, registry: &Registry, peer: ValidatorId) -> io::Result<()> {
+        let token = |socket| Token(SOCKETS * peer.index() + socket);
+        for (socket, stream) in self.streams.iter_mut().enumerate() {
+            registry.register(&mut stream.socket, token(socket), Interest::READABLE | Interest::WRITABLE)?;
+        }
+        let Some(udp) = &mut self.udp else { return Ok(()) };
+        registry.register(&mut udp.socket, token(SOCKETS - 1), Interest::READABLE)
+    }
+
+    /// Returns the class of turn that the socket needs.
+    pub fn on_readable(&mut self, socket: usize, hung_up: bool) -> Class {
+        match self.streams.get_mut(socket) {
+            Some(stream) => stream.on_readable(hung_up),
+            None => self.udp.iter_mut().for_each(|udp| udp.readable = true),
+        }
+        if socket == Class::Heavy as usize { Class::Heavy } else { Class::Urgent }
+    }
+
+    pub fn retry_writes(&mut self) {
+        self.streams.iter_mut().for_each(Stream::retry);
+    }
+
+    pub fn push(&mut self, now: Instant, lane: Lane, frame: &Bytes) {
+        match lane {
+            Lane::Bulk => self.streams[Class::Heavy as usize].push(now, Message::Frame(frame.clone())),
+            _ => self.flow.push(now, lane, frame),
+        }
+    }
+
+    /// Sends up to `count_max` datagrams of `class`, and says how many.
+    pub fn send_datagrams(
+        &mut self,
+        now: Instant,
+        class: Class,
+        count_max: u32,
+        scratch: &mut Scratch,
+    ) -> u32 {
+        let (Scratch { packet, train, .. }, mut count) = (scratch, 0);
+        while count < count_max
+            && let Some(number) = self.flow.next_datagram(now, class, packet)
+        {
+            let Some(udp) = &mut self.udp else { continue };
+            let seal = |out: &mut Vec<u8>| self.sealer.seal(number, &packet.bytes, out);
+            udp.send(now, train, packet.bytes.len() + ENVELOPE_BYTES, seal);
+            count += 1;
+        }
+        self.udp.iter_mut().for_each(|udp| udp.flush(now + DELAY_SLACK, train));
+        count
+    }
+
+    /// Gives TCP what datagrams cannot carry.
+    pub fn divert(&mut self, now: Instant) {
+        for (class, stream) in [Class::Urgent, Class::Heavy].into_iter().zip(&mut self.streams) {
+            while let Some(message) = self.flow.divert(now, class, stream.is_blocked()) {
+                stream.push(now, message);
+            }
+        }
+    }
+
+    pub fn write(&mut self, now: Instant, class: Class, scratch: &mut Scratch) -> io::Result<()> {
+        self.streams[class as usize].write(now, now + DELAY_SLACK, &mut scratch.bytes)
+    }
+
+    /// When it next has something urgent to send, heavy datagrams, and something for the bulk connection.
+    pub fn deadlines(&self, now: Instant) -> [Option<Instant>; 3] {
+        let [votes, bulk] = self.streams.each_ref().map(|stream| stream.deadline(now));
+        let urgent =
+            [self.flow.deadline(now, Class::Urgent), votes, self.udp.as_ref().and_then(Udp::deadline)];
+        [urgent.into_iter().flatten().min(), self.flow.deadline(now, Class::Heavy), bulk]
+    }
+
+    /// Reads each socket of `class` at most once, and delivers frames for one turn. Returns whether there is more.
+    pub fn take_turn(
+        &mut self,
+        class: Class,
+        (slots, scratch): (&mut [u8], &mut Scratch),
+        held_bytes_max: usize,
+        counters: &mut Counters,
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> Result<bool, LinkError> {
+        let (now, flow, stream) = (Instant::now(), &mut self.flow, &mut self.streams[class as usize]);
+        let mut udp = self.udp.as_mut().filter(|_| class == Class::Urgent);
+        if let Some(udp) = udp.as_mut().filter(|udp| udp.readable && !flow.has_work()) {
+            let mut frames = 0..FRAMES_PER_SLOT_MAX * slots.len() / SLOT_BYTES;
+            let mut deliver = |frame: &[u8]| frames.next().into_iter().for_each(|_| deliver(frame));
+            for sealed in udp.receive(slots) {
+                counters.bytes_received += sealed.len() as u64;
+                let Some(datagram) = self.opener.open(sealed) else { continue };
+                (self.datagram_heard, counters.datagrams_received) = (now, counters.datagrams_received + 1);
+                flow.take_datagram(now, datagram, held_bytes_max, &mut deliver)?;
+            }
+        }
+        counters.bytes_received += stream.read(now, &mut slots[..TURN_BYTES])? as u64;
+        let end = Instant::now() + TURN;
+        loop {
+            if flow.has_work() {
+                flow.work(now, &mut scratch.bytes)?;
+                deliver(&scratch.bytes);
+            } else {
+                match stream.inbox.pop()? {
+                    Some(Message::Frame(frame)) => deliver(frame),
+                    Some(Message::Packet(items)) => deliver(flow.take_packet(now, items)?),
+                    None => break,
+                }
+            }
+            if Instant::now() >= end {
+                break;
+            }
+        }
+        Ok(flow.has_work() || udp.is_some_and(|udp| udp.readable) || stream.has_more_to_read()?)
+    }
+
+    /// A peer that lost power or is cut off sends no reset, so only time tells. Any byte from it keeps the link up.
+    pub fn inspect(&mut self, now: Instant) -> Result<(), LinkError> {
+        let [votes, bulk] = &mut self.streams;
+        let silences = [votes.inspect(now)?, bulk.inspect(now)?];
+        let is_unread = self.udp.as_ref().is_some_and(|udp| udp.readable);
+        let silence = silences[0].min(silences[1]).min(now - self.datagram_heard);
+        if silence > LINK_SILENCE_MAX && !is_unread || silences[0].max(silences[1]) > CONNECTION_SILENCE_MAX {
+            return Err(LinkError::Silent);
+        }
+        let is_unheard = now >= votes.spoke.max(self.flow.reached) + LINK_KEEPALIVE;
+        for (stream, must_speak) in [(votes, is_unheard), (bulk, false)] {
+            if must_speak || now >= stream.spoke + CONNECTION_KEEPALIVE {
+                stream.push(now, Message::Frame(Bytes::new()));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn inbox_bytes(&self) -> usize {
+        self.streams.iter().map(|stream| stream.inbox.allocated_bytes()).sum()
+    }
+
+    pub fn outbound_bytes(&self) -> usize {
+        self.flow.outbound_bytes() + self.streams.iter().map(Stream::outbound_bytes).sum::<usize>()
+    }
+}
