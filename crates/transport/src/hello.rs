@@ -256,10 +256,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_2_keeps_its_layout() {
+    fn a_hello_keeps_its_layout() {
         let (from, to) = (ValidatorId(3), ValidatorId(4));
         let hello = Hello {
-            version: 2,
+            version: WIRE_VERSION,
             network: [7; 32],
             epoch: EpochNumber(2),
             from,
@@ -269,7 +269,7 @@ mod tests {
             process: 6,
         };
         let bytes = [
-            &[2, 0][..],
+            &WIRE_VERSION.to_le_bytes()[..],
             &[7; 32],
             &2u64.to_le_bytes(),
             &[3, 0, 4, 0, 1],

@@ -36,6 +36,8 @@ pub const OCEAN: Weather = Weather {
     held_bytes_max: 4 << 20,
 };
 
+type Connection = VecDeque<(Instant, Message<Bytes>)>;
+
 pub struct Pair {
     pub now: Instant,
     pub weather: Weather,
@@ -52,7 +54,7 @@ pub struct Pair {
     /// By arrival, receiver and number.
     flying: BTreeMap<(Instant, usize, u64), Vec<u8>>,
     /// By receiver and class.
-    streams: [[VecDeque<(Instant, Message<Bytes>)>; 2]; 2],
+    streams: [[Connection; 2]; 2],
     dice: StdRng,
 }
 

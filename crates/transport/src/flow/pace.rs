@@ -111,8 +111,10 @@ impl Pace {
         self.round_trip + 4 * self.variation + self.parity_wait() + 2 * REPORT_WAIT
     }
 
-    /// Begins anew on a path that has just answered.
+    /// Begins anew on a path that has just answered. The rate doubles for each second in which it was not used.
     pub fn restart(&mut self, now: Instant, round_trip: Duration) {
+        self.bytes_per_s =
+            self.bytes_per_s_max.min(self.bytes_per_s * (now - self.round.began).as_secs_f64().exp2());
         (self.round_trip, self.round) = (round_trip.min(ROUND_TRIP_MAX), Round::new(now));
         (self.variation, self.unqueued, self.overflows) = (Duration::ZERO, self.round_trip, 0);
     }
