@@ -1,9 +1,7 @@
 """Signs, submits and reads, and checks every answer."""
 
-import asyncio
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
-from time import monotonic
 from typing import Self
 from uuid import UUID
 
@@ -11,20 +9,17 @@ from .accounts import read_account
 from .credits import Credit, Feed
 from .crypto import SecretKey
 from .encoding import account_number, whole
-from .errors import Refused, Unanswered
+from .errors import Refused
 from .genesis import Account
 from .network import Network
 from .proved import Proved
 from .race import Race, in_tasks
 from .receipt import Confirmation
-from .results import ALL_EPOCHS, Answer, confirmation_of, first_use, signed_receipt, witnesses_needed
+from .results import ALL_EPOCHS, confirmation_of, first_use, signed_receipt, witnesses_needed
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
+from .submitter import Submitter
 from .v1 import validator_pb2 as api
-from .validators import Validator, Validators
-
-# More than this only wait. A process that has more than it can check makes every validator look slow.
-IN_FLIGHT_MAX = 10_000
-SUBMISSION_BYTES_MAX = 128 << 10
+from .validators import Validators
 
 
 class AsyncClient:
@@ -39,9 +34,8 @@ class AsyncClient:
         self._network, self._genesis = network, network.genesis
         self._home, self._timeout_seconds = validator, timeout_seconds
         self._proved = Proved(network)
-        self._submissions: Validators | None = None
+        self._submitter: Submitter | None = None
         self._reads: Validators | None = None
-        self._in_flight = asyncio.Semaphore(IN_FLIGHT_MAX)
 
     async def __aenter__(self) -> Self:
         return self
@@ -51,8 +45,8 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes the connections. A later call opens new ones."""
-        used, self._submissions, self._reads = (self._submissions, self._reads), None, None
-        self._in_flight = asyncio.Semaphore(IN_FLIGHT_MAX)
+        used = self._submitter.validators if self._submitter else None, self._reads
+        self._submitter = self._reads = None
         for validators in filter(None, used):
             await validators.close()
 
@@ -64,23 +58,10 @@ class AsyncClient:
 
     async def submit(self, submission: Submission) -> Confirmation:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
-        content, encoded, began = submission.content, submission.encode(), monotonic()
-        if len(encoded) > SUBMISSION_BYTES_MAX:
-            raise ValueError(f"a submission has up to {SUBMISSION_BYTES_MAX} bytes")
-        validators = self._submissions = self._submissions or self._connect(content.payer())
-
-        def ask(validator: Validator, signed: bool) -> asyncio.Future[Answer]:
-            if not signed:
-                return validator.stream().send(submission, encoded)  # type: ignore[return-value]
-            request = api.SubmitRequest(submission=encoded, known_epoch=ALL_EPOCHS)
-            return asyncio.create_task(signed_receipt(validator, "Submit", request, content.repeats))
-
+        content = submission.content
+        self._submitter = self._submitter or Submitter(self._connect(content.payer()))
         try:
-            async with self._in_flight:
-                if monotonic() - began > self._timeout_seconds > 0:
-                    raise Unanswered(f"it has not been sent, since {IN_FLIGHT_MAX} others are in flight")
-                race = Race(validators, ask, witnesses_needed, len(encoded))
-                return confirmation_of(await race.run(began=began))
+            return await self._submitter.submit(submission)
         except Refused as refusal:
             if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
                 raise await first_use(self._reader(), payer, content.name.label, content.name.part) from None

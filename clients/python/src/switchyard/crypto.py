@@ -6,8 +6,9 @@ from pathlib import Path
 from typing import Self
 
 from blake3 import blake3
+from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 from nacl.exceptions import BadSignatureError
-from nacl.signing import SigningKey, VerifyKey
+from nacl.signing import VerifyKey
 
 from . import zip215
 
@@ -42,8 +43,7 @@ def verifies(key: bytes, signed: bytes, signature: bytes) -> bool:
 
 class SecretKey:
     def __init__(self, seed: bytes) -> None:
-        self._key = SigningKey(seed)
-        self.public_key = bytes(self._key.verify_key)
+        self.public_key, self._key = crypto_sign_seed_keypair(seed)
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -53,4 +53,4 @@ class SecretKey:
         return cls(bytes.fromhex(path.read_text()))
 
     def sign(self, signed: bytes) -> bytes:
-        return self._key.sign(signed).signature
+        return crypto_sign(signed, self._key)[:64]

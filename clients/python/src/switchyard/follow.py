@@ -5,6 +5,7 @@ import random
 from collections.abc import AsyncGenerator
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from time import monotonic
 from typing import Self
 
 from .chain import Finality, Header
@@ -14,7 +15,7 @@ from .encoding import ProofError, Reader, decode, require
 from .epochs import BeforeCheckpoint
 from .errors import GivenUp
 from .link import Link
-from .race import Race
+from .race import Begun, Race, in_tasks
 from .receipt import Entry
 from .setback import SETBACKS, Word
 from .v1 import validator_pb2 as api
@@ -103,18 +104,13 @@ class Follower:
             if not source.channel.arriving:
                 raise TimeoutError
             # A race waits while the bytes keep coming, and is not held up for long by a liar's trickle.
-            return await self._fetch(source, receiving)
+            return await self._fetch(source, (receiving, monotonic() - SILENCE_MAX_SECONDS))
         finally:
             receiving.cancel()
 
-    async def _fetch(self, first: Validator, *begun: asyncio.Future[Served]) -> Served:
-        """`begun` is an attempt at `first` that is running already."""
-        running = iter(begun)
-
-        def ask(validator: Validator, signed: bool) -> asyncio.Future[Served]:
-            return next(running, None) or asyncio.create_task(self._attempt(validator, signed))
-
-        return (await Race(self._reads, ask, unseen_bytes=BLOCK_UNSEEN_BYTES).run(first))[-1]
+    async def _fetch(self, first: Validator, begun: Begun[Served] | None = None) -> Served:
+        race = Race(self._reads, in_tasks(self._attempt), unseen_bytes=BLOCK_UNSEEN_BYTES)
+        return (await race.run(first, begun=begun))[-1]
 
     async def _attempt(self, validator: Validator, signed: bool) -> Served:
         try:

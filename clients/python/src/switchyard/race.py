@@ -11,7 +11,7 @@
 8. While an attempt's bytes keep coming, the request does not time out. Nor is the attempt joined by another
    before half the timeout has passed, which is all that a liar gains by sending slowly.
 
-It runs on callbacks, because a task for each attempt would cost more than all the checks of a receipt.
+It runs on callbacks, because a stall puts thousands of submissions into races at once.
 """
 
 import asyncio
@@ -39,6 +39,8 @@ OVERTIME_MAX_SECONDS = 300.0
 
 Ask = Callable[[Validator, bool], asyncio.Future[T]]
 """Starts an attempt at a validator. The flag says that its answer must be signed."""
+Begun = tuple[asyncio.Future[T], float]
+"""An attempt, and when it started."""
 Judge = Callable[[list[T], int], int]
 """Given the good answers so far and the number of witnesses, it says how many more answers it takes."""
 
@@ -68,14 +70,24 @@ class Race(Generic[T]):
         self._ended: asyncio.Future[list[T]] = validators.loop.create_future()
 
     async def run(
-        self, first: Validator | None = None, width: int = 1, began: float | None = None
+        self,
+        first: Validator | None = None,
+        width: int = 1,
+        begun: Begun[T] | None = None,
+        began: float | None = None,
     ) -> list[T]:
-        """The good answers, with the one that ended the race last."""
+        """The good answers, with the one that ended the race last.
+
+        `begun` is an attempt at `first` that is running already, and `began` is when the timeout started.
+        """
         validators, now = self._validators, monotonic()
         self._deadline = (began or now) + validators.timeout_seconds
-        self._launch(first or validators.favourite, now)
+        if first and begun:
+            self._watch(first, *begun)
+        else:
+            self._launch(first or validators.favourite, now)
         self._timer = validators.loop.call_later(min(self._hedge_at, self._deadline) - now, self._look)
-        if validators.home is not validators.favourite and first is None and validators.take_probe(now):
+        if first is None and validators.take_probe(now):
             self._probe(validators.home, now)
         if width > 1:
             self._owed = width - 1
@@ -89,7 +101,9 @@ class Race(Generic[T]):
 
     def _launch(self, validator: Validator, now: float) -> None:
         validator.note_request(now)
-        attempt = self._ask(validator, now >= self._signed_since)
+        self._watch(validator, self._ask(validator, now >= self._signed_since), now)
+
+    def _watch(self, validator: Validator, attempt: asyncio.Future[T], now: float) -> None:
         attempt.add_done_callback(self._hear)
         self._running[attempt] = validator, now
         self._asked.add(validator)
@@ -122,7 +136,7 @@ class Race(Generic[T]):
         validator, started = self._running.pop(attempt)
         now = monotonic()
         if error is None or isinstance(error, Word):
-            validator.asked_at, validator.reached = 0.0, max(validator.reached, started)
+            validator.note_reply(started)
         try:
             if attempt.cancelled():
                 self._ended.cancel()

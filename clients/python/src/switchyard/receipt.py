@@ -20,7 +20,10 @@ from .submission import Submission
 
 ID_EARLY_US = 5_000_000
 INCLUSION_PLACE = Struct("<QI")
+NODE_KEY = hash_key("entry node")
 FILE_KIND = {"format": "switchyard receipt", "version": 1}
+ONE_SETTLED, ONE_SETTLED_ENCODING = ("settled",), listed([b"\0"])
+SUCCESSES = frozenset({"settled", "opened"})
 OUTCOMES = (
     "settled",
     "insufficient_funds",
@@ -58,7 +61,7 @@ class Confirmation:
 
     def __bool__(self) -> bool:
         """True only if all in it succeeded, so that `if client.submit(...)` means "if it is paid"."""
-        return all(outcome in ("settled", "opened") for outcome in self.outcomes)
+        return SUCCESSES.issuperset(self.outcomes)
 
     def save(self, path: Path) -> None:
         """Writes the file that `switchyard verify` checks. It replaces no file but another receipt."""
@@ -86,8 +89,13 @@ class Entry(NamedTuple):
         """If the entry holds the very bytes of `expected`, they are not decoded again."""
         start = reader.position
         submission = expected if expected and reader.skip(expected.encode()) else Submission.read(reader)
-        index, outcomes = reader.uint(4), reader.listed(read_outcome)
+        index = reader.uint(4)
+        outcomes = ONE_SETTLED if reader.skip(ONE_SETTLED_ENCODING) else reader.listed(read_outcome)
         return cls(submission, index, outcomes, digest("entry", reader.since(start)))
+
+
+Trail = dict[int, tuple[bytes, int, bytes, bytes]]
+"""By the width of a level of a tree: a block's hash, a position, the node there and the rest of its path."""
 
 
 class Inclusion(NamedTuple):
@@ -104,16 +112,28 @@ class Inclusion(NamedTuple):
         entry = Entry.read(reader, expected)
         return cls(height, position, entry, reader.take(32 * reader.uint(4)), reader.since(start))
 
-    def is_in(self, header: Header) -> bool:
-        node, position, width, path, used = self.entry.leaf, self.position, header.entries, self.path, 0
-        key = hash_key("entry node")
+    def is_in(self, header: Header, trail: Trail) -> bool:
+        """`trail` holds the paths last proved. Neighbours' paths soon meet, and are then equal to the end."""
+        node, position, width, path = self.entry.leaf, self.position, header.entries, self.path
+        if position >= width:
+            return False
+        steps = []
         while width > 1:
+            step = header.hash, position, node, path
+            if trail.get(width) == step:
+                break
+            steps.append((width, step))
             if position ^ 1 < width:
-                sibling = path[used : used + 32]
-                node = blake3(sibling + node if position & 1 else node + sibling, key=key).digest()
-                used += 32
+                if len(path) < 32:
+                    return False
+                node = blake3(path[:32] + node if position & 1 else node + path[:32], key=NODE_KEY).digest()
+                path = path[32:]
             position, width = position >> 1, (width + 1) >> 1
-        return self.position < header.entries and used == len(path) and node == header.entries_root
+        else:
+            if path or node != header.entries_root:
+                return False
+        trail.update(steps)
+        return True
 
 
 class Receipt(NamedTuple):
@@ -133,6 +153,7 @@ class Sealed:
         epochs.check_finality(finality, despite_checkpoint=despite_checkpoint)
         last = finality.headers[-1]
         self.headers = {header.height: header for header in finality.headers}
+        self._trail: Trail = {}
         self._epoch = epochs.epoch_of(last)
         self._signatures = len(finality.certificate.signatures)
         self._proof = listed(epochs.proof_of(last.epoch)) + finality.encoding
@@ -144,20 +165,13 @@ class Sealed:
 
     def confirm(self, inclusion: Inclusion) -> Confirmation:
         header, entry = self.header(inclusion.height), inclusion.entry
-        if not inclusion.is_in(header):
+        if not inclusion.is_in(header, self._trail):
             raise ProofError(f"the submission and its outcomes are not in block {header.height}")
         if (entry.submission.content.id.int >> 80) * 1000 > header.time_us + ID_EARLY_US:
             raise ProofError(f"the submission was made after block {header.height}")
-        return Confirmation(
-            submission=entry.submission,
-            outcomes=entry.outcomes,
-            height=header.height,
-            index=entry.first_index,
-            time_us=header.time_us,
-            epoch=self._epoch,
-            signatures=self._signatures,
-            receipt=self._proof + inclusion.encoding,
-        )
+        place = header.height, entry.first_index, header.time_us
+        receipt = self._proof + inclusion.encoding
+        return Confirmation(entry.submission, entry.outcomes, *place, self._epoch, self._signatures, receipt)
 
 
 def read_outcome(reader: Reader) -> str:

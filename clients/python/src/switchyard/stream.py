@@ -2,6 +2,8 @@
 
 import asyncio
 from collections import deque
+from time import monotonic
+from typing import Any
 
 from .chain import Finality
 from .channel import Call
@@ -19,7 +21,19 @@ FIELD_BYTES_MAX = 4
 FINALITIES_KEPT = 256
 SWEEP_ENTRIES_MIN = 1024
 
-Ticket = tuple[Submission, bytes, asyncio.Future[Confirmation]]
+
+class Ticket:
+    """One copy of a submission. Cancelling its answer gives it up."""
+
+    __slots__ = ("answer", "encoded", "sent_at", "submission")
+
+    def __init__(self, submission: Submission, sent_at: float, answer: asyncio.Future[Any]) -> None:
+        self.submission, self.encoded, self.sent_at, self.answer = (
+            submission,
+            submission.encode(),
+            sent_at,
+            answer,
+        )
 
 
 class Stream:
@@ -37,20 +51,20 @@ class Stream:
         self.task = self._loop.create_task(self._run())
         self.task.add_done_callback(self._fail_all)
 
-    def send(self, submission: Submission, encoded: bytes) -> asyncio.Future[Confirmation]:
-        """Submissions reach the validator in the order of these calls. Cancelling the answer gives one up."""
-        answer: asyncio.Future[Confirmation] = self._loop.create_future()
+    def send(self, submission: Submission) -> Ticket:
+        """Submissions reach the validator in the order of these calls. Each answer is a `Confirmation`."""
+        ticket = Ticket(submission, monotonic(), self._loop.create_future())
         if not self._queued:
             self._has_queued.set()
-        self._queued.append((submission, encoded, answer))
+        self._queued.append(ticket)
         if len(self._queued) + len(self._sent) >= self._sweep_at_entries:
             self._sweep()
-        return answer
+        return ticket
 
     def _sweep(self) -> None:
         """Forgets what was given up, which would pile up at a validator that never answers."""
-        self._queued = deque(ticket for ticket in self._queued if not ticket[2].done())
-        self._sent = {number: ticket for number, ticket in self._sent.items() if not ticket[2].done()}
+        self._queued = deque(ticket for ticket in self._queued if not ticket.answer.done())
+        self._sent = {number: ticket for number, ticket in self._sent.items() if not ticket.answer.done()}
         self._sweep_at_entries = max(SWEEP_ENTRIES_MIN, 2 * (len(self._queued) + len(self._sent)))
 
     async def _run(self) -> None:
@@ -67,10 +81,10 @@ class Stream:
         error = None if task.cancelled() else task.exception()
         if isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
-        for _, _, answer in (*self._sent.values(), *self._queued):
-            if not answer.done():
+        for ticket in (*self._sent.values(), *self._queued):
+            if not ticket.answer.done():
                 # A refusal of the stream is no verdict on any one submission.
-                answer.set_exception(Unreachable(f"its stream ended: {error or 'it was closed'}"))
+                ticket.answer.set_exception(Unreachable(f"its stream ended: {error or 'it was closed'}"))
 
     async def _write(self, call: Call[api.Answers]) -> None:
         """Takes all that is queued, so requests grow with the load and nothing waits for a timer."""
@@ -78,11 +92,13 @@ class Stream:
         while await self._has_queued.wait():
             submissions: list[bytes] = []
             room = REQUEST_BYTES_MAX
-            while self._queued and (not submissions or len(self._queued[0][1]) + FIELD_BYTES_MAX <= room):
+            while self._queued and (
+                not submissions or len(self._queued[0].encoded) + FIELD_BYTES_MAX <= room
+            ):
                 ticket = self._queued.popleft()
-                if not ticket[2].done():
-                    submissions.append(ticket[1])
-                    room -= len(ticket[1]) + FIELD_BYTES_MAX
+                if not ticket.answer.done():
+                    submissions.append(ticket.encoded)
+                    room -= len(ticket.encoded) + FIELD_BYTES_MAX
                     self._sent[number] = ticket
                     number += 1
             if not self._queued:
@@ -103,11 +119,11 @@ class Stream:
                 self._newest_first.appendleft(sealed)
             for answer in reply.answers:
                 ticket = self._sent.pop(answer.number, None)
-                if ticket is not None and not ticket[2].done():
+                if ticket is not None and not ticket.answer.done():
                     try:
-                        ticket[2].set_result(self._confirm(answer, ticket[0]))
+                        ticket.answer.set_result(self._confirm(answer, ticket.submission))
                     except SETBACKS as setback:
-                        ticket[2].set_exception(setback.with_traceback(None))
+                        ticket.answer.set_exception(setback.with_traceback(None))
 
     def _forget_given_up(self) -> None:
         if self._recovery_round != self._link.proved.recovery_round:

@@ -15,15 +15,14 @@ from .genesis import Model
 TRANSFERS_MAX = 2_000
 REFERENCE_BYTES_MAX = 35
 LABEL_BYTES_MAX = 64
+UUID_KIND_MASK, UUID_VERSION_7 = 0xF << 76 | 0b11 << 62, 7 << 76 | 0b10 << 62
 TRANSFER_NUMBERS = Struct("<IIQ")
 
 
 def new_id() -> UUID:
     """A UUIDv7. Its submission must be ordered within 60 seconds."""
-    raw = bytearray((time.time_ns() // 1_000_000).to_bytes(6, "big") + os.urandom(10))
-    raw[6] = 0x70 | raw[6] & 0x0F
-    raw[8] = 0x80 | raw[8] & 0x3F
-    return UUID(bytes=bytes(raw))
+    raw = time.time_ns() // 1_000_000 << 80 | int.from_bytes(os.urandom(10))
+    return UUID(int=raw & ~UUID_KIND_MASK | UUID_VERSION_7)
 
 
 @dataclass(frozen=True)
@@ -90,8 +89,9 @@ class Content:
             return
         if not 1 <= len(self.action) <= TRANSFERS_MAX:
             raise ValueError(f"a submission holds 1 to {TRANSFERS_MAX} transfers")
-        if any(len(transfer.reference.encode()) > REFERENCE_BYTES_MAX for transfer in self.action):
-            raise ValueError(f"a reference has up to {REFERENCE_BYTES_MAX} bytes")
+        for transfer in self.action:
+            if len(transfer.reference.encode()) > REFERENCE_BYTES_MAX:
+                raise ValueError(f"a reference has up to {REFERENCE_BYTES_MAX} bytes")
 
     def payer(self) -> int | None:
         """The first account debited, to which its id and its name belong."""

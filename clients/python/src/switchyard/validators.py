@@ -63,6 +63,11 @@ class Validator(Link):
             self.disconnect()
             self.asked_at = now
 
+    def note_reply(self, started: float) -> None:
+        self.asked_at = 0.0
+        if started > self.reached:
+            self.reached = started
+
     def delivering_until(self, started: float, gap: float) -> float:
         """Up to when the bytes that have come show that the attempt begun at `started` is being served.
 
@@ -176,9 +181,12 @@ class Validators:
         if validator is self.home or self.favourite.is_suspect:
             self.favourite = validator
 
-    def take_probe(self, now: float) -> bool:
+    def is_probe_due(self, now: float) -> bool:
         """Whether it is time to send a suspected home a spare copy, to see if it has recovered."""
-        is_due = now >= self.home.probe_at
+        return self.home is not self.favourite and now >= self.home.probe_at
+
+    def take_probe(self, now: float) -> bool:
+        is_due = self.is_probe_due(now)
         if is_due:
             self._put_off_probe(self.home, now)
         return is_due
