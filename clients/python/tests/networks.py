@@ -57,9 +57,8 @@ class Cluster:
 
     def run(self, line: str, check: bool = True) -> Any:
         arguments, environment = command(*line.split(), "--json"), {**os.environ, "SWITCHYARD_NET": "."}
-        done = subprocess.run(
-            arguments, cwd=self.folder, env=environment, check=check, stdout=subprocess.PIPE
-        )
+        done = subprocess.run(arguments, cwd=self.folder, env=environment, stdout=subprocess.PIPE)
+        assert done.returncode == 0 or not check, done.stdout
         return json.loads(done.stdout)
 
     def carry(self, kind: str, *options: str) -> Any:
@@ -97,12 +96,6 @@ class Cluster:
                 return
             time.sleep(0.1)
         pytest.fail(f"not every validator has reached epoch {epoch}")
-
-    def recover(self) -> None:
-        offered = subprocess.run(
-            command("recover", "propose", "--help"), capture_output=True, text=True
-        ).stdout
-        self.carry("recover", *["--accept-loss"] * ("--accept-loss" in offered))
 
     def replace_an_operator_key(self) -> Any:
         key = self.run("keygen --out next.key")["public_key"]

@@ -175,7 +175,7 @@ def test_receipts_check_across_a_new_operator_key_and_a_recovery(cluster: Cluste
         cluster.await_epoch(2)
         cluster.wipe(range(3))
         cluster.await_epoch(2)
-        cluster.recover()
+        cluster.carry("recover", "--accept-loss")
         after = client.submit(pay(client, network, Transfer(0, 1, 6)))
     assert [check_receipt(network.genesis, paid.receipt) for paid in (before, after)] == [before, after]
     assert check_receipt_file(network.genesis, cluster.folder / "motion.json").outcomes == ("settled",)

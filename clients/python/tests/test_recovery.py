@@ -1,6 +1,7 @@
 """A recovery that gives up blocks, as a client and a follower of credits meet it."""
 
 import shutil
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -39,13 +40,15 @@ def test_credits_stop_at_a_recovery_and_go_on_from_what_it_kept(
         assert [next(busy) for _ in range(5)] == seen
         assert reader.account(7).balance == 10**9 + 411
 
+        # A validator's mark exposes a restored backup, but lags its log by a quarter of a second.
+        time.sleep(1)
         cluster.kill(ALL)
         for validator in ALL:
             shutil.rmtree(cluster.data(validator))
             shutil.copytree(cluster.folder / f"backup-{validator}", cluster.data(validator))
         cluster.start(ALL)
         cluster.await_epoch(1)
-        cluster.recover()
+        cluster.carry("recover", "--accept-loss")
         credit(201)
         assert reader.account(7).balance == 10**9 + 202
 
