@@ -66,6 +66,7 @@ def test_credits_stop_at_a_recovery_and_go_on_from_what_it_kept(
             assert stop_of(busy) == kept
             assert stop_of(fresh.credits(last.height, account=7, last_block=last.block)) == kept
             assert stop_of(fresh.credits(last.height, account=7)) == kept
+            assert fresh.block_hash(kept[0]) == kept[1]
             feed = fresh.credits(kept[0] + 1, account=7, last_block=kept[1])
             after = [next(feed) for _ in range(11)]
             assert [credit.transfer.amount for credit in after] == list(range(201, 212))

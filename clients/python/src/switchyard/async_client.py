@@ -10,6 +10,7 @@ from .credits import Credit, Feed
 from .crypto import SecretKey
 from .encoding import account_number, whole
 from .errors import Refused
+from .follow import block_hash
 from .genesis import Account
 from .network import Network
 from .proved import Proved
@@ -99,6 +100,12 @@ class AsyncClient:
     async def latest_account(self, number: int) -> Account:
         """The newest from more validators than can lie, so it covers every receipt that anyone holds."""
         return await read_account(self._reader(number), self._genesis, number, latest=True)
+
+    async def block_hash(self, height: int) -> bytes:
+        """That of a final block, for a feed of credits that is to start there."""
+        if whole(height, 64, "a height") == 0:
+            raise ValueError("the first block is block 1")
+        return await block_hash(self._reader(), height)
 
     async def credits(
         self,

@@ -58,6 +58,9 @@ class Client:
     def latest_account(self, number: int) -> Account:
         return self._started().run(lambda client: client.latest_account(number))
 
+    def block_hash(self, height: int) -> bytes:
+        return self._started().run(lambda client: client.block_hash(height))
+
     def credits(
         self,
         from_height: int,

@@ -95,7 +95,7 @@ class Follower:
 
     async def _receive(self, source: Validator, call: Call[api.BlockReply]) -> Served:
         async def checked() -> Served:
-            return source, await self._check(source, await call.receive())
+            return source, await self._check(source, await call.receive(), signed=False)
 
         receiving = asyncio.create_task(checked())
         try:
@@ -117,9 +117,7 @@ class Follower:
             reply = await validator.ask(
                 "GetBlock", api.BlockRequest(height=self._height), api.BlockReply, signed
             )
-            return validator, await self._check(validator, reply)
-        except BeforeCheckpoint as error:
-            raise Word("pruned", str(error), signed) from None
+            return validator, await self._check(validator, reply, signed)
         except Word as word:
             if word.cause != "behind":
                 raise
@@ -131,9 +129,9 @@ class Follower:
                 await self._look_for_recovery(validator)
         return validator, None
 
-    async def _check(self, link: Link, reply: api.BlockReply) -> Block:
+    async def _check(self, link: Link, reply: api.BlockReply, signed: bool) -> Block:
         height = self._height
-        header = (await link.prove(decode(reply.finality, Finality.read))).header(height)
+        header = await _final_header(link, reply, height, signed)
         block = decode(reply.block, Block.read)
         require(block.header == header and block.is_whole(), f"block {height} differs from what is certified")
         if self._last_block is None:
@@ -151,3 +149,20 @@ class Follower:
         for recovery in self._proved.epochs.recoveries():
             if recovery.certificate.round > self._passed_round and recovery.header.height <= self._height:
                 raise GivenUp(recovery.header.height - 1, recovery.header.parent)
+
+
+async def block_hash(reads: Validators, height: int) -> bytes:
+    request = api.BlockRequest(height=height)
+
+    async def attempt(link: Link, signed: bool) -> bytes:
+        reply = await link.ask("GetBlock", request, api.BlockReply, signed)
+        return (await _final_header(link, reply, height, signed)).hash
+
+    return (await Race(reads, in_tasks(attempt), unseen_bytes=BLOCK_UNSEEN_BYTES).run())[-1]
+
+
+async def _final_header(link: Link, reply: api.BlockReply, height: int, signed: bool) -> Header:
+    try:
+        return (await link.prove(decode(reply.finality, Finality.read))).header(height)
+    except BeforeCheckpoint as error:
+        raise Word("pruned", str(error), signed) from None

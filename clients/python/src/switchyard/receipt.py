@@ -58,6 +58,8 @@ class Confirmation:
     signatures: int
     receipt: bytes
     """The whole `Receipt`, which anyone can check from the genesis."""
+    block: bytes
+    """The hash of its block."""
 
     def __bool__(self) -> bool:
         """True only if all in it succeeded, so that `if client.submit(...)` means "if it is paid"."""
@@ -171,7 +173,9 @@ class Sealed:
             raise ProofError(f"the submission was made after block {header.height}")
         place = header.height, entry.first_index, header.time_us
         receipt = self._proof + inclusion.encoding
-        return Confirmation(entry.submission, entry.outcomes, *place, self._epoch, self._signatures, receipt)
+        return Confirmation(
+            entry.submission, entry.outcomes, *place, self._epoch, self._signatures, receipt, header.hash
+        )
 
 
 def read_outcome(reader: Reader) -> str:

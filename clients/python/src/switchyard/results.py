@@ -45,10 +45,8 @@ def witnesses_needed(answers: list[Answer], witnesses: int) -> int:
     """Old keys prove nothing, so a receipt under them takes the word of more validators than can lie."""
     if isinstance(answers[-1], Confirmation):
         return 0
-    claims = [answer.confirmation for answer in answers if isinstance(answer, Vouched)]
-    return needs_agreement(
-        [(c.submission, c.outcomes, c.height, c.index, c.time_us) for c in claims], witnesses
-    )
+    blocks = [answer.confirmation.block for answer in answers if isinstance(answer, Vouched)]
+    return needs_agreement(blocks, witnesses)
 
 
 def confirmation_of(answers: list[Answer]) -> Confirmation:
