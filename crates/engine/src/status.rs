@@ -34,6 +34,8 @@ pub struct PeerStatus {
     /// By its own word.
     pub height: Height,
     pub round_trip_us: Option<u64>,
+    /// How long its synced writes have lately taken.
+    pub sync_us: u64,
     /// Its clock less the network's.
     pub clock_skew_us: i64,
     pub version: String,

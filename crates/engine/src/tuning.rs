@@ -31,6 +31,9 @@ pub const HEARTBEAT_STEP: Duration = ms(100);
 /// How late a heartbeat may be, beside a round trip. That outlasts the repair of one lost packet.
 pub const SILENCE_SLACK: Duration = ms(150);
 
+/// How late the heartbeat of a leader may be that has work and proposes nothing. It outlasts a pause of 100 ms.
+pub const FREEZE_SLACK: Duration = ms(40);
+
 /// The most that a distant peer's round trip adds to the wait for its heartbeat, since a liar can seem far away.
 pub const DISTANCE_ALLOWED: Duration = ms(250);
 
@@ -180,3 +183,5 @@ pub const SWEEP: Duration = ms(250);
 
 /// A disk that has not answered for this long is hung, and the validator tells its peers that it cannot vote.
 pub const WRITE_PATIENCE: Duration = ms(1000);
+/// Every wait for a quorum allows for slow disks, up to this.
+pub const SYNC_TIME_MAX: Duration = ms(3000);

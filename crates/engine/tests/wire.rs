@@ -82,6 +82,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         sent: Time(18),
         echo: Some(Time(19)),
         strain_us: 34,
+        sync_us: 35,
         dealt: 26,
         blamed: [ValidatorId(24)].into_iter().collect(),
         ping: Some(Ping { nonce: 22, distances: vec![Some(23), None] }),

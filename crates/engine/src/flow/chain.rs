@@ -77,7 +77,7 @@ impl Core {
     /// Readies and commits what it can. False if there was nothing to look at.
     pub fn advance_chain(&mut self) -> bool {
         // Taking on more while the disk is hung would pile up writes without bound.
-        if !self.chain.stirred || self.outbox.is_disk_hung(self.now) {
+        if !self.chain.stirred || self.is_disk_hung() {
             return false;
         }
         self.chain.stirred = false;

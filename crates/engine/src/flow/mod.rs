@@ -131,6 +131,11 @@ impl Core {
         self.recovery.voting_since().is_some() && self.guard.is_listed_in(self.chain.epochs.current())
     }
 
+    /// A disk that is as slow as the others' is not hung.
+    fn is_disk_hung(&self) -> bool {
+        self.outbox.disk_silence(self.now) > tuning::WRITE_PATIENCE + self.peers.sync_time()
+    }
+
     /// Whether it must wait for a new epoch to readmit it.
     pub fn is_following(&self) -> bool {
         self.recovery.amnesia().is_some()

@@ -8,7 +8,6 @@ use switchyard_protocol::{Note, Recipient};
 use switchyard_types::*;
 
 use crate::Output;
-use crate::tuning::WRITE_PATIENCE;
 use crate::wire::{Lane, Message, SignedMark};
 
 /// A validator that signs nothing still syncs after so many bytes, so that it notices a hung disk.
@@ -41,6 +40,9 @@ pub struct Outbox {
     unsynced_bytes: usize,
     writes: VecDeque<Write>,
     last_ticket: u64,
+    /// When the last synced write ended, and how long it took, with its wait for the one before.
+    last_durable: Time,
+    last_wait: Duration,
     /// The newest mark that is on disk.
     pub mark: Option<SignedMark>,
 }
@@ -136,9 +138,10 @@ impl Outbox {
     }
 
     /// The next write that `ticket` makes durable.
-    pub fn pop_durable(&mut self, ticket: u64) -> Option<Write> {
+    pub fn pop_durable(&mut self, now: Time, ticket: u64) -> Option<Write> {
         let write = self.writes.pop_front_if(|write| write.ticket <= ticket)?;
         self.mark = write.mark.or(self.mark);
+        (self.last_durable, self.last_wait) = (now, now - write.started);
         Some(write)
     }
 
@@ -147,8 +150,14 @@ impl Outbox {
         self.writes.front().map_or(Duration::ZERO, |write| now - write.started)
     }
 
-    pub fn is_disk_hung(&self, now: Time) -> bool {
-        self.disk_wait(now) > WRITE_PATIENCE
+    /// How long a write should be expected to take.
+    pub fn sync_time(&self, now: Time) -> Duration {
+        self.last_wait.max(self.disk_wait(now))
+    }
+
+    /// How long writes have waited with none ending.
+    pub fn disk_silence(&self, now: Time) -> Duration {
+        self.disk_wait(now).min(now - self.last_durable)
     }
 
     /// What was signed for an epoch that has ended never leaves.

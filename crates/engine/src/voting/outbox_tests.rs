@@ -19,7 +19,7 @@ fn write_checkpoint(outbox: &mut Outbox, serial: u64) {
 
 /// How many messages each write up to `ticket` lets go.
 fn released(outbox: &mut Outbox, ticket: u64) -> Vec<usize> {
-    std::iter::from_fn(|| outbox.pop_durable(ticket)).map(|write| write.held.len()).collect()
+    std::iter::from_fn(|| outbox.pop_durable(Time(0), ticket)).map(|write| write.held.len()).collect()
 }
 
 #[test]

@@ -8,6 +8,8 @@ use switchyard_types::*;
 
 /// Longer than replacing a leader takes.
 const STALL_MIN: Duration = Duration::from_secs(3);
+/// A transfer waits for two syncs in a row, so disks this slow decide how long it takes.
+const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// More than the blocks in flight at any load.
 const LAG_BLOCKS_MIN: u64 = 500;
 
@@ -53,6 +55,7 @@ impl Diagnosis {
             }
             false => explain(viewer, committee, view),
         };
+        let explanation = explanation + &slow_disks(view).unwrap_or_default();
         let switch_quorum = passage(committee, view).map(|(_, needed)| needed);
         let may_fail = view.voters.saturating_sub(switch_quorum.unwrap_or(view.quorum));
         Self { state, explanation, missing, may_fail, switch_quorum }
@@ -92,6 +95,19 @@ fn explain(viewer: ValidatorId, committee: Committee, view: &EngineStatus) -> (S
         _ if waited.is_zero() => (State::Idle, "a quorum is up, and no transfer is waiting".into()),
         _ => (State::Settling, "transfers are being ordered and certified".into()),
     }
+}
+
+/// Names the slow disks, if no quorum can do without them.
+fn slow_disks(view: &EngineStatus) -> Option<String> {
+    let live = view.peers.iter().filter(|peer| peer.live);
+    let (slow, quick): (Vec<_>, Vec<_>) =
+        live.partition(|peer| Duration::from_micros(peer.sync_us) >= SLOW_SYNC);
+    let least = slow.iter().map(|peer| peer.sync_us / 1000).min().filter(|_| quick.len() < view.quorum)?;
+    let names: Vec<_> = slow.iter().map(|peer| peer.validator.to_string()).collect();
+    Some(format!(
+        ". Disks are slow: a synced write takes {least} ms or more at validators {}",
+        names.join(", ")
+    ))
 }
 
 /// Why nothing is certified although this epoch has its quorum.
@@ -154,6 +170,26 @@ mod tests {
         let idle = diagnose(|_| {});
         assert_eq!((idle.state, idle.may_fail), (State::Idle, 5));
         assert_eq!(diagnose(|view| view.voters = 24).state, State::Stalled);
+    }
+
+    #[test]
+    fn slow_disks_are_named_once_a_quorum_needs_them() {
+        let peer = |slow: u16, number| switchyard_engine::PeerStatus {
+            validator: ValidatorId(number),
+            live: true,
+            voting: true,
+            height: Height(9),
+            round_trip_us: None,
+            sync_us: if number < slow { 700_000 } else { 500 },
+            clock_skew_us: 0,
+            version: String::new(),
+            protocols: Vec::new(),
+            offences: 0,
+        };
+        let explain =
+            |slow| diagnose(|view| view.peers = (0..26).map(|its| peer(slow, its)).collect()).explanation;
+        assert!(!explain(1).contains("Disks"));
+        assert!(explain(2).ends_with("a synced write takes 700 ms or more at validators 0, 1"));
     }
 
     fn leave_raft_at(view: &mut EngineStatus, height: u64) {

@@ -1,0 +1,30 @@
+//! Disks that are slow everywhere make commits slow. No change of leader would cure that.
+
+use crate::fixture::*;
+
+#[test]
+fn payments_settle_under_one_leader_while_every_sync_takes_most_of_a_second() {
+    for protocol in switchyard_modules::all() {
+        run(Setup { seed: seed(), ..lean(protocol.name, 7) }, |cluster| {
+            let everyone = cluster.everyone();
+            let pay_for = |cluster: &mut Cluster, syncs| {
+                let mut payments = Vec::new();
+                for _ in 0..syncs {
+                    everyone.iter().for_each(|&machine| cluster.hang_disk(machine, millis(695)));
+                    for &payer in &everyone {
+                        payments.push(cluster.pay(payer));
+                        cluster.run_for(millis(100));
+                    }
+                }
+                payments
+            };
+            pay_for(cluster, 5);
+            let (before, payments) = (cluster.status(0).unwrap(), pay_for(cluster, 20));
+            pay_for(cluster, 10);
+            assert!(payments.iter().all(|payment| cluster.is_final(payment)));
+            let after = cluster.status(0).unwrap();
+            assert!(after.peers.iter().all(|peer| peer.voting && peer.sync_us > 300_000));
+            assert!(!protocol.steady_leader || after.round == before.round, "{before:?} {after:?}");
+        });
+    }
+}
