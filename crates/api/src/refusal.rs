@@ -21,6 +21,7 @@ impl Cause {
             Self::Busy | Self::Full | Self::OutOfNames => Code::ResourceExhausted,
             Self::Behind => Code::Unavailable,
             Self::Pruned => Code::OutOfRange,
+            Self::GivenUp => Code::Aborted,
             Self::NotFound => Code::NotFound,
             Self::Malformed | Self::TooLarge | Self::BadSignature => Code::InvalidArgument,
             Self::Conflict | Self::Used => Code::AlreadyExists,

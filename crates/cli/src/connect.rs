@@ -33,6 +33,9 @@ impl From<Error> for Failure {
             Error::Refused { cause, .. } => Self::refused(refusal_code(*cause), error),
             Error::Rejected { outcome } => Self::refused(outcome.name(), error),
             Error::Pruned { .. } => Self::refused("pruned", error),
+            &Error::GivenUp { kept_height, kept_block, .. } => Self::refused("given_up", error)
+                .with("kept_height", kept_height)
+                .with("kept_block", kept_block),
             Error::Wrong { .. } => Self::refused("wrong", error),
             Error::Behind { .. } => Self::not_now("behind", error),
             Error::Unavailable { .. } => Self::not_now("unavailable", error),

@@ -175,8 +175,12 @@ impl Question {
 
     async fn ask(self: Arc<Self>, link: Arc<Link>) -> Result<Accounts, Setback> {
         let reply = self.reply(&link).await?;
-        let (height, floor) = (Height(reply.height), self.floor);
-        let latest = self.request.height.is_none();
+        let (height, latest) = (Height(reply.height), self.request.height.is_none());
+        if latest && height < self.floor {
+            // The blocks that this client has seen may have been given up.
+            link.chain.keep_up(&link.api).await.ok();
+        }
+        let floor = self.floor.min(link.chain.highest());
         if reply.accounts.len() != self.request.accounts.len()
             || self.request.height.is_some_and(|asked| asked != height.0)
         {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use switchyard_api::HandoffsRequest;
+use switchyard_api::{HandoffsReply, HandoffsRequest};
 use switchyard_types::*;
 
 use crate::Network;
@@ -41,6 +41,8 @@ struct Recent {
 
 pub(crate) struct Chain {
     epochs: RwLock<EpochChain>,
+    /// The checkpoint, or else the genesis.
+    root: EpochChain,
     /// The epochs up to the checkpoint, as one who had no checkpoint would believe them.
     retired: EpochChain,
     recent: RwLock<Recent>,
@@ -58,11 +60,11 @@ impl Chain {
         for handoff in network.checkpoint.iter().flat_map(|checkpoint| checkpoint.handoffs().iter()) {
             retired.extend(handoff).expect("the checkpoint was proved in this way");
         }
+        let root = network.checkpoint.clone().unwrap_or_else(|| EpochChain::new(&network.genesis));
         Self {
             retired,
-            epochs: RwLock::new(
-                network.checkpoint.clone().unwrap_or_else(|| EpochChain::new(&network.genesis)),
-            ),
+            epochs: RwLock::new(root.clone()),
+            root,
             recent: RwLock::default(),
             checking: Default::default(),
             highest: AtomicU64::new(0),
@@ -83,6 +85,11 @@ impl Chain {
         (*epochs.network(), epochs.current().config.validators[validator.index()])
     }
 
+    /// The handoffs of those proved recoveries that are `wanted`, oldest first.
+    pub fn recoveries(&self, wanted: impl Fn(&Handoff) -> bool) -> Vec<Handoff> {
+        self.epochs.read().handoffs().recoveries().filter(|handoff| wanted(handoff)).cloned().collect()
+    }
+
     /// If it was proved lately.
     pub fn header(&self, height: Height) -> Option<Header> {
         self.recent.read().by_height.get(&height).map(|sealed| sealed.header().clone())
@@ -99,12 +106,20 @@ impl Chain {
             return Ok(known);
         }
         self.learn_epoch(epoch, source).await?;
+        match self.check(height, finality.clone()) {
+            Err(Setback::Lie { .. }) if self.take_recovery(source).await? => self.check(height, finality),
+            proved => proved,
+        }
+    }
+
+    fn check(&self, height: Height, finality: Finality) -> Result<Vec<Arc<Sealed>>, Setback> {
         let _turn = self.checking[height.0 as usize % CHECKING_LOCKS].lock();
         if let Some(known) = self.known(&finality.headers) {
             return Ok(known);
         }
-        let checked = finality.check(&self.epochs.read())?;
-        self.remember(checked)
+        // The lock is held until it is remembered, so that no recovery comes in between.
+        let epochs = self.epochs.read();
+        self.remember(finality.check(&epochs)?)
     }
 
     /// As `prove_decoded`, but also takes headers from before the checkpoint, and marks them.
@@ -141,27 +156,87 @@ impl Chain {
     }
 
     pub async fn learn_epoch(&self, wanted: EpochNumber, source: &Api) -> Result<(), Setback> {
-        loop {
-            let known = self.epochs.read().current().config.number;
-            if known >= wanted {
-                return Ok(());
-            }
-            let reply = source.clone().get_handoffs(HandoffsRequest { known_epoch: known.0 }).await?;
-            for handoff in &reply.get_ref().handoffs {
-                self.extend(&decode(handoff)?)?;
-            }
-            if self.epochs.read().current().config.number == known {
+        while self.epoch() < wanted {
+            let known = self.epoch();
+            self.learn_more(source).await?;
+            if self.epoch() == known {
                 return Err(ProofError::UnknownEpoch { epoch: wanted }.into());
             }
         }
+        Ok(())
+    }
+
+    /// Learns of any recovery that `source` knows of. It is for when no new block would show one.
+    pub async fn keep_up(&self, source: &Api) -> Result<(), Setback> {
+        let HandoffsReply { epoch, height, .. } = self.learn_more(source).await?;
+        if epoch < self.epoch().0 || height < self.highest().0 {
+            self.take_recovery(source).await?;
+        }
+        Ok(())
+    }
+
+    fn epoch(&self) -> EpochNumber {
+        self.epochs.read().current().config.number
+    }
+
+    async fn learn_more(&self, source: &Api) -> Result<HandoffsReply, Setback> {
+        let reply = handoffs_after(self.epoch(), source).await?;
+        for handoff in &reply.handoffs {
+            if let Err(error) = self.extend(&decode(handoff)?) {
+                return self.take_recovery(source).await?.then_some(reply).ok_or(error.into());
+            }
+        }
+        Ok(reply)
     }
 
     fn extend(&self, handoff: &Handoff) -> Result<(), ProofError> {
         let mut epochs = self.epochs.write();
-        if handoff.header.epoch < epochs.current().config.number {
-            return Ok(());
+        if handoff.header.epoch >= epochs.current().config.number {
+            epochs.extend(handoff)?;
+            self.forget_given_up(handoff);
         }
-        epochs.extend(handoff)
+        Ok(())
+    }
+
+    /// Goes over to the epochs of `source`, if they hold a later recovery than any that is proved. The epochs that
+    /// are proved may then be those of a chain that it gave up. True if they were replaced, by this call or another.
+    async fn take_recovery(&self, source: &Api) -> Result<bool, Setback> {
+        let (known, mut theirs) = (self.epochs.read().newest_recovery(), self.root.clone());
+        let mut handoffs = Handoffs::default();
+        loop {
+            let page = handoffs_after(theirs.current().epoch, source).await?;
+            let decoded: Result<Vec<Handoff>, _> =
+                page.handoffs.iter().map(|handoff| decode(handoff)).collect();
+            handoffs.extend(decoded?);
+            let (before, is_last) = (theirs.current().epoch, handoffs.epoch().0 >= page.epoch);
+            if is_last && !handoffs.recoveries().any(|handoff| handoff.recovery() > known) {
+                break;
+            }
+            handoffs.after(before).iter().try_for_each(|handoff| theirs.extend(handoff))?;
+            if is_last || theirs.current().epoch == before {
+                break;
+            }
+        }
+        let mut epochs = self.epochs.write();
+        // Two decisions may make one block, so a higher round alone is no news.
+        let is_news = |handoff: &&Handoff| {
+            let begun = Epoch::after(&handoff.header).expect("the handoff was checked");
+            handoff.recovery() > epochs.newest_recovery() && !epochs.has_era(begun.era())
+        };
+        let news: Vec<_> = theirs.handoffs().recoveries().filter(is_news).collect();
+        if news.last().is_some_and(|newest| is_sealed_by_present_keys(newest, &theirs, epochs.current())) {
+            self.forget_given_up(news[0]);
+            *epochs = theirs;
+        }
+        Ok(epochs.newest_recovery() > known)
+    }
+
+    /// If `handoff` is a recovery's, what was proved from its height on may no longer stand.
+    fn forget_given_up(&self, handoff: &Handoff) {
+        if handoff.recovery().is_some() {
+            *self.recent.write() = Recent::default();
+            self.highest.fetch_min(handoff.header.height.0, Ordering::AcqRel);
+        }
     }
 
     fn known(&self, headers: &[Header]) -> Option<Vec<Arc<Sealed>>> {
@@ -200,4 +275,15 @@ impl Chain {
         }
         Ok(proved)
     }
+}
+
+async fn handoffs_after(known: EpochNumber, source: &Api) -> Result<HandoffsReply, Setback> {
+    Ok(source.clone().get_handoffs(HandoffsRequest { known_epoch: known.0 }).await?.into_inner())
+}
+
+/// Whether more of its sealers than can lie still have their keys. Retired keys must not take a client back.
+fn is_sealed_by_present_keys(recovery: &Handoff, chain: &EpochChain, present: &Signers) -> bool {
+    let keys = chain.signers(recovery.header.epoch).expect("the handoff was checked").keys;
+    let sealers = recovery.certificate.signatures.iter().map(|(signer, _)| signer.index());
+    sealers.filter(|&signer| keys[signer] == present.keys[signer]).count() > present.committee().liars_max()
 }

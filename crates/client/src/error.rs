@@ -27,6 +27,15 @@ pub enum Error {
     Rejected { outcome: Outcome },
     #[error("{detail}")]
     Pruned { detail: String },
+    /// A recovery gave up the blocks after `kept_height`, and a follower has read some. Unless `is_certain`, it was
+    /// not told its last block, and so only may have.
+    #[error(
+        "a recovery gave up the blocks after block {kept_height}, and {}. Undo what you took from them, and go on from \
+         block {} with {kept_block} as the last block",
+        if *is_certain { "some were read" } else { "without the last block's hash, any that were read may be among them" },
+        kept_height.next()
+    )]
+    GivenUp { kept_height: Height, kept_block: Digest, is_certain: bool },
     /// An answer failed its check, and no other validator gave a good one.
     #[error("{detail}")]
     Wrong { detail: String },

@@ -5,20 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_api::{BlockReply, Span};
-use switchyard_types::{Height, ValidatorId};
+use switchyard_types::{Digest, Height, ValidatorId};
 use tokio::time::{Instant, sleep};
 use tonic::Streaming;
 
 use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::setback::Setback;
+use crate::trail::{Last, Trail};
 use crate::{Client, Error, FinalBlock};
 
 /// A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
 
-/// Yields every block in order. To resume after a restart, follow again from [`Self::next_height`].
+/// Yields every block in order. To resume after a restart, give [`Self::next_height`] and [`Self::last_block`] to
+/// [`Client::resume`].
 pub struct Follower {
     client: Client,
     next_height: Height,
@@ -26,15 +28,26 @@ pub struct Follower {
     /// Asked first, and then never preferred again.
     prefer: Option<ValidatorId>,
     source: Option<Source>,
+    trail: Trail,
 }
 
 type Source = (Arc<Link>, Streaming<BlockReply>);
 
 impl Client {
-    /// Follows from block `from`, or from block 1 if that is 0.
+    /// Follows from block `from`, or from block 1 if that is 0. A later height from a recovery on could be one of a
+    /// chain that was given up, so it fails with [`Error::GivenUp`]. [`Self::resume`] says which chain is meant.
     pub fn follow(&self, from: Height) -> Follower {
-        let next_height = from.max(Height(1));
-        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None }
+        self.follow_after(from, if from > Height(1) { Last::Unknown } else { Last::Nothing })
+    }
+
+    /// Follows from block `from`, unless a recovery has given up `last_block`: the hash of that block or the one before.
+    pub fn resume(&self, from: Height, last_block: Digest) -> Follower {
+        self.follow_after(from, Last::Given(last_block))
+    }
+
+    pub(crate) fn follow_after(&self, from: Height, last: Last) -> Follower {
+        let (next_height, trail) = (from.max(Height(1)), Trail::new(last));
+        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None, trail }
     }
 
     /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
@@ -44,7 +57,8 @@ impl Client {
         prefer: ValidatorId,
     ) -> Result<Vec<FinalBlock>, Error> {
         let (from, until) = heights.into_inner();
-        let mut follower = Follower { until: Some(until), prefer: Some(prefer), ..self.follow(from) };
+        let mut follower =
+            Follower { until: Some(until), prefer: Some(prefer), ..self.follow_after(from, Last::Nothing) };
         let mut blocks = Vec::new();
         while follower.next_height <= until {
             blocks.push(follower.next().await?);
@@ -58,19 +72,28 @@ impl Follower {
         self.next_height
     }
 
+    /// The hash of the block that was read last.
+    pub fn last_block(&self) -> Option<Digest> {
+        self.trail.last_block()
+    }
+
     /// Waits as long as the network is idle. Fails if the block is pruned, or if no validator has served
-    /// it for the client's timeout; calling again carries on. Cancelling a call loses nothing.
+    /// it for the client's timeout; calling again carries on. Cancelling a call loses nothing. It also fails if a
+    /// recovery has given up a block that was read.
     pub async fn next(&mut self) -> Result<FinalBlock, Error> {
         let mut served_at = Instant::now();
         loop {
             if let Some(mut source) = self.source.take()
                 && let Some(Ok(block)) = self.receive(&mut source).await
             {
-                return Ok(self.advance(source, block));
+                return self.advance(source, block).await;
             }
             match self.open().await {
-                Ok(Some((source, block))) => return Ok(self.advance(source, block)),
-                Ok(None) if self.until.is_none() => served_at = Instant::now(),
+                Ok(Some((source, block))) => return self.advance(source, block).await,
+                Ok(None) if self.until.is_none() => {
+                    self.trail.check_while_quiet(&self.client, self.next_height).await?;
+                    served_at = Instant::now();
+                }
                 Ok(None) if served_at.elapsed() <= self.client.timeout => {}
                 Ok(None) => {
                     return Err(Error::Unavailable {
@@ -87,17 +110,23 @@ impl Follower {
         }
     }
 
-    fn advance(&mut self, source: Source, block: FinalBlock) -> FinalBlock {
+    async fn advance(&mut self, source: Source, block: FinalBlock) -> Result<FinalBlock, Error> {
+        self.trail.extend(&self.client, &block).await?;
         (self.source, self.next_height) = (Some(source), self.next_height.next());
-        block
+        Ok(block)
     }
 
     /// Tries the stream of a validator picked at random. None if it stays quiet.
     async fn open(&mut self) -> Result<Option<(Source, FinalBlock)>, Error> {
-        let (height, until_height) = (self.next_height, self.until.map(|until| until.0));
+        // With an end, a stream is not held to the validator's own check of the last block.
+        let (height, until_height) = (self.next_height, Some(self.until.map_or(u64::MAX, |until| until.0)));
         let first = self.prefer.take().unwrap_or_else(|| self.client.any_validator());
         let open = |link: Arc<Link>| async move {
-            let blocks = link.api.clone().follow_blocks(Span { from_height: height.0, until_height }).await?;
+            let blocks = link
+                .api
+                .clone()
+                .follow_blocks(Span { from_height: height.0, until_height, ..Span::default() })
+                .await?;
             Ok((link, blocks.into_inner()))
         };
         let mut source = self.client.read(Some(first), open).await?;

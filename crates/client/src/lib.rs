@@ -27,6 +27,7 @@ mod status;
 mod stream;
 mod submit;
 mod switch;
+mod trail;
 mod witness;
 
 pub use accounts::{Accounts, Proofs};

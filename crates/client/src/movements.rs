@@ -133,7 +133,7 @@ impl Client {
 
     async fn agreed_digest(&self, request: MovementsRequest) -> Result<MovementsDigest, Error> {
         let ask = |validator| {
-            let link = self.link(validator).clone();
+            let (link, request) = (self.link(validator).clone(), request.clone());
             async move { link.witness(Call::GetMovementsDigest(request)).await }
         };
         let mut words = Words::new(self.witnesses());
@@ -157,7 +157,7 @@ fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
         Holder::Member(member) => movements_request::Holder::Member(member.0.into()),
         Holder::Account(account) => movements_request::Holder::Account(account.0),
     };
-    let span = Span { from_height: first.0, until_height: Some(last.0) };
+    let span = Span { from_height: first.0, until_height: Some(last.0), ..Span::default() };
     MovementsRequest { span: Some(span), holder: Some(holder), with_proofs: true }
 }
 

@@ -7,6 +7,7 @@ use futures_util::future::join_all;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
+use crate::trail::Last;
 use crate::{Client, Confirmation, Error, Overview, PeerOverview};
 
 /// A validator that takes longer to give its status counts as down.
@@ -134,7 +135,7 @@ impl Client {
     /// Waits for the block before `switch.height`, and returns the epoch that it starts. None if the
     /// switch was cancelled.
     pub async fn await_switch(&self, switch: &Switch) -> Result<Option<Epoch>, Error> {
-        let last = self.follow(Height(switch.height.0.saturating_sub(1))).next().await?;
+        let last = self.follow_after(Height(switch.height.0.saturating_sub(1)), Last::Nothing).next().await?;
         Ok(Epoch::after(&last.block.header).filter(|epoch| epoch.config.protocol == switch.protocol))
     }
 }

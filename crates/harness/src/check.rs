@@ -115,7 +115,7 @@ impl Checker {
 
     /// Replays blocks as they come, for networks that prune them. It never ends, and may be cancelled.
     pub async fn follow(&mut self) -> ! {
-        let mut blocks = self.client.follow(self.replay.newest.height.next());
+        let mut blocks = self.client.resume(self.replay.newest.height.next(), self.replay.newest.hash());
         loop {
             match blocks.next().await {
                 Ok(block) => self.apply(&block),

@@ -209,7 +209,7 @@ impl Governance {
             self.added.rekeys.forgive(member);
         }
         if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
-            self.epoch.begin_era(parent);
+            self.epoch.begin_era(&proposal.era_seed(parent));
         }
     }
 }

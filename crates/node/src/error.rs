@@ -41,7 +41,7 @@ pub enum NodeError {
     #[error("the validator halted: {0}")]
     Halted(#[from] Halt),
     #[error(
-        "the validator halted on a fork, and stays down while {} records it: see \"A fork\" in the runbooks",
+        "the validator halted on a fork or a chain that was given up, and stays down while {} records it: see \"A fork\" in the runbooks",
         path.display()
     )]
     Forked { path: PathBuf },

@@ -1,39 +1,53 @@
-//! The record of a fork. A validator that has seen two conflicting certificates cannot know which chain the
-//! members will keep, so it does not start again while the record is there.
+//! The record of a halt that a restart must not undo. A validator that has seen two conflicting certificates cannot
+//! know which chain the members will keep. One whose chain was given up would serve undone payments until it heard
+//! its peers again. Neither starts while its record is there.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
+use switchyard_engine::Halt;
 use switchyard_types::*;
 
 use crate::{Config, NodeError};
 
 const PREFIX: &str = "fork-in-epoch-";
+/// It lies in the data folder alone, so it goes with the chain that it condemns.
+const GIVEN_UP: &str = "given-up";
 
 /// The record is kept twice, so that it outlasts one disk that is full or lost.
 fn folders(config: &Config) -> [&Path; 2] {
     [&config.mark_folder, &config.data]
 }
 
-pub(crate) fn record(config: &Config, epoch: EpochNumber, certificates: &[Certificate; 2]) {
-    for folder in folders(config) {
-        let path = folder.join(format!("{PREFIX}{epoch}"));
-        // The name alone bars a start, and a full disk usually has room for that.
-        let write = || -> io::Result<()> {
-            let mut file = File::create(&path)?;
-            File::open(folder)?.sync_all()?;
-            file.write_all(&encode(certificates))?;
-            file.sync_all()
-        };
-        let path = path.display();
-        match write() {
-            Ok(()) => tracing::error!(%path, "kept both certificates as evidence"),
-            Err(error) => {
-                tracing::error!(%path, %error, ?certificates, "cannot keep the certificates as evidence")
+pub(crate) fn record(config: &Config, halt: &Halt) {
+    match halt {
+        Halt::Fork { epoch, certificates } => {
+            for folder in folders(config) {
+                if !keep(folder, &format!("{PREFIX}{epoch}"), &encode(certificates)) {
+                    tracing::error!(?certificates, "these are the conflicting certificates");
+                }
             }
         }
+        Halt::Stranded { .. } => _ = keep(&config.data, GIVEN_UP, format!("{halt}\n").as_bytes()),
+        _ => {}
     }
+}
+
+/// The name alone bars a start, and a full disk usually has room for that.
+fn keep(folder: &Path, name: &str, contents: &[u8]) -> bool {
+    let path = folder.join(name);
+    let write = || -> io::Result<()> {
+        let mut file = File::create(&path)?;
+        File::open(folder)?.sync_all()?;
+        file.write_all(contents)?;
+        file.sync_all()
+    };
+    let path = path.display();
+    write()
+        .inspect(|()| tracing::error!(%path, "kept a record of the halt"))
+        .inspect_err(|error| tracing::error!(%path, %error, "cannot keep a record of the halt"))
+        .is_ok()
 }
 
 pub(crate) fn require_none(config: &Config) -> Result<(), NodeError> {
@@ -42,9 +56,8 @@ pub(crate) fn require_none(config: &Config) -> Result<(), NodeError> {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             names => names.map_err(NodeError::file("look for the record of a fork", folder))?,
         };
-        if let Some(record) =
-            names.iter().find(|entry| entry.file_name().to_string_lossy().starts_with(PREFIX))
-        {
+        let is_record = |name: &str| name.starts_with(PREFIX) || name == GIVEN_UP;
+        if let Some(record) = names.iter().find(|entry| is_record(&entry.file_name().to_string_lossy())) {
             return Err(NodeError::Forked { path: record.path() });
         }
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use switchyard_engine::Engine;
 use switchyard_engine::budget::Budget;
-use switchyard_engine::{Engine, Halt};
 use switchyard_gateway::{Gateway, Sources};
 use switchyard_replica::{Disks, Reader, Replica, Settings};
 use switchyard_transport::{Transport, Wan};
@@ -141,8 +141,8 @@ impl Validator {
         let ending =
             Consensus { clock, engine, interposer, transport, gateway, workers: &workers, mailbox, recorder }
                 .run(signals.defer());
-        if let Err(NodeError::Halted(Halt::Fork { epoch, certificates })) = &ending {
-            fork::record(&self.config, *epoch, certificates);
+        if let Err(NodeError::Halted(halt)) = &ending {
+            fork::record(&self.config, halt);
         }
         // No write of the old log's may be in flight when the disk is opened again.
         let patience = if matches!(ending, Ok(Ending::SnapshotInstalled { .. })) {

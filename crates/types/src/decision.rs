@@ -77,9 +77,19 @@ impl Decision {
             round: Round(DECIDED_ROUND_MIN | self.time.0),
             proposer: ValidatorId(0),
             time: Timestamp(0),
-            memo: DECISION.hash_value(self).0.into(),
+            memo: DECISION.hash_value(self).0.into_iter().chain(self.accepts_loss.then_some(1)).collect(),
             batches: Vec::new(),
         })
+    }
+}
+
+impl Proposal {
+    /// What the id of an era that it begins rests on, given the hash of the block before the epoch's last.
+    /// Decisions on one base make the same block, so that validators which they have split can agree. But one that
+    /// accepts loss may give up an earlier recovery from that very base, and must begin another era than that did.
+    pub fn era_seed(&self, parent: &Digest) -> Digest {
+        let accepts_loss = self.round.is_decided() && self.memo.len() > size_of::<Digest>();
+        if accepts_loss { self.id() } else { *parent }
     }
 }
 

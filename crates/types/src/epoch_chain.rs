@@ -237,6 +237,8 @@ impl EpochChain {
             return Ok(());
         }
         let is_true_era = match handoff.begins_era() {
+            // Its id may rest on its decision, which no proof holds. A checkpoint's fingerprint covers its keys.
+            true if handoff.recovery().is_some() => true,
             true => next.config.era == next.config.era_begun(&header.parent),
             false => next.config.era == current.era && next.config.has_signers_of(current),
         };

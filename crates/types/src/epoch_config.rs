@@ -42,7 +42,8 @@ impl EpochConfig {
             == (other.version, other.model, &other.validators, &other.operators)
     }
 
-    /// Makes this epoch the first of an era. `parent` is that of the header that will hold it.
+    /// Makes this epoch the first of an era. `parent` is that of the header that will hold it, or else
+    /// the [seed](Proposal::era_seed) of a recovery.
     pub fn begin_era(&mut self, parent: &Digest) {
         self.era = self.era_begun(parent);
     }

@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 
 use serde_json::{Value, json};
-use switchyard_client::{Client, Error, Holder, Movement, Proofs};
+use switchyard_client::{Client, Error, FinalBlock, Holder, Movement, Proofs};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -13,7 +13,7 @@ use crate::user::spool::Spool;
 use crate::user::table::{Table, Untrusted};
 use crate::user::values::show_time;
 
-const COLUMNS: [&str; 8] = ["time", "height", "index", "id", "from", "to", "amount", "reference"];
+const COLUMNS: [&str; 9] = ["time", "height", "index", "id", "from", "to", "amount", "reference", "block"];
 
 /// Follow incoming payments from a height, as CSV. Whole blocks are checked, so none can be left out
 #[derive(clap::Args)]
@@ -23,6 +23,9 @@ pub struct Args {
     /// The first block to read. To resume, give the last height printed and skip the indexes that you have
     #[arg(long, value_name = "H")]
     from_height: Height,
+    /// To resume: the `block` that was printed last, or `last_block`. It shows whether a recovery has undone it
+    #[arg(long, value_name = "HASH")]
+    last_block: Option<Digest>,
     /// Stop after this block. Without it, --json prints one object for each credit, a line each
     #[arg(long, value_name = "H")]
     until_height: Option<Height>,
@@ -45,24 +48,33 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
         client.confirm_founding_accounts(member).await?;
     }
     let mut payees = Payees { client: &client, holder, members: HashMap::new() };
-    let mut follower = client.follow(args.from_height);
+    let mut follower = match args.last_block {
+        Some(last_block) => client.resume(args.from_height, last_block),
+        None => client.follow(args.from_height),
+    };
     let (mut gathered, mut separators) = (Spool::new(), std::iter::once("").chain(std::iter::repeat(",")));
     if !json {
         print(&Table::new(&COLUMNS).into_text())?;
     }
     while args.until_height.is_none_or(|last| follower.next_height() <= last) {
         // Nothing that was gathered is printed beside an error.
-        let next_height =
-            if json && args.until_height.is_some() { args.from_height } else { follower.next_height() };
-        let resumable = |failure: Failure| failure.with("next_height", next_height);
-        let Block { header, entries } = follower.next().await.map_err(|error| resumable(error.into()))?.block;
+        let (next_height, last_block) = match json && args.until_height.is_some() {
+            true => (args.from_height, args.last_block),
+            false => (follower.next_height(), follower.last_block()),
+        };
+        let resumable = |error: Error| match error {
+            Error::GivenUp { .. } => Failure::from(error),
+            _ => Failure::from(error).with("next_height", next_height).with("last_block", last_block),
+        };
+        let FinalBlock { block: Block { header, entries }, hash, .. } =
+            follower.next().await.map_err(resumable)?;
         let movements = entries.iter().flat_map(|entry| Movement::all_in(entry, &header));
         let credits =
             payees.keep_credits(movements.filter(|movement| movement.outcome.is_success()).collect());
-        let credits = credits.await.map_err(|error| resumable(error.into()))?;
-        let objects = credits.iter().map(as_json);
+        let credits = credits.await.map_err(resumable)?;
+        let objects = credits.iter().map(|credit| as_json(credit, hash));
         match (json, args.until_height) {
-            (false, _) => print(&as_csv(&credits))?,
+            (false, _) => print(&as_csv(&credits, hash))?,
             (true, None) => print(&objects.map(|credit| format!("{credit}\n")).collect::<String>())?,
             (true, Some(_)) => {
                 let items = objects.zip(&mut separators).map(|(credit, comma)| format!("{comma}{credit}"));
@@ -76,7 +88,12 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
     print_with(|out| {
         write!(out, r#"{{"credits":["#)?;
         gathered.copy_to(out)?;
-        writeln!(out, r#"],"next_height":{}}}"#, follower.next_height())
+        writeln!(
+            out,
+            r#"],"last_block":{},"next_height":{}}}"#,
+            json!(follower.last_block()),
+            follower.next_height()
+        )
     })
 }
 
@@ -84,7 +101,7 @@ fn print(lines: &str) -> Result<(), Failure> {
     print_with(|out| out.write_all(lines.as_bytes()))
 }
 
-fn as_csv(credits: &[Movement]) -> String {
+fn as_csv(credits: &[Movement], block: Digest) -> String {
     let mut table = Table::headless();
     for Movement { header, index, id, transfer: Transfer { from, to, amount, reference }, .. } in credits {
         table.push((
@@ -96,15 +113,17 @@ fn as_csv(credits: &[Movement]) -> String {
             to,
             amount,
             Untrusted(reference),
+            block.to_string(),
         ));
     }
     table.into_text()
 }
 
-fn as_json(Movement { header, index, id, transfer, .. }: &Movement) -> Value {
+fn as_json(Movement { header, index, id, transfer, .. }: &Movement, block: Digest) -> Value {
     json!({
         "time": show_time(header.time), "height": header.height, "index": index, "id": id.to_string(),
         "from": transfer.from, "to": transfer.to, "amount": transfer.amount, "reference": transfer.reference,
+        "block": block,
     })
 }
 

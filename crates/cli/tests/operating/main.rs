@@ -5,6 +5,7 @@ mod bench;
 mod checkpoints;
 mod fixture;
 mod founding;
+mod given_up;
 mod recovery;
 mod runbooks;
 mod short_genesis;

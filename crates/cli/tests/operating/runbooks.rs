@@ -60,6 +60,8 @@ fn under_raft_a_restart_with_no_margin_waits_until_its_disk_is_vouched_for() {
         folder.await_status(|status| status["validators"][1]["detail"] == "2 of the 3 reports that it needs");
     assert_eq!((&waiting["state"], &waiting["missing"]), (&json!("stalled"), &json!([0, 1, 2])));
 
+    assert!(waiting["warnings"].to_string().contains("--vouch"), "{waiting}");
+
     processes.kill(restarted);
     processes.start_with(restarted, &["--vouch"]).unwrap();
     folder.run("transfer --from 0 --to 1 --amount 1").done();
@@ -78,4 +80,32 @@ fn a_validator_that_moves_votes_again_with_no_change_at_any_other() {
     folder.await_status(all_vote);
     processes.kill(ValidatorId(0));
     folder.run("transfer --from 1 --to 2 --amount 1").done();
+}
+
+#[test]
+fn a_second_new_key_is_refused_until_the_first_validator_votes_again() {
+    let Net { folder, .. } = &Net::start(10);
+    // An epoch that has just begun cannot end at once, so the first key is still waiting at the second order.
+    folder.run("switch now --to hotstuff --in-blocks 2").done();
+    let rekey = |member| {
+        folder.run(&format!("keygen --out {member}.key")).done();
+        folder.run(&format!("validator rekey --member {member} --new-key {member}.key"))
+    };
+    rekey(0).done();
+    rekey(1).fails(3, "2 others vote, and it takes 3");
+    folder.run("transfer --from 2 --to 3 --amount 1").done();
+}
+
+#[test]
+fn a_pending_switch_out_of_raft_leaves_no_margin_for_a_new_key() {
+    let Net { processes, folder } = &mut Net::of(7, 10);
+    folder.run("switch now --to raft --in-blocks 2").done();
+    folder.run("switch propose motion.json --to pbft --in-blocks 100000").done();
+    (0..5).for_each(|member| _ = folder.run(&format!("switch approve motion.json --member {member}")).done());
+    folder.run("switch submit motion.json --member 0").done();
+    processes.kill(ValidatorId(6));
+    let status = folder.await_status(|status| status["voters"] == 6 && status["pending_switch"].is_object());
+    assert_eq!((&status["may_fail"], &status["switch_quorum"]), (&json!(0), &json!(6)));
+    folder.run("keygen --out next.key").done();
+    folder.run("validator rekey --member 0 --new-key next.key").fails(3, "5 others vote, and it takes 6");
 }

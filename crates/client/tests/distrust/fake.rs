@@ -138,7 +138,7 @@ impl Fake {
 
     /// Every block concerns every holder.
     fn movement_heights(&self, request: MovementsRequest, conduct: Conduct) -> impl Iterator<Item = u64> {
-        let Span { from_height, until_height } = request.span.unwrap();
+        let Span { from_height, until_height, .. } = request.span.unwrap();
         (from_height..=until_height.unwrap()).filter(move |height| conduct != Conduct::Omits || *height != 2)
     }
 

@@ -31,7 +31,7 @@ pub async fn follow(scene: Arc<Scene>) {
 }
 
 async fn follow_at(scene: &Scene, validator: ValidatorId) -> anyhow::Result<()> {
-    let span = Span { from_height: scene.tip.lock().height.next().0, until_height: None };
+    let span = Span { from_height: scene.tip.lock().height.next().0, ..Span::default() };
     let mut replies = timeout(FOLLOW_PATIENCE, scene.api(validator).follow_blocks(span)).await??.into_inner();
     while let Some(reply) = timeout(FOLLOW_PATIENCE, replies.message()).await?? {
         let (at, block): (_, Block) = (scene.recorder.now(), borsh::from_slice(&reply.block)?);
@@ -69,7 +69,7 @@ fn next_height(history: &History) -> u64 {
 }
 
 async fn fetch_rest(scene: &Scene, history: &mut History, until: Height) -> anyhow::Result<()> {
-    let span = Span { from_height: next_height(history), until_height: Some(until.0) };
+    let span = Span { from_height: next_height(history), until_height: Some(until.0), ..Span::default() };
     let mut api = scene.api(history.validator);
     let mut replies = timeout(HISTORY_PATIENCE, api.follow_blocks(span)).await??.into_inner();
     while let Some(reply) = timeout(HISTORY_PATIENCE, replies.message()).await?? {

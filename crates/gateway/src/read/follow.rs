@@ -11,6 +11,7 @@ use switchyard_store::{History, Point, ReadError};
 use switchyard_types::*;
 
 use super::chain::block_reply;
+use super::resumption::await_first_block;
 use super::turns::Source;
 use crate::context::Context;
 use crate::outlet::{Outlet, Replies};
@@ -106,6 +107,7 @@ pub fn follow<T: Message + 'static>(
     }
     let (place, context, read) = (context.follower()?, context.clone(), Arc::new(read));
     Ok(Outlet::spawn(caller, place, |outlet| async move {
+        await_first_block(&context, &span).await?;
         while next <= until {
             context.view.reached(next).await;
             let read = read.clone();

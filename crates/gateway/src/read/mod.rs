@@ -10,6 +10,7 @@ mod freshness;
 mod movements;
 mod names;
 mod receipt;
+mod resumption;
 mod status;
 mod turns;
 mod witness;

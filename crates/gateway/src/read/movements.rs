@@ -36,8 +36,7 @@ pub fn movements(
         let mut last_sent = last_sent.lock();
         let is_due = last == until || (replies.is_empty() && last_sent.elapsed() >= PROGRESS_INTERVAL);
         if is_due && replies.last().is_none_or(|reply| reply.height < last.0) {
-            let time = context.sources.reader.history().header(last).map_err(stored::refusal)?.time;
-            replies.push(Movements { height: last.0, time_us: time.0, ..Movements::default() });
+            replies.push(mark_of(&context.sources.reader.history().header(last).map_err(stored::refusal)?));
         }
         if !replies.is_empty() {
             *last_sent = Instant::now();
@@ -119,9 +118,15 @@ fn held(context: &Context, block: &Block, holder: Holder) -> Result<HashSet<Acco
     Ok(held)
 }
 
+/// Says only how far the stream has come.
+fn mark_of(header: &Header) -> Movements {
+    let block_hash = Bytes::copy_from_slice(&header.hash().0);
+    Movements { height: header.height.0, time_us: header.time.0, block_hash, ..Movements::default() }
+}
+
 fn of_block(stored: &StoredBlock, held: &HashSet<AccountId>, with_proofs: bool) -> Movements {
     let Block { header, entries } = &stored.block;
-    let mut reply = Movements { height: header.height.0, time_us: header.time.0, ..Movements::default() };
+    let mut reply = mark_of(header);
     for (position, entry) in entries.iter().enumerate() {
         let before = reply.movements.len();
         reply.movements.extend(of_entry(entry, held));

@@ -171,7 +171,7 @@ async fn three_blocks(validator: &mut Validator) -> Vec<Vec<u8>> {
 }
 
 fn span(from_height: u64, until_height: u64) -> Span {
-    Span { from_height, until_height: Some(until_height) }
+    Span { from_height, until_height: Some(until_height), ..Span::default() }
 }
 
 async fn all<T>(stream: Result<tonic::Response<tonic::Streaming<T>>, Status>) -> Vec<T> {

@@ -143,7 +143,11 @@ async fn replay(
     if auditor.newest().height >= until {
         return Ok(());
     }
-    let span = Span { from_height: auditor.newest().height.next().0, until_height: Some(until.0) };
+    let span = Span {
+        from_height: auditor.newest().height.next().0,
+        until_height: Some(until.0),
+        ..Span::default()
+    };
     let mut api = client.api(source).expect("it has answered");
     let mut commits = served(client, source, api.follow_commits(span)).await?.into_inner();
     let (network, threads) = (*client.network_id(), switchyard_harness::cores());

@@ -1,0 +1,284 @@
+//! Nothing outlives a chain that a recovery has given up: not a validator's blocks or mark, a receipt, a feed of
+//! credits, or what a client has proved.
+
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use switchyard_api::{Cause, Refusal, Span};
+use switchyard_client::{Client, Error, Network, Options};
+use switchyard_types::*;
+use tokio::runtime::Runtime;
+
+use crate::fixture::*;
+use crate::recovery::{approve, await_stall};
+
+const ALL: [u16; 4] = [0, 1, 2, 3];
+
+/// A network that has paid 1 to account 1, and has then been backed up.
+struct Doomed {
+    net: Net,
+    kept: Value,
+}
+
+impl Doomed {
+    fn start() -> Self {
+        let mut net = Net::start(1000);
+        let kept =
+            net.folder.run("transfer --from 0 --to 1 --amount 1 --receipt kept").done()["height"].clone();
+        ALL.iter()
+            .for_each(|validator| _ = net.folder.run(&format!("balance 1 --validator {validator}")).done());
+        net.processes.kill_all();
+        for validator in ALL {
+            copy(&net.folder, &format!("validator-{validator}/data"), &format!("backup-{validator}"));
+        }
+        net.start_all();
+        Self { net, kept }
+    }
+
+    fn run(&self, line: &str) -> Ran {
+        self.net.folder.run(line)
+    }
+
+    fn pay(&self, amount: u64) -> Value {
+        self.run(&format!("transfer --from 0 --to 1 --amount {amount} --name n{amount} --receipt r{amount}"))
+            .done()
+    }
+
+    /// Returns the last payment's result.
+    fn pay_each(&self, amounts: Range<u64>) -> Value {
+        amounts.fold(Value::Null, |_, amount| self.pay(amount))
+    }
+
+    fn switch_to(&self, protocols: &[&str]) {
+        protocols.iter().for_each(|to| _ = self.run(&format!("switch now --to {to} --in-blocks 3")).done());
+    }
+
+    /// Puts back the `restored`, and recovers while the others are down. Their marks are deleted, since a mark lags
+    /// the log, and may not yet expose a backup that is a moment old.
+    fn recover(&mut self, restored: &[u16]) {
+        self.net.processes.kill_all();
+        for validator in restored {
+            std::fs::remove_file(self.net.folder.path(format!("validator-{validator}/mark"))).unwrap();
+        }
+        self.recover_with_marks(restored);
+    }
+
+    fn recover_with_marks(&mut self, restored: &[u16]) {
+        let Net { processes, folder } = &mut self.net;
+        processes.kill_all();
+        for &validator in restored {
+            let data = format!("validator-{validator}/data");
+            std::fs::remove_dir_all(folder.path(&data)).unwrap();
+            copy(folder, &format!("backup-{validator}"), &data);
+            processes.start(ValidatorId(validator)).unwrap();
+        }
+        await_stall(folder, restored, &self.kept);
+        std::fs::remove_file(folder.path("decision.json")).ok();
+        folder.run("recover propose decision.json --accept-loss").done();
+        approve(folder, "recover approve decision.json");
+        folder.run("recover submit decision.json").done();
+    }
+
+    fn start_survivor(&self) -> Ran {
+        Ran::of(self.net.folder.spawn("node --config validator-0/config.toml"))
+    }
+
+    fn client(&self, runtime: &Runtime) -> Client {
+        let _inside = runtime.enter();
+        Client::new(Network::load(&self.net.folder.path("")).unwrap(), Options::default()).unwrap()
+    }
+}
+
+fn copy(folder: &Folder, from: &str, to: &str) {
+    assert!(
+        Command::new("cp").arg("-r").args([folder.path(from), folder.path(to)]).status().unwrap().success()
+    );
+}
+
+#[test]
+fn a_survivor_halts_however_the_epochs_of_the_two_chains_compare() {
+    let cases: [(&[&str], &[&str]); 4] =
+        [(&["hotstuff"], &[]), (&["raft", "pbft"], &[]), (&["hotstuff"], &["raft"]), (&[], &["hotstuff"])];
+    for (given_up, standing) in cases {
+        let mut doomed = Doomed::start();
+        doomed.switch_to(given_up);
+        doomed.pay(500);
+        doomed.run("balance 1 --validator 0").done();
+        doomed.recover(&[1, 2, 3]);
+        doomed.switch_to(standing);
+        doomed.start_survivor().fails(2, "without this validator's block");
+        doomed.start_survivor().fails(2, "given-up");
+        doomed.run("receipt --from 0 --name n500").fails(1, "not_found");
+
+        std::fs::remove_dir_all(doomed.net.folder.path("validator-0/data")).unwrap();
+        doomed.net.processes.start(ValidatorId(0)).unwrap();
+        doomed.net.folder.await_status(|status| status["voters"] == 4);
+        assert_eq!(doomed.run("balance 1 --validator 0").done()["balance"], 1001);
+    }
+}
+
+#[test]
+fn a_second_recovery_from_the_same_backups_gives_up_the_first() {
+    let mut doomed = Doomed::start();
+    doomed.recover(&ALL);
+    doomed.pay(500);
+    doomed.run("balance 1 --validator 0").done();
+    doomed.recover(&[1, 2, 3]);
+    doomed.start_survivor().fails(2, "without this validator's block");
+    let verified = doomed.run("verify --genesis genesis.json --checkpoint decision.checkpoint.json r500");
+    verified.fails(1, "proves nothing");
+}
+
+#[test]
+fn a_wiped_validator_that_starts_beside_a_survivor_follows_the_chain_that_stands() {
+    let mut doomed = Doomed::start();
+    doomed.switch_to(&["hotstuff"]);
+    doomed.pay_each(2..12);
+    doomed.recover(&[1, 2, 3]);
+    let height = doomed.pay(700)["height"].clone();
+    let Net { processes, folder } = &mut doomed.net;
+    processes.kill(ValidatorId(3));
+    std::fs::remove_dir_all(folder.path("validator-3/data")).unwrap();
+    processes.start(ValidatorId(3)).unwrap();
+    doomed.start_survivor().fails(2, "without this validator's block");
+    await_stall(&doomed.net.folder, &[1, 2, 3], &height);
+    assert_eq!(doomed.run("receipt --from 0 --name n700 --validator 3").done()["height"], height);
+}
+
+#[test]
+fn sound_disks_vote_although_their_marks_named_epochs_that_were_given_up() {
+    let mut doomed = Doomed::start();
+    doomed.switch_to(&["hotstuff", "panel", "pbft"]);
+    doomed.pay(2);
+    // The mark file lags the log.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    doomed.recover_with_marks(&ALL);
+    doomed.pay(3);
+    for validator in [0, 1].map(ValidatorId) {
+        doomed.net.processes.kill(validator);
+    }
+    for validator in [0, 1].map(ValidatorId) {
+        doomed.net.processes.start(validator).unwrap();
+    }
+    assert_eq!(doomed.pay(4)["epoch"], 2);
+}
+
+#[test]
+fn the_checkpoint_of_a_recovery_keeps_the_receipts_that_stand_and_no_others() {
+    let mut doomed = Doomed::start();
+    doomed.pay(2);
+    doomed.switch_to(&["hotstuff"]);
+    doomed.pay(3);
+    doomed.recover(&ALL);
+    doomed.pay(4);
+    let verify = |receipt| {
+        doomed.run(&format!("verify --genesis genesis.json --checkpoint decision.checkpoint.json {receipt}"))
+    };
+    let fingerprint = &doomed.run("checkpoint --out again.json").done()["fingerprint"];
+    ["kept", "r4"].iter().for_each(|receipt| assert_eq!(&verify(receipt).done()["fingerprint"], fingerprint));
+    ["r2", "r3"].iter().for_each(|receipt| verify(receipt).fails(1, "proves nothing"));
+}
+
+#[test]
+fn a_running_feed_of_credits_stops_and_says_what_to_undo() {
+    for switches in [&[][..], &["hotstuff"], &["raft", "pbft"]] {
+        let mut doomed = Doomed::start();
+        let mut feed = doomed.net.folder.spawn("credits --account 1 --from-height 1 --timeout 120");
+        let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();
+        let mut next = || serde_json::from_str::<Value>(&lines.next().unwrap().unwrap()).unwrap();
+        doomed.switch_to(switches);
+        doomed.pay(2);
+        let (kept, undone) = (next(), next());
+        assert_eq!((&kept["amount"], &undone["amount"]), (&json!(1), &json!(2)));
+        doomed.recover(&ALL);
+        let stop = next();
+        assert_eq!(stop["error"], "given_up", "{stop}");
+        assert_eq!((&stop["kept_height"], &stop["kept_block"]), (&kept["height"], &kept["block"]));
+        assert_eq!(feed.wait().unwrap().code(), Some(1));
+    }
+}
+
+#[test]
+fn a_feed_resumes_only_from_a_block_that_stands() {
+    let mut doomed = Doomed::start();
+    let until = doomed.pay_each(2..6)["height"].clone();
+    let before = doomed.run(&format!("credits --account 1 --from-height 1 --until-height {until}")).done();
+    doomed.recover(&ALL);
+    let resume = |from: &Value, last_block: &Value, until: u64| {
+        let hash = last_block.as_str().map_or(String::new(), |hash| format!("--last-block {hash}"));
+        doomed.run(&format!("credits --account 1 --from-height {from} --until-height {until} {hash}"))
+    };
+    let (kept, undone) = (&before["credits"][0], &before["credits"][1]);
+    let assert_refused = || {
+        for (from, last_block) in [
+            (&before["next_height"], &before["last_block"]),
+            (&before["next_height"], &Value::Null),
+            (&undone["height"], &undone["block"]),
+            (&undone["height"], &Value::Null),
+        ] {
+            let stop = resume(from, last_block, 1000);
+            assert_eq!((stop.exit, &stop.json["error"]), (1, &json!("given_up")), "{stop:?}");
+        }
+    };
+    assert_refused();
+    let last = doomed.pay_each(11..19);
+    assert_refused();
+
+    let after = resume(&json!(number(&kept["height"]) + 1), &kept["block"], number(&last["height"])).done();
+    let credits = after["credits"].as_array().unwrap();
+    assert!(credits.iter().map(|credit| number(&credit["amount"])).eq(11..19), "{after}");
+    let again = resume(&credits[7]["height"], &credits[7]["block"], number(&last["height"])).done();
+    assert_eq!(again["credits"], json!([credits[7]]));
+}
+
+#[test]
+fn a_validator_resumes_a_stream_only_from_a_block_that_stands() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    let hash_of = |doomed: &Doomed, height: u64| {
+        runtime.block_on(doomed.client(&runtime).block(Height(height))).unwrap().hash.0.to_vec()
+    };
+    let (kept, undone) = (number(&doomed.kept), doomed.pay_each(2..5));
+    let (undone, undone_hash) = (number(&undone["height"]), hash_of(&doomed, number(&undone["height"])));
+    doomed.recover(&ALL);
+    let first = |from_height: u64, last_block: Vec<u8>| {
+        let span = Span { from_height, until_height: None, last_block: last_block.into() };
+        let mut api = doomed.client(&runtime).api(ValidatorId(1)).unwrap();
+        let reply = runtime.block_on(async { api.follow_blocks(span).await?.into_inner().message().await });
+        reply
+            .map(|reply| reply.unwrap().height)
+            .map_err(|status| Refusal::from_status(&status).unwrap().cause())
+    };
+    for amounts in [11..12, 12..17] {
+        doomed.pay_each(amounts);
+        doomed.run("balance 1 --validator 1").done();
+        assert_eq!(first(undone + 1, undone_hash.clone()), Err(Cause::GivenUp));
+        assert_eq!(first(undone + 1, Vec::new()), Err(Cause::GivenUp));
+        assert_eq!(first(kept + 1, hash_of(&doomed, kept)), Ok(kept + 1));
+        assert_eq!(first(kept + 2, hash_of(&doomed, kept + 2)), Ok(kept + 2));
+    }
+}
+
+#[test]
+fn a_client_that_has_proved_a_chain_that_is_given_up_goes_on_with_the_one_that_stands() {
+    let runtime = Runtime::new().unwrap();
+    let mut doomed = Doomed::start();
+    let client = doomed.client(&runtime);
+    let balance = || runtime.block_on(client.account(AccountId(1), None)).unwrap().1.balance;
+    // The second recovery gives up the first.
+    for switches in [&["hotstuff", "raft"][..], &[]] {
+        doomed.switch_to(switches);
+        let height = Height(number(&doomed.pay_each(2..6)["height"]));
+        let mut follower = client.resume(height, runtime.block_on(client.block(height)).unwrap().hash);
+        runtime.block_on(follower.next()).unwrap();
+        assert_eq!(balance(), 1015);
+        doomed.recover(&ALL);
+        assert_eq!(balance(), 1001);
+        let stop = runtime.block_on(follower.next()).unwrap_err();
+        assert!(
+            matches!(stop, Error::GivenUp { kept_height, .. } if kept_height.0 == number(&doomed.kept)),
+            "{stop}"
+        );
+    }
+}
