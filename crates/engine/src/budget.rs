@@ -3,7 +3,7 @@
 
 use switchyard_types::Committee;
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::link::{HANDSHAKE_BYTES_MAX, Lane};
+use switchyard_types::link::{HANDSHAKE_BYTES_MAX, HELD_BYTES_MAX, Lane};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
@@ -48,6 +48,7 @@ const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PIECES_EARLY_BYTES_MAX
     + SERVING_BYTES_MAX
     + HANDSHAKE_BYTES_MAX
+    + HELD_BYTES_MAX
     + CLIENT_BYTES_MAX;
 const INBOUND_BYTES_PER_PEER: usize = Lane::Votes.frame_bytes_max() + Lane::Bulk.frame_bytes_max();
 const FIXED_BYTES_PER_PEER: usize = PEER_STATE_BYTES_MAX + INBOUND_BYTES_PER_PEER;
