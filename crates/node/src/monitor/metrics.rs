@@ -111,7 +111,7 @@ impl Page<'_> {
         );
         self.counter(
             "parcels_missed",
-            "Proposals that neither relay brought in time",
+            "Proposals for which too few pieces came",
             engine.counters.parcels_missed,
         );
         self.counter("batches_fetched", "Batches that had to be asked for", engine.counters.batches_fetched);
