@@ -78,7 +78,7 @@ impl Engine {
     }
 
     pub fn status(&self, now: Time) -> EngineStatus {
-        self.core.status(now, self.module.as_ref().map(|module| module.status().round).unwrap_or_default())
+        self.core.status(now, self.module.as_ref().map(|module| module.status()))
     }
 
     pub fn leader(&self) -> Option<ValidatorId> {
@@ -102,7 +102,7 @@ impl Engine {
     /// The least time to leave between two batches that are not full.
     pub fn batch_interval(&self) -> std::time::Duration {
         let pace = self.core.pace.batch(self.core.batch_route(), &self.core.cadence);
-        pace.max(self.core.mempool.batch_interval_min(self.core.now))
+        pace.max(self.core.mempool.batch_interval_min(self.core.now, self.core.peers.round_trip()))
     }
 
     fn timer(&self) -> Option<Time> {
@@ -139,12 +139,13 @@ impl Engine {
         self.module.take_if(|_| core.is_following());
         let Some(module) = &mut self.module else { return core.epoch.events.clear() };
         while let Some(event) = core.epoch.events.pop_front().filter(|_| !core.halted) {
+            let last_change = module.status().change;
             let sender = if let Event::Note(sender, _) = event { Some(sender) } else { None };
             if let (Err(misbehaviour), Some(sender)) = (module.step(core.now, event, core), sender) {
                 core.peers.convict(core.now, sender, &misbehaviour);
             }
             let last_leader = core.leader;
-            core.observe_leader(module.status().leader, module.status().round);
+            core.observe(module.status(), last_change);
             if core.leader != last_leader {
                 core.route_own_batches();
             }

@@ -48,6 +48,12 @@ pub struct PeerStatus {
 pub struct Counters {
     pub proposals_made: u64,
     pub leader_changes: u64,
+    /// Views, terms or rounds that were entered because an earlier one was given up.
+    #[serde(default)]
+    pub view_changes: u64,
+    /// Those of them that the backstop brought about.
+    #[serde(default)]
+    pub backstop_turns: u64,
     pub batches_fetched: u64,
     /// Quorums that a relay brought before the votes did.
     pub quorums_relayed: u64,
@@ -68,6 +74,8 @@ pub struct EngineStatus {
     pub model: FaultModel,
     pub leader: Option<ValidatorId>,
     pub round: Round,
+    /// Who prepares the next proposal, unless everyone does.
+    pub panel: Option<Vec<ValidatorId>>,
     pub pending_switch: Option<Switch>,
     /// The number that the next motion must carry.
     pub motions: u64,

@@ -115,6 +115,15 @@ pub const LEADER_SLACK: Duration = ms(200);
 pub const SUCCESSOR_SLACK: Duration = ms(100);
 /// How long lateness counts against a leader. One that is always 150 ms late uses up its slack in about this time.
 pub const LATENESS_MEMORY: Duration = ms(2000);
+/// The backstop gives each leader this, and so many round trips and syncs, to take over and certify overdue work.
+/// That covers a change of leader, a fetch of its base, an empty proposal and a full one. Each liar can cost as much.
+pub const TURN_SLACK: Duration = ms(800);
+pub const TURN_ROUND_TRIPS: u32 = 4;
+pub const TURN_SYNCS: u32 = 8;
+/// How long a slow sync counts towards that wait.
+pub const SYNC_MEMORY: Duration = ms(4000);
+/// The longest that an origin with late batches holds its next one back.
+pub const LATE_BATCH_INTERVAL_MAX: Duration = ms(250);
 /// How long a validator that has just begun to vote waits to hear from its leader.
 pub const START_GRACE: Duration = ms(1000);
 /// A write that takes longer shows that this machine is overloaded, and so may the leader's be.

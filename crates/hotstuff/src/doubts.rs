@@ -95,11 +95,11 @@ impl Replica {
         self.call_roll();
         let Some(leader) = self.current.leader else { return };
         if self.may_hurry() && self.unfit(host).contains(leader) {
-            self.give_up(host);
+            self.give_up(Reason::Late, host);
         } else if !self.is_offered() {
             self.doubts.late.insert(leader);
             if self.is_wary() {
-                self.give_up(host);
+                self.give_up(Reason::Late, host);
             }
         }
         if self.doubts.late.len() > rota::seats(self.committee) {

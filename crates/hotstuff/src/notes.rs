@@ -18,7 +18,7 @@ pub enum Body {
     Timeout,
 }
 
-/// The checkpoint's body. Its quorum is the lock, and its vote is the newest timeout.
+/// The checkpoint's body. Its quorum is the lock. Its votes are the backstop's summons and the newest timeout.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Saved {
     pub voted: Round,

@@ -7,7 +7,7 @@ use switchyard_protocol::*;
 
 use crate::notes::{Body, Timeout};
 use crate::replica::Replica;
-use crate::rules;
+use crate::{rota, rules};
 
 /// Outlasts a disk's stall. Every liar's turn can cost this much more, so it is no larger.
 const ROUND_SLACK: Duration = Duration::from_millis(200);
@@ -67,8 +67,8 @@ impl Replica {
         wait.next_at = if is_over { now + resend_interval(host) } else { wait.ends_at };
         if self.timed_out() >= self.round {
             self.send_timeout(host);
-        } else if is_over {
-            self.give_up(host);
+        } else if is_over && !self.leaves_holder_alone(host) {
+            self.give_up(Reason::Stalled, host);
         } else {
             self.nudge(host);
         }
@@ -79,7 +79,7 @@ impl Replica {
         self.current.is_wanted = true;
         let Some(leader) = self.current.leader else { return };
         if let Some(proposed) = &self.current.proposed {
-            host.send(Recipient::Others, proposed.clone(), Release::Now);
+            backstop::send_proposal(self.committee, self.me, proposed.clone(), host);
         } else if leader != self.me && !self.is_offered() {
             let quorums = self.lock.iter().cloned().collect();
             let note = Note { quorums, ..Note::of(&Body::Nudge { round: self.round }) };
@@ -89,17 +89,33 @@ impl Replica {
 
     /// With nothing to order, a validator starts only one change of leader. The filler that follows may bring
     /// another suspect's turn, and so on for ever if there are more suspects than the bench holds.
-    pub fn on_suspicion(&mut self, host: &mut dyn Host) {
+    pub fn on_suspicion(&mut self, reason: Reason, host: &mut dyn Host) {
         let is_idle = !self.current.is_wanted && !host.is_due(self.highest().id);
         if self.voted < self.round && !(is_idle && self.has_skipped_idle) {
             self.has_skipped_idle |= is_idle;
-            self.give_up(host);
+            self.give_up(reason, host);
         }
     }
 
     /// Times out on this validator's own judgement.
-    pub fn give_up(&mut self, host: &mut dyn Host) {
-        self.time_out(self.end_of_unfit_run(host).unwrap_or(self.round), host);
+    pub fn give_up(&mut self, reason: Reason, host: &mut dyn Host) {
+        if !self.leaves_holder_alone(host) {
+            self.current.given_up.get_or_insert(reason);
+            self.time_out(self.end_of_unfit_run(host).unwrap_or(self.round), host);
+        }
+    }
+
+    /// The backstop's rule 3.
+    fn leaves_holder_alone(&self, host: &dyn Host) -> bool {
+        rota::holder_of(self.committee, self.highest().round, self.round).is_some()
+            && host.overdue().is_some()
+    }
+
+    /// Gives up every round before one of the backstop's turns.
+    pub fn leave_all_before(&mut self, turn: Round, host: &mut dyn Host) {
+        let last = Round(turn.0 - 1);
+        self.enter(last);
+        self.time_out(last, host);
     }
 
     /// The last of the rounds in a row, from this one, whose leaders are all unfit.
@@ -132,11 +148,13 @@ impl Replica {
     /// Joins a timeout that cannot be the liars' alone, and leaves a round that a quorum has given up.
     pub fn follow_timeouts(&mut self, host: &mut dyn Host) {
         let Some(abandoned) = self.timeouts.abandoned(self.round) else { return };
+        let given_up = self.current.given_up;
         self.enter(abandoned);
+        self.current.given_up = given_up;
         self.time_out(abandoned, host);
         if let Some((ended, _)) = self.timeouts.ended(self.round, self.highest().round) {
             self.doubts.roll_call = Some(ended);
-            self.enter(ended.next());
+            self.enter_after_timeouts(ended.next());
         }
     }
 }

@@ -28,6 +28,8 @@ pub struct Replica {
     pub pace: Pace,
     pub entered_since_certificate: u32,
     pub doubts: Doubts,
+    backstop: Backstop,
+    pub change: Option<(Round, Reason)>,
     /// Whether it has given up a round with nothing to order since there was last something.
     pub has_skipped_idle: bool,
     resumed: bool,
@@ -42,6 +44,8 @@ pub struct CurrentRound {
     pub is_wanted: bool,
     pub proposed: Option<Note>,
     pub promptness: Promptness,
+    /// Why this validator has given the round up, if that was its own judgement.
+    pub given_up: Option<Reason>,
     /// Present while the round has something to do.
     pub wait: Option<Wait>,
 }
@@ -49,7 +53,8 @@ pub struct CurrentRound {
 impl Replica {
     pub fn new(start: Start) -> Self {
         let schedule = Schedule::new(&start, &crate::PROTOCOL);
-        let mut note = start.saved.unwrap_or_else(|| Note::of(&Saved::default()));
+        let mut note = start.saved.clone().unwrap_or_else(|| Note::of(&Saved::default()));
+        let backstop = Backstop::new(&start, &mut note.votes);
         let Saved { voted } = note.read().expect("the checkpoint is this module's own");
         let lock = note.quorum_of(VOTE).map(Option::<&_>::cloned);
         let mut replica = Self {
@@ -68,6 +73,8 @@ impl Replica {
             pace: Pace::default(),
             entered_since_certificate: 0,
             doubts: Doubts::default(),
+            backstop,
+            change: None,
             has_skipped_idle: false,
             resumed: false,
         };
@@ -116,6 +123,16 @@ impl Replica {
         }
     }
 
+    /// Moves up to a `round` that timeouts have opened.
+    pub fn enter_after_timeouts(&mut self, round: Round) {
+        if round > self.round {
+            let is_turn = backstop::holder_of(self.committee, round, 1).is_some();
+            let reason = if is_turn { Some(Reason::Overdue) } else { self.current.given_up };
+            self.change = Some((round, reason.unwrap_or(Reason::Followed)));
+            self.enter(round);
+        }
+    }
+
     fn on_note(
         &mut self,
         now: Time,
@@ -161,6 +178,9 @@ impl Replica {
 impl Module for Replica {
     fn step(&mut self, now: Time, event: Event, host: &mut dyn Host) -> Result<(), Misbehaviour> {
         match event {
+            Event::Note(sender, note) if Backstop::owns(&note) => {
+                self.backstop.on_note(sender, note, host)?
+            }
             Event::Note(sender, note) => self.on_note(now, sender, &note, host)?,
             Event::Quorum(quorum) if quorum.statement.slot.kind == VOTE => self.on_quorum(now, quorum, host),
             Event::Certified(anchor) => {
@@ -173,11 +193,18 @@ impl Module for Replica {
                 self.judge_leader(now, host);
                 self.on_timer(now, host);
             }
-            Event::Suspect(leader) if Some(leader) == self.current.leader => self.on_suspicion(host),
-            Event::Split(round) if round == self.round => self.give_up(host),
-            Event::Quorum(_) | Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
+            Event::Suspect(leader, reason) if Some(leader) == self.current.leader => {
+                self.backstop.on_suspicion(leader, reason, &mut self.schedule.reputation, host);
+                self.on_suspicion(reason, host)
+            }
+            Event::Split(round) if round == self.round => self.give_up(Reason::Split, host),
+            Event::Quorum(_) | Event::Suspect(..) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
         self.schedule.survey(now, host);
+        let reputation = &mut self.schedule.reputation;
+        if let Some(turn) = self.backstop.step(now, self.round, self.anchor.round, reputation, host) {
+            self.leave_all_before(turn, host);
+        }
         self.follow_timeouts(host);
         self.current.leader = self.rota_after(self.highest().id, host).map(|rota| rota.leader(self.round));
         self.propose(now, host);
@@ -193,12 +220,15 @@ impl Module for Replica {
             leader: self.current.leader,
             round: self.round,
             timer: self.current.wait.map(|wait| wait.next_at).into_iter().chain(judgement).min(),
+            lock: self.locked().id,
+            panel: None,
+            change: self.change,
         }
     }
 
     fn checkpoint(&self) -> Note {
         Note {
-            votes: self.timeout.iter().cloned().collect(),
+            votes: self.backstop.summons().iter().chain(&self.timeout).cloned().collect(),
             quorums: self.lock.iter().cloned().collect(),
             ..Note::of(&Saved { voted: self.voted })
         }

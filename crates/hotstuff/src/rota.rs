@@ -16,6 +16,8 @@ use switchyard_protocol::*;
 
 /// One validator leaves the bench in this many proposals, so those still at fault cost a round only rarely.
 const PAROLE_PROPOSALS: u64 = 256;
+/// A holder's first proposals may have no room for batches, and it may have many to order.
+const HOLDER_ROUNDS: u64 = 16;
 
 /// Why a validator sits out, from the least to the most pressing reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -53,7 +55,8 @@ impl<'a> Rota<'a> {
     /// Once everyone off the bench has failed, all validators take plain turns.
     pub fn leader(&self, round: Round) -> ValidatorId {
         let plain = ValidatorId((round.0 % self.committee.size() as u64) as u16);
-        self.turns().nth(self.failed_before(round)).unwrap_or(plain)
+        let holder = holder_of(self.committee, self.round, round);
+        holder.or_else(|| self.turns().nth(self.failed_before(round))).unwrap_or(plain)
     }
 
     /// Whether `proposal` is by its round's leader, with a memo that follows from the parent's and from
@@ -95,8 +98,10 @@ impl<'a> Rota<'a> {
         encode(&Memo { next, bench, remote_ms })
     }
 
+    /// The rounds that the backstop has skipped are nobody's failure.
     fn failed_before(&self, round: Round) -> usize {
-        round.0.saturating_sub(self.round.next().0).try_into().unwrap_or(usize::MAX)
+        let opening = backstop::turn_of(round) * backstop::ROUNDS_PER_TURN;
+        round.0.saturating_sub(self.round.0.max(opening) + 1).try_into().unwrap_or(usize::MAX)
     }
 
     /// Everyone off the bench, once each. Every second round after a failure goes back to a validator that has
@@ -113,6 +118,11 @@ impl<'a> Rota<'a> {
     fn goes_back(&self, failed: usize) -> bool {
         failed % 2 == 1 && self.sequence > Sequence(0)
     }
+}
+
+/// Who leads `round` on a `parent` of that round, if the backstop says so. A holder goes on until a round fails.
+pub fn holder_of(committee: Committee, parent: Round, round: Round) -> Option<ValidatorId> {
+    backstop::holder_of(committee, round, if parent.next() == round { HOLDER_ROUNDS } else { 1 })
 }
 
 /// The size of the bench. More than can lie stay off it.

@@ -7,12 +7,16 @@ use crate::replica::Replica;
 use crate::rules;
 use crate::timeouts::found_unfit;
 
+/// A liar can hide a quorum until its voters have forgotten the proposal. So an older quorum than this becomes the
+/// lock only once its proposal is held.
+const FRESH_ROUNDS: u64 = 64;
+
 /// A proposal, with what its note proved.
 #[derive(Clone)]
 pub struct Offer {
     pub proposal: Proposal,
-    /// The subject of the quorum that came with it.
-    backed: Option<Place>,
+    /// The quorum that came with it.
+    backed: Option<Verified<Quorum>>,
     floor: Round,
     unfit: ValidatorSet,
     is_accepted: bool,
@@ -37,7 +41,7 @@ impl Replica {
             ..Note::of(&Body::Propose)
         };
         self.on_proposal(self.me, &note, host).expect("a validator's own proposal keeps the rules");
-        host.send(Recipient::Others, note.clone(), Release::Now);
+        backstop::send_proposal(self.committee, self.me, note.clone(), host);
         self.current.proposed = Some(note);
     }
 
@@ -60,11 +64,12 @@ impl Replica {
         require(proposal.proposer == sender, "a leader offers only its own proposals")?;
         let floor = rules::parent_floor(self.committee, proposal.round, &note.votes)
             .ok_or(Misbehaviour::BrokenRule { rule: "a quorum of timeouts ends the round before" })?;
-        let backed = note.quorum_of(VOTE)?.map(|lock| Place::of_quorum(lock));
-        let is_sound = backed.is_none_or(|parent| rules::extends(proposal, parent, floor));
+        let backed = note.quorum_of(VOTE)?.cloned();
+        let is_sound =
+            backed.as_ref().is_none_or(|parent| rules::extends(proposal, Place::of_quorum(parent), floor));
         require(is_sound, "a proposal extends a high enough quorum")?;
         if !note.votes.is_empty() {
-            self.enter(proposal.round);
+            self.enter_after_timeouts(proposal.round);
         }
         if proposal.id() == self.locked().id && proposal.sequence > self.anchor.sequence {
             host.accept(proposal.clone());
@@ -96,6 +101,9 @@ impl Replica {
             if rules::may_vote_in(proposal.round, self.voted, self.timed_out())
                 && host.is_ready_and_timely(proposal.id())
             {
+                if let Some(parent) = self.offers[sender].as_ref().and_then(|offer| offer.backed.clone()) {
+                    self.raise_lock(parent);
+                }
                 self.voted = proposal.round;
                 host.vote(Place::of(&proposal).vote(VOTE));
             }
@@ -107,15 +115,25 @@ impl Replica {
         if proposal.round != self.round || self.voted >= self.round {
             return false;
         }
-        let mut parents = backed.iter().copied().chain([self.locked(), Place::of_anchor(&self.anchor)]);
+        let mut parents = backed
+            .iter()
+            .map(|quorum| Place::of_quorum(quorum))
+            .chain([self.locked(), Place::of_anchor(&self.anchor)]);
         parents.any(|parent| rules::extends(proposal, parent, *floor))
             && self.rota_after(proposal.parent, host).is_some_and(|rota| rota.allows(proposal, *unfit))
     }
 
+    fn raise_lock(&mut self, quorum: Verified<Quorum>) {
+        if quorum.statement.slot.round > self.locked().round {
+            self.lock = Some(quorum);
+        }
+    }
+
     pub fn on_quorum(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {
         let backed = Place::of_quorum(&quorum);
-        if backed.round > self.locked().round {
-            self.lock = Some(quorum);
+        let is_fresh = backed.round.0 + FRESH_ROUNDS >= self.round.0;
+        if is_fresh || backed.round <= self.anchor.round || host.is_ready(backed.id) {
+            self.raise_lock(quorum);
         }
         if let Some(wait) = self.current.wait.filter(|_| backed.round == self.round) {
             self.pace.record(now - wait.since);

@@ -20,13 +20,11 @@ impl Complaints {
     }
 
     pub fn record(&mut self, now: Time, complaint: Verified<Vote>) {
-        let newest = &mut self.newest[complaint.signer.index()];
-        if newest.as_ref().is_none_or(|(_, known)| wish(known) <= wish(&complaint)) {
-            *newest = Some((now, complaint));
-        }
+        let signer = complaint.signer.index();
+        self.newest[signer] = Some((now, complaint));
     }
 
-    /// Whether `validator` has ever asked to reach or pass `view`.
+    /// Whether `validator` has last asked to reach or pass `view`.
     pub fn has_asked(&self, validator: ValidatorId, view: Round) -> bool {
         self.newest[validator.index()].as_ref().is_some_and(|(_, vote)| wish(vote) >= view)
     }

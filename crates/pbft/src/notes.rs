@@ -20,15 +20,17 @@ pub enum Body {
     ViewChange,
     /// A quorum of claims, and the quorum behind the highest.
     NewView { view: Round },
+    /// The sender needs no summons to `view`.
+    Entered { view: Round },
 }
 
-/// The checkpoint's body. Its quorum is the lock, and its votes are the summons of a view without a tip.
+/// The checkpoint's body. Its quorum is the lock. Its votes are the summons of a view without a tip, and the backstop's.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Saved {
     pub view: Round,
     /// None until the view has started.
     pub tip: Option<Place>,
-    /// The furthest view that this validator has asked for.
+    /// The view that this validator last asked for.
     pub wished: Round,
 }
 

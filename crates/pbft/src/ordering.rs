@@ -20,7 +20,7 @@ impl Replica {
             self.offers.insert(proposal.sequence, proposal.clone());
             let quorums = self.handover_quorum(tip, host).into_iter().collect();
             let note = Note { proposals: vec![proposal], quorums, ..Note::of(&Body::PrePrepare) };
-            host.send(Recipient::Others, note, Release::Now);
+            backstop::send_proposal(self.committee, self.me, note, host);
         }
     }
 
@@ -39,7 +39,7 @@ impl Replica {
         for proposal in open.into_iter().rev() {
             let (proposals, quorums) = (vec![proposal], lock.take().into_iter().collect());
             let note = Note { proposals, quorums, ..Note::of(&Body::PrePrepare) };
-            host.send(Recipient::Others, note, Release::Now);
+            backstop::send_proposal(self.committee, self.me, note, host);
         }
     }
 
@@ -80,8 +80,8 @@ impl Replica {
         }
     }
 
-    /// Only those that lead on from the tip. The core keeps what is ready until a certificate settles it, so
-    /// a leader that could name any parent could fill it with forks and leave no room for its successor.
+    /// Only those that lead on from the tip. The core keeps all that is ready in this view, so a leader that could
+    /// name any parent could fill it with forks.
     /// Nor one that waits for a handover, since the core takes a ready proposal for work that is done.
     fn accept_offers(&self, tip: Place, host: &mut dyn Host) {
         let mut parent = tip;

@@ -9,7 +9,7 @@ use crate::backlog::Backlog;
 use crate::complaints::Complaints;
 use crate::notes::{Body, PREPARE, Saved};
 use crate::panel::{Chair, Narrow};
-use crate::view_change::{Grievance, ViewChange};
+use crate::view_change::ViewChange;
 
 /// Generous, because the core reports a dead or idle leader sooner.
 const STALL_SLACK: Duration = Duration::from_millis(500);
@@ -33,6 +33,10 @@ pub struct Replica {
     pub wished: Round,
     /// Why this validator entered the view, until the view starts.
     pub summons: Vec<Verified<Vote>>,
+    /// The last view that each validator says it has entered.
+    pub entered: Vec<Round>,
+    pub backstop: Backstop,
+    pub change: Option<(Round, Reason)>,
 
     /// The leader's first proposal for each sequence beyond the tip.
     pub offers: BTreeMap<Sequence, Proposal>,
@@ -46,8 +50,8 @@ pub struct Replica {
     pub narrow: Narrow,
     pub chair: Chair,
 
-    /// When this validator last had each [`Grievance`] in this view.
-    pub complained_at: [Option<Time>; 3],
+    /// When this validator last had each grievance in this view, and why.
+    pub complained: [Option<(Time, Reason)>; 3],
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
@@ -66,7 +70,8 @@ impl Replica {
     pub fn new(start: Start, protocol: &Protocol) -> Self {
         let schedule = Schedule::new(&start, protocol);
         let fresh = Saved { view: Round(0), tip: Some(Place::of_lock(None, start.origin)), wished: Round(0) };
-        let note = start.saved.unwrap_or_else(|| Note::of(&fresh));
+        let mut note = start.saved.clone().unwrap_or_else(|| Note::of(&fresh));
+        let backstop = Backstop::new(&start, &mut note.votes);
         let saved: Saved = note.read().expect("the checkpoint is this module's own");
         let mut replica = Self {
             me: start.me,
@@ -81,6 +86,9 @@ impl Replica {
             lock: note.quorum_of(PREPARE).unwrap_or_default().cloned(),
             wished: saved.wished,
             summons: note.votes,
+            entered: vec![Round(0); start.committee.size()],
+            backstop,
+            change: None,
             offers: BTreeMap::new(),
             backlog: Backlog::default(),
             complaints: Complaints::new(start.committee),
@@ -88,7 +96,7 @@ impl Replica {
             new_view: None,
             narrow: Narrow::default(),
             chair: Chair::new(start.committee),
-            complained_at: Default::default(),
+            complained: Default::default(),
             failures: 0,
             quiet_until: start.now,
             wait: None,
@@ -99,7 +107,12 @@ impl Replica {
     }
 
     pub fn leader_of(&self, view: Round) -> ValidatorId {
-        self.schedule.turn(view.0)
+        self.holder_of(view).unwrap_or_else(|| self.schedule.turn(view.0))
+    }
+
+    /// Its leader, if the view is one of the backstop's turns.
+    pub fn holder_of(&self, view: Round) -> Option<ValidatorId> {
+        backstop::holder_of(self.committee, view, 1)
     }
 
     pub fn leader(&self) -> ValidatorId {
@@ -117,11 +130,18 @@ impl Replica {
         note: Note,
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
+        if Backstop::owns(&note) {
+            return self.backstop.on_note(sender, note, host);
+        }
         match note.read()? {
             Body::PrePrepare => self.on_pre_prepare(now, sender, &note, host),
             Body::Complaint => self.on_complaint(now, sender, &note, host),
             Body::Summons { view } => self.on_summons(now, view, note, host),
-            Body::ViewChange => self.on_view_change(now, sender, &note, host),
+            Body::Entered { view } => {
+                self.entered[sender.index()] = view;
+                Ok(())
+            }
+            Body::ViewChange => self.on_view_change(sender, &note, host),
             Body::NewView { view } => self.on_new_view(now, sender, view, &note, host),
         }
     }
@@ -148,26 +168,26 @@ impl Replica {
         let is_stalled = now >= wait.complain_at;
         let until_complaint = if is_stalled { Duration::MAX } else { wait.complain_at - now };
         wait.resend_at = now + resend_interval(host).min(until_complaint);
-        self.resend(now, host);
+        self.resend(host);
         if is_stalled {
-            self.complain(now, Grievance::LeaderFailed, host);
+            self.complain(now, Reason::Stalled, host);
         }
     }
 
     /// Picks up what a restart interrupted.
     fn resume(&mut self, now: Time, host: &mut dyn Host) {
         if self.tip.is_none() {
-            self.send_view_change(now, host);
+            self.send_view_change(host);
         } else if let Some(lock) = self.lock.clone() {
             self.on_prepared(now, lock, host);
         }
     }
 
-    fn resend(&mut self, now: Time, host: &mut dyn Host) {
+    fn resend(&mut self, host: &mut dyn Host) {
         match self.tip {
             None => {
                 self.send_summons(host);
-                self.send_view_change(now, host);
+                self.send_view_change(host);
             }
             Some(tip) if self.leader() == self.me => self.resend_lead(tip, host),
             Some(_) => {}
@@ -177,7 +197,7 @@ impl Replica {
     fn watch(&mut self, now: Time, host: &mut dyn Host) {
         let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
         if self.backlog.age_beyond(now, self.anchor.sequence) > timeout * BACKLOG_STALLS {
-            self.complain(now, Grievance::LeaderFailed, host);
+            self.complain(now, Reason::Stalled, host);
         }
         let is_certified = |tip: Place| tip.round == self.view && tip.sequence <= self.anchor.sequence;
         // An offer counts although it has no vote: it may be too old to get one, and block all after it.
@@ -202,21 +222,27 @@ impl Module for Replica {
             Event::Certified(anchor) => self.on_certified(now, anchor),
             Event::Ready(ready) if ready.round == self.view => self.backlog.add(now, ready.sequence),
             Event::Timer => self.on_timer(now, host),
-            Event::Suspect(leader) if leader == self.leader() => {
-                self.complain(now, Grievance::LeaderFailed, host)
+            Event::Suspect(leader, reason) if leader == self.leader() => {
+                self.backstop.on_suspicion(leader, reason, &mut self.schedule.reputation, host);
+                self.complain(now, reason, host)
             }
-            Event::Split(view) if view == self.view => self.complain(now, Grievance::LeaderFailed, host),
-            Event::Quorum(_) | Event::Suspect(_) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
+            Event::Split(view) if view == self.view => self.complain(now, Reason::Split, host),
+            Event::Quorum(_) | Event::Suspect(..) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
+        }
+        let reputation = &mut self.schedule.reputation;
+        if let Some(view) = self.backstop.step(now, self.view, self.anchor.round, reputation, host) {
+            self.leave_for(now, view, Vec::new(), host);
         }
         self.commit_checked(host);
         self.prepare(host);
         if self.leader() == self.me {
+            self.open_view(now, host);
             self.review_panel(now, host);
             self.propose(host);
         }
         self.watch_panel(now, host);
         if self.schedule.wants_better_than(now, Some(self.leader()), self.narrow.panel, host) {
-            self.complain(now, Grievance::Misplaced, host);
+            self.complain(now, Reason::Misplaced, host);
         }
         self.watch(now, host);
         Ok(())
@@ -224,12 +250,13 @@ impl Module for Replica {
 
     fn status(&self) -> Status {
         let timer = self.wait.map(|wait| wait.resend_at).into_iter().chain(self.narrow.timer()).min();
-        Status { leader: Some(self.leader()), round: self.view, timer }
+        let (lock, panel, change) = (self.locked().id, self.narrow.panel, self.change);
+        Status { leader: Some(self.leader()), round: self.view, timer, lock, panel, change }
     }
 
     fn checkpoint(&self) -> Note {
         Note {
-            votes: self.summons.clone(),
+            votes: [&self.summons, self.backstop.summons()].concat(),
             quorums: self.lock.iter().cloned().collect(),
             ..Note::of(&Saved { view: self.view, tip: self.tip, wished: self.wished })
         }

@@ -13,13 +13,23 @@ use crate::rules;
 /// The core repeats a suspicion several times in this span, for as long as it holds.
 const SUSPICION_GAP: Duration = Duration::from_millis(150);
 
-/// Why a validator wants a new view.
+/// What a validator wants of a new view.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Grievance {
+enum Grievance {
     LeaderFailed,
     Misplaced,
     /// Members can stall a panel by themselves, so this blames no leader.
     PanelStalled,
+}
+
+impl Grievance {
+    fn of(reason: Reason) -> Self {
+        match reason {
+            Reason::Misplaced => Self::Misplaced,
+            Reason::PanelStalled => Self::PanelStalled,
+            _ => Self::LeaderFailed,
+        }
+    }
 }
 
 /// A claim with its proof.
@@ -33,52 +43,62 @@ impl ViewChange {
     fn view(&self) -> Round {
         self.claim.statement.slot.round
     }
+
+    fn locked(&self, origin: ProposalId) -> Place {
+        Place::of_lock(self.lock.as_ref(), origin)
+    }
 }
 
 impl Replica {
-    pub fn complain(&mut self, now: Time, grievance: Grievance, host: &mut dyn Host) {
-        self.complained_at[grievance as usize] = Some(now);
-        if grievance == Grievance::Misplaced && now < self.quiet_until {
+    pub fn complain(&mut self, now: Time, reason: Reason, host: &mut dyn Host) {
+        let grievance = Grievance::of(reason);
+        self.complained[grievance as usize] = Some((now, reason));
+        let is_left_alone = self.holder_of(self.view).is_some() && host.overdue().is_some();
+        if is_left_alone || (grievance == Grievance::Misplaced && now < self.quiet_until) {
             return;
         }
-        let wished = self.preferred_view(now, grievance, host);
-        if wished == self.wished && now < self.quiet_until {
+        let preferred = self.preferred_views(now, grievance, host);
+        if preferred[0] == self.wished && now < self.quiet_until {
             return;
         }
         self.quiet_until = now + resend_interval(host) / 2;
-        self.wish_for(now, wished, host);
+        // After a restart, the core signs no complaint below the furthest that it has signed.
+        _ = preferred.into_iter().chain([self.wished]).any(|view| self.wish_for(now, view, host));
     }
 
-    fn wish_for(&mut self, now: Time, wished: Round, host: &mut dyn Host) {
+    /// False if the core will not sign that.
+    fn wish_for(&mut self, now: Time, wished: Round, host: &mut dyn Host) -> bool {
+        let Some(complaint) = host.sign(notes::complaint(wished, self.origin)) else { return false };
         self.wished = wished;
-        let Some(complaint) = host.sign(notes::complaint(wished, self.origin)) else { return };
         let note = Note { votes: vec![complaint.clone()], ..Note::of(&Body::Complaint) };
         host.send(Recipient::Others, note, Release::Now);
         self.count_complaint(now, complaint, host);
+        true
     }
 
-    /// The first view with a leader of the best merit, among those that this validator can still ask for. Once
-    /// as many views have failed as there are validators, merit is of no use and they all take turns.
-    fn preferred_view(&self, now: Time, grievance: Grievance, host: &dyn Host) -> Round {
-        let (size, first) = (self.committee.size() as u64, self.wished.max(self.view.next()));
+    /// The next view of each validator, by its merit. Liars can use a complaint to reach any view before it, so it
+    /// goes no further. Once as many views have failed as there are validators, merit is of no use.
+    fn preferred_views(&self, now: Time, grievance: Grievance, host: &dyn Host) -> Vec<Round> {
+        let size = self.committee.size() as u64;
+        let mut views: Vec<_> = (1..=size).map(|ahead| Round(self.view.0 + ahead)).collect();
         if u64::from(self.failures) > size {
-            return first;
+            return views;
         }
         let (merits, current) = (self.schedule.merits(now, host), self.leader());
-        let blamed_at = self.complained_at[Grievance::LeaderFailed as usize];
+        let blamed = self.complained[Grievance::LeaderFailed as usize];
         let keeps_leader =
-            grievance == Grievance::PanelStalled && blamed_at.is_none_or(|at| now - at > SUSPICION_GAP);
-        let rank = |leader: ValidatorId| {
-            let merit = merits[leader.index()];
-            let is_wanted = (leader == current) == keeps_leader;
-            (!is_wanted, merit == Merit::Unfit, merit != Merit::Unfit && self.is_absent(leader), merit)
-        };
-        let views = (0..size).map(|ahead| Round(first.0.saturating_add(ahead)));
-        views.min_by_key(|view| rank(self.leader_of(*view))).unwrap_or(first)
+            grievance == Grievance::PanelStalled && blamed.is_none_or(|(at, _)| now - at > SUSPICION_GAP);
+        views.sort_by_cached_key(|view| {
+            let leader = self.leader_of(*view);
+            let (merit, is_wanted) = (merits[leader.index()], (leader == current) == keeps_leader);
+            let is_absent = merit != Merit::Unfit && self.is_absent(leader);
+            (!is_wanted, merit == Merit::Unfit, is_absent, merit, *view < self.wished)
+        });
+        views
     }
 
     fn complains_of(&self, now: Time, grievance: Grievance) -> bool {
-        self.complained_at[grievance as usize].is_some_and(|at| now - at < LIFETIME)
+        self.complained[grievance as usize].is_some_and(|(at, _)| now - at < LIFETIME)
     }
 
     /// Whether it has taken no part in the change to this view, which has certified nothing so far.
@@ -125,22 +145,27 @@ impl Replica {
         Ok(())
     }
 
-    fn leave_for(&mut self, now: Time, view: Round, summons: Vec<Verified<Vote>>, host: &mut dyn Host) {
+    pub fn leave_for(&mut self, now: Time, view: Round, summons: Vec<Verified<Vote>>, host: &mut dyn Host) {
         self.enter(now, view);
         self.summons = summons;
         // This shows the others who is taking part, in case the view fails too.
         if self.wished < view {
             self.wish_for(now, view, host);
         }
+        host.send(Recipient::Others, Note::of(&Body::Entered { view }), Release::WhenDurable);
         if self.leader() == self.me {
             self.send_summons(host);
         }
-        self.send_view_change(now, host);
+        self.send_view_change(host);
     }
 
     fn enter(&mut self, now: Time, view: Round) {
-        let leader = self.leader();
-        if self.complains_of(now, Grievance::LeaderFailed) {
+        let (leader, is_turn) = (self.leader(), self.holder_of(view).is_some());
+        let own =
+            self.complained.iter().flatten().filter(|(at, _)| now - *at < LIFETIME).max_by_key(|(at, _)| *at);
+        let reason = own.map_or(Reason::Followed, |(_, reason)| *reason);
+        self.change = Some((view, if is_turn { Reason::Overdue } else { reason }));
+        if is_turn || self.complains_of(now, Grievance::LeaderFailed) {
             self.schedule.reputation.leader_failed(now, leader);
         }
         // A view that was left before it began says nothing of its leader's place.
@@ -156,7 +181,7 @@ impl Replica {
             self.schedule.reputation.panel_stalled(now);
         }
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
-        self.complained_at = Default::default();
+        self.complained = Default::default();
         self.failures = self.failures.saturating_add(1);
         self.view = view;
         self.tip = None;
@@ -174,15 +199,21 @@ impl Replica {
         self.summons.clear();
     }
 
+    /// A summons is large, so it goes only to those that may need it. The backstop repeats its own.
     pub fn send_summons(&self, host: &mut dyn Host) {
+        let may_need = |peer: &ValidatorId| {
+            *peer != self.me && self.entered[peer.index()] < self.view && !self.summons.is_empty()
+        };
         let note = Note { votes: self.summons.clone(), ..Note::of(&Body::Summons { view: self.view }) };
-        host.send(Recipient::Others, note, Release::Now);
+        for peer in self.committee.validators().filter(may_need) {
+            host.send(Recipient::One(peer), note.clone(), Release::Now);
+        }
     }
 
-    pub fn send_view_change(&mut self, now: Time, host: &mut dyn Host) {
+    pub fn send_view_change(&mut self, host: &mut dyn Host) {
         let Some(claim) = host.sign(notes::view_change(self.view, self.locked())) else { return };
         if self.leader() == self.me {
-            self.count_view_change(now, ViewChange { claim, lock: self.lock.clone() }, host);
+            self.count_view_change(ViewChange { claim, lock: self.lock.clone() }, host);
         } else {
             let quorums = self.lock.iter().cloned().collect();
             let note = Note { votes: vec![claim], quorums, ..Note::of(&Body::ViewChange) };
@@ -192,7 +223,6 @@ impl Replica {
 
     pub fn on_view_change(
         &mut self,
-        now: Time,
         sender: ValidatorId,
         note: &Note,
         host: &mut dyn Host,
@@ -201,25 +231,41 @@ impl Replica {
         let is_proved = rules::is_proved_claim(&claim.statement, Place::of_lock(lock, self.origin));
         require(is_proved, "a claim comes with its quorum")?;
         require(self.leader_of(claim.statement.slot.round) == self.me, "a claim goes to the view's leader")?;
-        self.count_view_change(now, ViewChange { claim: claim.clone(), lock: lock.cloned() }, host);
+        self.count_view_change(ViewChange { claim: claim.clone(), lock: lock.cloned() }, host);
         Ok(())
     }
 
-    fn count_view_change(&mut self, now: Time, change: ViewChange, host: &mut dyn Host) {
+    fn count_view_change(&mut self, change: ViewChange, host: &mut dyn Host) {
+        let lock = change.locked(self.origin);
+        let is_of_use = change.view() > self.view || (change.view() == self.view && self.tip.is_none());
+        if is_of_use && lock.round >= self.anchor.round && lock.sequence > self.anchor.sequence {
+            host.fetch(lock.id, lock.sequence);
+        }
         let newest = &mut self.view_changes[change.claim.signer.index()];
         if newest.as_ref().is_none_or(|known| known.view() < change.view()) {
             *newest = Some(change);
         }
-        let changes = || self.view_changes.iter().flatten().filter(|change| change.view() == self.view);
-        if self.tip.is_some() || changes().count() < self.committee.quorum(FaultModel::Byzantine) {
+    }
+
+    /// Starts the view that this validator leads, once a quorum claims no more than a lock whose proposal it holds.
+    /// A liar may prove a lock whose proposal nobody will serve.
+    pub fn open_view(&mut self, now: Time, host: &mut dyn Host) {
+        if self.tip.is_some() {
             return;
         }
-        let locks = changes().filter_map(|change| change.lock.as_ref());
-        let highest = locks.max_by_key(|lock| Place::of_quorum(lock).rank());
-        let base = Place::of_lock(highest, self.origin);
+        let changes = || self.view_changes.iter().flatten().filter(|change| change.view() == self.view);
+        let is_held = |lock: Place| lock.id == self.anchor.id || host.is_ready(lock.id);
+        let held = changes().filter(|change| is_held(change.locked(self.origin)));
+        let Some(highest) = held.max_by_key(|change| change.locked(self.origin).rank()) else { return };
+        let base = highest.locked(self.origin);
+        let covered = || changes().filter(|change| change.locked(self.origin).rank() <= base.rank());
+        let quorum = self.committee.quorum(FaultModel::Byzantine);
+        if covered().count() < quorum {
+            return;
+        }
         let note = Note {
-            votes: changes().map(|change| change.claim.clone()).collect(),
-            quorums: highest.into_iter().cloned().collect(),
+            votes: covered().take(quorum).map(|change| change.claim.clone()).collect(),
+            quorums: highest.lock.iter().cloned().collect(),
             ..Note::of(&Body::NewView { view: self.view })
         };
         host.send(Recipient::Others, note.clone(), Release::Now);

@@ -9,12 +9,14 @@
 //! executes them, catches up by certificate, and watches for dead and censoring leaders. Notes may be
 //! lost, repeated or reordered, so a module repeats those that matter.
 
+pub mod backstop;
 mod probation;
 mod schedule;
 mod toolkit;
 
 use std::time::Duration;
 
+pub use backstop::Backstop;
 pub use probation::Probation;
 pub use schedule::*;
 pub use switchyard_types::link::Recipient;
@@ -85,6 +87,38 @@ pub struct Status {
     pub round: Round,
     /// When the module next wants [`Event::Timer`].
     pub timer: Option<Time>,
+    /// The proposal that it would have the next leader extend. The core keeps that and its ancestors, and may forget
+    /// other forks of earlier rounds once they fill their room.
+    pub lock: ProposalId,
+    /// Who casts the first vote for the next proposal.
+    pub panel: Panel,
+    /// The last round that it entered because an earlier one was given up, and why.
+    pub change: Option<(Round, Reason)>,
+}
+
+/// Why a validator wants its round to end. It displays as the end of a sentence for operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Reason {
+    #[error("the leader was unreachable, silent or not voting")]
+    Absent,
+    #[error("the leader was caught lying")]
+    Convicted,
+    #[error("the leader was late with batches")]
+    Late,
+    #[error("proposals were not certified in time")]
+    Stalled,
+    #[error("the votes were split")]
+    Split,
+    #[error("the panel did not prepare in time")]
+    PanelStalled,
+    #[error("the leader seated a panel too soon after one had stalled")]
+    HastyPanel,
+    #[error("another leader would make clients wait less")]
+    Misplaced,
+    #[error("batches had long been uncertified, so the backstop gave the next validator its turn")]
+    Overdue,
+    #[error("other validators asked for it")]
+    Followed,
 }
 
 #[derive(Clone, Debug)]
@@ -109,7 +143,7 @@ pub enum Event {
     Work,
     /// This leader is unreachable or silent, has been caught lying, or has missed its deadline.
     /// Repeated about every 50 ms while that holds. It is one validator's opinion.
-    Suspect(ValidatorId),
+    Suspect(ValidatorId, Reason),
 }
 
 /// One shape for wire and disk. The core has checked the signatures, for this epoch, and that each quorum
@@ -177,8 +211,8 @@ pub trait Host {
     fn propose(&mut self, parent: ProposalId, round: Round, memo: Vec<u8>) -> Option<Proposal>;
 
     /// Obtains what `proposal` lacks, ancestors too, and executes it ahead of the decision. One that stays
-    /// unready for some seconds is forgotten, until it is accepted again. One that is ready stays until a
-    /// certificate settles it, so accept from a possible liar only what extends a chain of your own choice.
+    /// unready for some seconds is forgotten, until it is accepted again. One that is ready stays at least for its
+    /// round, so accept from a possible liar only what extends a chain of your own choice.
     fn accept(&mut self, proposal: Proposal);
 
     /// Accepts, by its id, a proposal that no liar can have chosen alone, such as a quorum's subject. It gets
@@ -196,6 +230,10 @@ pub trait Host {
 
     /// The measured round trip within which a quorum answers this validator, queueing included.
     fn round_trip(&self) -> Duration;
+
+    /// Present while work that any honest leader could order has long been uncertified. No proposal, round or epoch
+    /// hides such work. It is how long an honest leader may need to take over and certify it: see [`backstop`].
+    fn overdue(&self) -> Option<Duration>;
 }
 
 /// A note that no honest validator sends.

@@ -112,6 +112,14 @@ fn a_few_liars_that_seem_far_from_all_but_a_friend_do_not_draw_the_lead_to_it() 
 }
 
 #[test]
+fn liars_of_all_regions_cannot_pass_for_neighbours() {
+    let is_liar = |validator: ValidatorId| validator.0 >= 33;
+    let shortened =
+        |one, other| if is_liar(one) && is_liar(other) { Some(Duration::ZERO) } else { wan5(one, other) };
+    assert_eq!(best(49, |_| true, shortened), best(49, |_| true, wan5));
+}
+
+#[test]
 fn a_site_full_of_liars_gains_nothing_more_by_seeming_ever_further_away() {
     let wait = |extra| {
         let is_far = |validator: ValidatorId| validator.index() % 5 == 3;

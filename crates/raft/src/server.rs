@@ -25,6 +25,9 @@ pub struct Server {
     pub commit: Option<Verified<Quorum>>,
     /// Until when this validator would help to replace its leader.
     pub doubt_until: Time,
+    /// Why it last doubted the leader of this term.
+    doubt: Option<Reason>,
+    change: Option<(Round, Reason)>,
     /// Elections since the last certificate.
     pub failures: u32,
     pub random: u64,
@@ -68,6 +71,8 @@ impl Server {
             anchor,
             commit: None,
             doubt_until: start.now,
+            doubt: None,
+            change: None,
             failures: 0,
             random: start.seed,
             wait: None,
@@ -86,6 +91,7 @@ impl Server {
     /// Moves up to `term` if it is later.
     pub fn observe_term(&mut self, term: Round) {
         if term > self.state.term {
+            self.change = Some((term, self.doubt.take().unwrap_or(Reason::Followed)));
             self.state = Saved { term, voted_for: None, leader: None, log: self.state.log };
             self.role = Role::Follower { stand_at: None };
             self.failures = self.failures.saturating_add(1);
@@ -95,6 +101,10 @@ impl Server {
     fn resign(&mut self, stand_at: Option<Time>) {
         self.state.leader = None;
         self.role = Role::Follower { stand_at };
+    }
+
+    fn doubt_leader(&mut self, until: Time, reason: Reason) {
+        (self.doubt_until, self.doubt) = (self.doubt_until.max(until), Some(reason));
     }
 
     pub fn trusts_leader(&self, now: Time) -> bool {
@@ -152,6 +162,7 @@ impl Server {
             // the others stand first, since it would otherwise win again on the strength of its log.
             (Role::Leader { .. }, true) => {
                 self.schedule.reputation.leader_failed(now, self.me);
+                self.doubt = Some(Reason::Stalled);
                 self.resign(None);
                 host.send(
                     Recipient::Others,
@@ -159,7 +170,7 @@ impl Server {
                     Release::Now,
                 );
             }
-            (_, true) => self.doubt_until = now + interval + DOUBT,
+            (_, true) => self.doubt_leader(now + interval + DOUBT, Reason::Stalled),
             (_, false) => {}
         }
     }
@@ -185,13 +196,13 @@ impl Module for Server {
             Event::Ready(proposal) => self.on_ready(Place::of(&proposal), host),
             Event::Certified(anchor) => self.on_certified(Place::of_anchor(&anchor)),
             Event::Timer => self.on_timer(now, host),
-            Event::Suspect(leader) if Some(leader) == self.state.leader => {
-                self.doubt_until = self.doubt_until.max(now + DOUBT);
+            Event::Suspect(leader, reason) if Some(leader) == self.state.leader => {
+                self.doubt_leader(now + DOUBT, reason);
             }
-            Event::Quorum(_) | Event::Suspect(_) | Event::Split(_) | Event::Work => {}
+            Event::Quorum(_) | Event::Suspect(..) | Event::Split(_) | Event::Work => {}
         }
         if self.schedule.wants_better_than(now, self.state.leader, None, host) {
-            self.doubt_until = self.doubt_until.max(now + DOUBT);
+            self.doubt_leader(now + DOUBT, Reason::Misplaced);
         }
         self.campaign(now, host);
         if self.state.term > term {
@@ -209,7 +220,8 @@ impl Module for Server {
             Role::Leader { .. } => None,
         };
         let timer = election.into_iter().chain(self.wait.map(|wait| wait.resend_at)).min();
-        Status { leader: self.state.leader, round: self.state.term, timer }
+        let Saved { leader, term, log, .. } = self.state;
+        Status { leader, round: term, timer, lock: log.id, panel: None, change: self.change }
     }
 
     fn checkpoint(&self) -> Note {

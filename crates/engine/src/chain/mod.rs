@@ -98,6 +98,7 @@ impl Chain {
     /// Logs and executes the proposals that have become ready, and returns them, parents first. Also says
     /// whether any other waits for a signature check.
     pub fn advance(&mut self, now: Time, pool: &mut Pool, outbox: &mut Outbox) -> (Vec<Proposal>, bool) {
+        self.shed_forks(pool);
         let (ready, awaits_check) = self.tree.advance(now, pool, false);
         self.log_abandoned(outbox);
         for proposal in &ready {
@@ -106,6 +107,18 @@ impl Chain {
             self.steer(proposal.id(), pool, outbox);
         }
         (ready, awaits_check)
+    }
+
+    /// In a crash epoch, a validator must go on refusing the rivals of all that it has sealed.
+    fn shed_forks(&mut self, pool: &mut Pool) {
+        let is_crash_epoch = self.epochs.current().config.model == FaultModel::Crash;
+        let sealed = self.sealed().iter().filter(|_| is_crash_epoch).map(|(id, _)| *id);
+        let precious: Vec<_> = sealed.chain(self.decision.map(|(closing, _)| closing)).collect();
+        if self.tree.shed(precious.into_iter(), pool) {
+            self.seals.forget_settled(&self.tree);
+            // One that comes back must be executed again.
+            self.executing.retain(|id| self.tree.get(*id).is_some());
+        }
     }
 
     /// Puts back the log's proposals, which had room when they were written. Their batches are checked again,
@@ -158,8 +171,8 @@ impl Chain {
         let id = execution.proposal;
         // Its fork may have lost while it was being executed, and a peer may since have offered it again.
         let node = self.tree.get(id).filter(|node| node.stage == Stage::Ready && node.executed.is_none())?;
-        let newest = execution.headers.last().or(self.newest_after(node.proposal.parent));
-        let newest = newest.expect("parents are executed first").clone();
+        let before = self.newest_after(node.proposal.parent)?;
+        let newest = execution.headers.last().unwrap_or(before).clone();
         self.stirred |= node.is_final();
         outbox.log(Record::Execution(execution.clone()));
         Some(&self.tree.get_mut(id)?.executed.insert((execution, newest)).1)

@@ -1,5 +1,6 @@
 //! The proposals beyond the anchor, as a tree: what is wanted, held, executed and known to be final.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -14,6 +15,8 @@ use crate::{Map, Set};
 /// Nothing further beyond the anchor than this is kept, vote or proposal.
 const SEQUENCE_WINDOW: u64 = 4096;
 const WANTS_MAX: usize = 1024;
+/// Beyond this, ready proposals are shed. The rest of the room is then always free for those that progress needs.
+const READY_BYTES_MAX: usize = PROPOSALS_BYTES_MAX / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
@@ -91,10 +94,12 @@ pub struct Tree {
     evicted_through: Sequence,
     /// Those that were ready, and so are in the log, and have been discarded since the chain last looked.
     pub abandoned: Vec<ProposalId>,
+    /// The module's, once it has started.
+    pub lock: Option<ProposalId>,
 }
 
 /// The room that a proposal takes. An empty one always fits, so that a filler can end any jam; the others
-/// pay for their own size eightfold, which keeps the ready ones within [`PROPOSALS_BYTES_MAX`].
+/// pay for their own size eightfold, which keeps one round's within [`READY_BYTES_MAX`].
 fn room_bytes(proposal: &Proposal) -> usize {
     if proposal.batches.is_empty() { 0 } else { proposal.batch_bytes() + 8 * proposal_bytes(proposal) }
 }
@@ -114,6 +119,7 @@ impl Tree {
             unready,
             wants,
             abandoned,
+            lock: None,
             pinned_bytes: 0,
             proposal_bytes: 0,
         }
@@ -250,8 +256,11 @@ impl Tree {
         }
         self.want(now, id, sequence, backing, backers);
         while self.proposal_bytes > PROPOSALS_BYTES_MAX {
-            let least_useful =
-                self.unready.iter().max_by_key(|(sequence, id)| (!self.nodes[id].is_final(), *sequence));
+            let usefulness = |node: &Node| {
+                let round = (!node.is_final()).then_some(node.proposal.round);
+                (node.backing, round, Reverse(node.proposal.sequence))
+            };
+            let least_useful = self.unready.iter().min_by_key(|(_, id)| usefulness(&self.nodes[id]));
             let Some(&(_, id)) = least_useful else { break };
             self.discard(id, pool);
         }
@@ -325,6 +334,33 @@ impl Tree {
             self.evicted_through = self.evicted_through.max(self.nodes[&id].proposal.sequence);
         }
         !rivals.is_empty()
+    }
+
+    /// Discards the forks that failed rounds have left, if they take too much room. What is final, under way or of
+    /// the newest round stays, and so do the lock, the `precious` and all their ancestors. A module must therefore
+    /// never wait for a proposal that is nobody's lock. True if any went.
+    pub fn shed(&mut self, precious: impl Iterator<Item = ProposalId>, pool: &mut Pool) -> bool {
+        let Some(lock) = self.lock.filter(|_| self.proposal_bytes > READY_BYTES_MAX) else { return false };
+        let unready_bytes: usize =
+            self.unready.iter().map(|(_, id)| node_bytes(&self.nodes[id].proposal)).sum();
+        if self.proposal_bytes - unready_bytes <= READY_BYTES_MAX {
+            return false;
+        }
+        let newest = self.ready().map(|node| node.proposal.round).max();
+        let mut children_first: Vec<_> =
+            self.nodes.iter().map(|(id, node)| (Reverse(node.proposal.sequence), *id)).collect();
+        children_first.sort_unstable();
+        let (mut kept, count): (Set<_>, _) = (precious.chain([lock]).collect(), self.nodes.len());
+        for (_, id) in children_first {
+            let node = &self.nodes[&id];
+            let is_live = node.stage != Stage::Ready || Some(node.proposal.round) == newest;
+            if is_live || node.is_final() || kept.contains(&id) {
+                kept.insert(node.proposal.parent);
+            } else {
+                self.discard(id, pool);
+            }
+        }
+        self.nodes.len() < count
     }
 
     /// Takes a proposal out. Its batches stay pinned if it had them pinned.

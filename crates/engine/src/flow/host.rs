@@ -105,4 +105,8 @@ impl Host for Core {
     fn round_trip(&self) -> Duration {
         self.peers.round_trip()
     }
+
+    fn overdue(&self) -> Option<Duration> {
+        self.mempool.arrears.overdue
+    }
 }

@@ -3,7 +3,7 @@
 use super::*;
 
 impl Core {
-    pub fn status(&self, now: Time, round: Round) -> EngineStatus {
+    pub fn status(&self, now: Time, module: Option<switchyard_protocol::Status>) -> EngineStatus {
         let (epoch, tree) = (self.chain.epochs.current(), &self.chain.tree);
         let work = tree
             .ready()
@@ -32,7 +32,8 @@ impl Core {
             protocol: epoch.config.protocol.clone(),
             model: epoch.config.model,
             leader: self.leader,
-            round,
+            round: module.map(|module| module.round).unwrap_or_default(),
+            panel: module.and_then(|module| module.panel).map(|panel| panel.iter().collect()),
             pending_switch: self.chain.tip.pending_switch.clone(),
             motions: self.chain.tip.motions,
             quorum: epoch.quorum(),

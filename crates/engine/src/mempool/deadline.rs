@@ -31,7 +31,7 @@ pub enum Work {
     Own(BatchId),
     /// A batch that the leader has been shown.
     Owed(BatchId),
-    /// The block that an ending epoch calls for, after this many proposals.
+    /// The block that an ending epoch calls for, after this many proposals or blocks.
     Block(u64),
 }
 

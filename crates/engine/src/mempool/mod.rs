@@ -1,6 +1,7 @@
 //! The batches that are not committed yet: how many there may be, whose turn is next, and whether the leader
 //! proposes them in time.
 
+pub mod arrears;
 pub mod checker;
 pub mod deadline;
 mod junk;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use switchyard_types::limits::{BATCH_BYTES_MAX, PROPOSAL_BYTES_MAX};
 use switchyard_types::*;
 
+use self::arrears::{Arrears, Owed};
 use self::checker::{Checker, Unchecked};
 use self::deadline::{Deadline, Excuse, Pending, Work};
 use self::junk::Rations;
@@ -25,7 +27,7 @@ use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{LEADER_SLACK, QUEUEING_MAX, REPORT_AFTER};
+use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
 use crate::wire::{Heartbeat, Overdue};
 use crate::{Room, Set};
 
@@ -71,6 +73,7 @@ pub struct Mempool {
     pub pool: Pool,
     pub checker: Checker,
     pub deadline: Deadline,
+    pub arrears: Arrears,
     pub quarantine: Quarantine,
     reports: Reports,
     /// For the batches in uncertified proposals.
@@ -88,6 +91,7 @@ impl Mempool {
             pool: Pool::new(me, committee, share_bytes),
             checker: Checker::new(verifiers),
             deadline: Deadline::new(committee),
+            arrears: Arrears::new(committee),
             quarantine: Quarantine::new(committee),
             reports: Reports::new(committee),
             pipeline: Window::new(PIPELINE_BYTES_MIN),
@@ -103,11 +107,12 @@ impl Mempool {
         Room { bytes: bytes.min(self.pool.own_room_bytes()), window_bytes: window.saturating_sub(used) }
     }
 
-    /// While this validator's batches are overdue, it makes no more of them than it can report.
-    pub fn batch_interval_min(&self, now: Time) -> Duration {
-        let oldest = self.pool.queue(self.me).next().filter(|oldest| oldest.available);
-        oldest.map_or(Duration::ZERO, |oldest| {
-            (now - oldest.since).min(LEADER_SLACK * 4) / REPORTS_PER_ORIGIN_MAX as u32
+    /// While this validator's batches are late, it makes no more of them than it can report.
+    pub fn batch_interval_min(&self, now: Time, round_trip: Duration) -> Duration {
+        let is_late =
+            |oldest: &&Queued| oldest.available || now - oldest.since > 2 * (round_trip + QUEUEING_MAX);
+        self.pool.queue(self.me).next().filter(is_late).map_or(Duration::ZERO, |oldest| {
+            ((now - oldest.since) / REPORTS_PER_ORIGIN_MAX as u32).min(LATE_BATCH_INTERVAL_MAX)
         })
     }
 
@@ -219,10 +224,16 @@ impl Mempool {
                 quarantine.applies(source, queued.id, queued.since) && !pool.is_pinned(queued.id)
             };
             // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.
-            let late = self.pool.queue(source).filter(move |queued| is_late(source, queued));
+            let mut late: Vec<_> = self.pool.queue(source).filter(|queued| is_late(source, queued)).collect();
+            if source != self.me {
+                late.sort_by_cached_key(|queued| {
+                    self.reports.rank_at_origin(BatchRef { id: queued.id, source })
+                });
+            }
             let kept_out =
                 self.pool.queue(source).filter(move |queued| is_kept_out(queued) && !is_late(source, queued));
-            let checked = late.chain(kept_out).filter(|queued| self.pool.checked(queued.id).is_some());
+            let checked =
+                late.into_iter().chain(kept_out).filter(|queued| self.pool.checked(queued.id).is_some());
             let report = move |queued: &Queued| Overdue {
                 batch: BatchRef { id: queued.id, source },
                 available: queued.available,
@@ -286,6 +297,21 @@ impl Mempool {
         };
         let missed = self.deadline.check(now, round_trip, excuse, pending);
         missed.shown || (missed.own && self.are_many_waiting())
+    }
+
+    /// The batches that any honest leader can order.
+    pub fn owed(&self, outlook: &Outlook) -> Vec<Owed> {
+        let mut owed = Vec::new();
+        for source in self.committee.validators() {
+            let mut backlog_bytes = 0;
+            for Queued { id, .. } in self.pool.queue(source).filter(|queued| queued.available) {
+                backlog_bytes += id.bytes as usize;
+                if self.reports.is_owed(BatchRef { id: *id, source }, outlook) {
+                    owed.push(Owed { work: Work::Owed(*id), origin: Some(source), backlog_bytes });
+                }
+            }
+        }
+        owed
     }
 
     fn are_many_waiting(&self) -> bool {

@@ -113,7 +113,9 @@ impl Network {
 
     pub fn suspect(&mut self, leader: usize, by: impl IntoIterator<Item = usize>) {
         for index in by {
-            self.world.cores[index].events.push_back(Event::Suspect(ValidatorId(leader as u16)));
+            self.world.cores[index]
+                .events
+                .push_back(Event::Suspect(ValidatorId(leader as u16), Reason::Late));
         }
         self.settle();
     }

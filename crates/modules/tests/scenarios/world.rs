@@ -62,6 +62,8 @@ pub struct World {
     pub unmapped: Option<usize>,
     /// There is work for every proposal up to this one.
     pub work_until: Sequence,
+    /// The backstop's wait, while work is overdue.
+    pub overdue: Option<Duration>,
     /// Whose core the module is calling.
     pub me: usize,
 }
@@ -91,6 +93,7 @@ impl World {
         Self {
             round_trip_ms,
             unmapped: None,
+            overdue: None,
             epoch,
             cores,
             proposals,
@@ -207,5 +210,9 @@ impl Host for World {
 
     fn round_trip(&self) -> Duration {
         Duration::from_millis(50)
+    }
+
+    fn overdue(&self) -> Option<Duration> {
+        self.overdue
     }
 }

@@ -87,6 +87,13 @@ impl Page<'_> {
         self.gauge("epoch", "The current epoch", engine.epoch.0 as f64);
         self.gauge("round", "The protocol's view, term or round", engine.round.0 as f64);
         self.gauge("leader", "The leader, or -1", engine.leader.map_or(-1, |leader| i32::from(leader.0)));
+        let panel = engine.panel.iter().flatten().map(|member| (member.to_string(), 1.0));
+        self.gauges(
+            "panel_member",
+            "1 for each member of the panel, unless everyone prepares",
+            "peer",
+            panel,
+        );
         self.gauge("pending_switch_height", "Where a switch takes effect, or 0", switch_height as f64);
         self.gauge("voting", "1 while this validator votes", u8::from(engine.phase == Phase::Voting));
         self.gauge("voters", "Live voting validators", engine.voters as f64);
@@ -98,6 +105,12 @@ impl Page<'_> {
         );
         self.gauge("equivocations", "Proofs held of conflicting votes", engine.evidence.len() as f64);
         self.counter("leader_changes", "Changes of leader", engine.counters.leader_changes);
+        self.counter(
+            "view_changes",
+            "Views, terms or rounds that were given up",
+            engine.counters.view_changes,
+        );
+        self.counter("backstop_turns", "Leaders that the backstop appointed", engine.counters.backstop_turns);
         self.counter("proposals", "Proposals that this validator made", engine.counters.proposals_made);
         self.counter(
             "quorums_relayed",

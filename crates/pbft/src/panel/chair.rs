@@ -53,6 +53,10 @@ impl Replica {
     /// A handover holds up the next proposal for the old panel's round trip, so a panel stays unless one of its
     /// members may no longer sit or another panel is clearly better.
     pub fn review_panel(&mut self, now: Time, host: &dyn Host) {
+        if host.overdue().is_some() {
+            self.chair.wanted = None;
+            return;
+        }
         if !self.has_panels || now < self.chair.next_review || self.schedule.reputation.wide().holds(now) {
             return;
         }

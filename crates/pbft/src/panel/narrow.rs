@@ -8,7 +8,6 @@ use switchyard_protocol::*;
 use super::rules::{self, Seating};
 use crate::ordering::WINDOW;
 use crate::replica::Replica;
-use crate::view_change::Grievance;
 
 /// How long a narrow quorum may take beside a round trip. It outlasts a disk's usual stall.
 const QUORUM_SLACK: Duration = Duration::from_millis(110);
@@ -20,7 +19,7 @@ const BACKLOG_STALLS: u32 = 2;
 pub struct Narrow {
     /// The panel of the tip's child, as last known.
     pub panel: Panel,
-    /// Quorums that wait for rule 12.
+    /// Quorums that wait for rule 3 or 12.
     unchecked: BTreeMap<Sequence, Verified<Quorum>>,
     /// Present while a narrow tip waits for its quorum: the highest proposal that has one, and when to complain.
     awaited: Option<(Sequence, Time)>,
@@ -79,9 +78,9 @@ impl Replica {
         self.lock.as_ref().and_then(|lock| rules::panel_of(lock))
     }
 
-    /// Commits on a quorum of this view, as soon as rule 12 allows.
+    /// Commits on a quorum of this view, as soon as rules 3 and 12 allow.
     pub fn take_quorum(&mut self, quorum: Verified<Quorum>, host: &mut dyn Host) {
-        if rules::panel_of(&quorum).is_none() {
+        if rules::panel_of(&quorum).is_none() && host.is_ready(quorum.statement.subject) {
             return self.commit(quorum, host);
         }
         self.narrow.unchecked.insert(quorum.statement.slot.sequence, quorum);
@@ -93,8 +92,10 @@ impl Replica {
     pub fn commit_checked(&mut self, host: &mut dyn Host) {
         let certified = self.anchor.sequence;
         self.narrow.unchecked.retain(|sequence, _| *sequence > certified);
-        let is_checked =
-            |_: &_, quorum: &mut Verified<Quorum>| rules::is_checked(Place::of_quorum(quorum), host);
+        let is_checked = |_: &_, quorum: &mut Verified<Quorum>| match rules::panel_of(quorum) {
+            None => host.is_ready(quorum.statement.subject),
+            Some(_) => rules::is_checked(Place::of_quorum(quorum), host),
+        };
         let checked: Vec<_> = self.narrow.unchecked.extract_if(.., is_checked).collect();
         checked.into_iter().for_each(|(_, quorum)| self.commit(quorum, host));
     }
@@ -119,9 +120,9 @@ impl Replica {
             self.narrow.awaited = Some((prepared, now + patience));
         }
         if is_late {
-            self.complain(now, Grievance::PanelStalled, host);
+            self.complain(now, Reason::PanelStalled, host);
         } else if self.narrow.panel.is_some() && self.schedule.reputation.wide().surely_holds(now) {
-            self.complain(now, Grievance::LeaderFailed, host);
+            self.complain(now, Reason::HastyPanel, host);
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use super::bearings::Bearings;
 use crate::*;
 
 /// A map with more places than this has its closest ones merged.
@@ -70,6 +71,8 @@ impl Map {
         let distance = |a, b| {
             if a == b { Duration::ZERO } else { distance(a, b).unwrap_or(DISTANCE_MAX).min(DISTANCE_MAX) }
         };
+        let bearings = Bearings::take(committee, validators, distance);
+        let distance = |a, b| bearings.correct(a, b, distance(a, b));
         let sites = group(validators, distance);
         let (mut delays, mut sizes) = (vec![BySite::default(); sites.len()], BySite::default());
         for (here, members) in sites.iter().enumerate() {

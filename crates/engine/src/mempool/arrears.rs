@@ -1,0 +1,72 @@
+//! The clock behind the [backstop](switchyard_protocol::backstop). It runs for as long as work is owed. No proposal,
+//! certificate of other work, excuse, leader, round or epoch stops it.
+//!
+//! Owed work has a *grace*, in which any honest leader certifies it. Time beyond that adds to its origin's *arrears*,
+//! so a leader gains nothing by certifying each batch of a queue at the last moment. Work is *overdue* while it is
+//! past its grace and the arrears exceed two of the backstop's waits.
+
+use std::time::Duration;
+
+use switchyard_types::*;
+
+use super::deadline::Work;
+use crate::Map;
+use crate::tuning::{SYNC_MEMORY, TICK, TURN_ROUND_TRIPS, TURN_SLACK, TURN_SYNCS};
+
+const ARREARS_WAITS: u32 = 2;
+/// Arrears are forgiven so many times more slowly than they grow.
+const FORGIVENESS_SLOWDOWN: u32 = 8;
+/// Under overload every origin has a backlog, and they take turns. Work has the time that they would take at this rate.
+const ORDERED_BYTES_PER_SECOND: f64 = 2e6;
+
+pub struct Owed {
+    pub work: Work,
+    /// None for a block.
+    pub origin: Option<ValidatorId>,
+    /// It and its origin's batches before it.
+    pub backlog_bytes: usize,
+}
+
+pub struct Arrears {
+    validators: usize,
+    checked: Time,
+    owed_for: Map<Work, Duration>,
+    by_origin: Map<Option<ValidatorId>, Duration>,
+    /// The longest that a write has lately taken.
+    sync_time: Duration,
+    /// The backstop's wait, while work is overdue.
+    pub overdue: Option<Duration>,
+}
+
+impl Arrears {
+    pub fn new(committee: Committee) -> Self {
+        let (checked, owed_for, by_origin, sync_time, overdue) = Default::default();
+        Self { validators: committee.size(), checked, owed_for, by_origin, sync_time, overdue }
+    }
+
+    /// Call it every tick with all that is `owed`. A longer gap is this validator's own pause.
+    pub fn check(&mut self, now: Time, round_trip: Duration, disk_wait: Duration, owed: Vec<Owed>) {
+        let elapsed = (now - std::mem::replace(&mut self.checked, now)).min(TICK * 2);
+        self.sync_time = self.sync_time.mul_f64(1.0 - elapsed.div_duration_f64(SYNC_MEMORY)).max(disk_wait);
+        let wait = TURN_SLACK + round_trip * TURN_ROUND_TRIPS + self.sync_time * TURN_SYNCS;
+        let (before, mut is_past_grace) = (std::mem::take(&mut self.owed_for), Map::default());
+        for Owed { work, origin, backlog_bytes } in owed {
+            let owed_for = before.get(&work).map_or(Duration::ZERO, |so_far| *so_far + elapsed);
+            self.owed_for.insert(work, owed_for);
+            let turns = (backlog_bytes * self.validators) as f64 / ORDERED_BYTES_PER_SECOND;
+            *is_past_grace.entry(origin).or_default() |= owed_for > wait / 2 + Duration::from_secs_f64(turns);
+        }
+        for (_, arrears) in
+            self.by_origin.iter_mut().filter(|(origin, _)| !is_past_grace.contains_key(origin))
+        {
+            *arrears = arrears.saturating_sub(elapsed / FORGIVENESS_SLOWDOWN);
+        }
+        self.overdue = None;
+        for (origin, _) in is_past_grace.into_iter().filter(|(_, is_past): &(_, bool)| *is_past) {
+            let arrears = self.by_origin.entry(origin).or_default();
+            // The spare wait keeps work overdue although the measured wait wavers.
+            *arrears = (*arrears + elapsed).min(wait * (ARREARS_WAITS + 1));
+            self.overdue = self.overdue.or((*arrears > wait * ARREARS_WAITS).then_some(wait));
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! The backstop: what a Byzantine module does once work is [overdue](Host::overdue). Ranks, benches, panels and short
+//! timeouts only make a network quicker. The promise of progress rests on these rules alone.
+//!
+//! Every millionth round opens a *turn*, whose *holder* follows from the turn's number and from nothing else. A
+//! module's own changes of leader use the rounds in between. So no old complaint can skip a turn, or bring one back.
+//!
+//! # Rules
+//!
+//! 1. **Demand the next turn** while work is overdue, if your last turn began a whole wait ago, or if its holder
+//!    leads and is absent or convicted. Nothing but a later turn starts that wait again. A demand binds nobody.
+//! 2. **Enter a turn** that more validators than can lie have demanded or passed. Those demands are its *summons*.
+//!    Repeat it to whoever has not entered, until the turn has a certificate.
+//! 3. **Leave the holder alone.** While work is overdue, blame a holder for nothing but rule 1.
+//! 4. **Turns outlive the epoch.** While work is overdue in a new epoch, demand your last turn again for the rest of its wait.
+//! 5. **The wait doubles** only after more turns in a row than there can be liars.
+//!
+//! # What they give
+//!
+//! Let the network be stable, and some work be overdue at every honest validator from some time on. Let T be the
+//! last turn that any of them has entered by then. No honest validator has demanded more than T + 1, so there is no
+//! summons beyond it (2).
+//!
+//! *Each turn ends.* Once one honest validator has entered a turn, all have within a resend and a delay (2). A wait
+//! later all demand the next (1, 4), and their demands are its summons.
+//!
+//! *An honest holder's turn lasts.* To leave it takes an honest complaint or demand. Rule 3 forbids the first. The
+//! second comes a whole wait after the first honest validator entered, since on a stable network an honest holder is
+//! neither absent nor convicted.
+//!
+//! Any f + 1 turns in a row have f + 1 different holders. So one of T + 1 to T + f + 1 is honest, and begins within
+//! f + 1 waits and delays. Each module shows that such a holder certifies the work within its wait.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::*;
+
+/// The kind of a demand. A module's own kinds are lower.
+pub const DEMAND: u8 = KINDS_MAX - 1;
+pub const ROUNDS_PER_TURN: u64 = 1_000_000;
+/// The wait already follows measured delays, and a longer one would outlast the fault that caused it.
+const DOUBLINGS_MAX: u32 = 3;
+/// No module's own note begins with this byte.
+const TAG: u8 = u8::MAX;
+
+/// A note's body. Its votes are demands: none, the sender's own, or a summons.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Body {
+    tag: u8,
+    /// The last turn that the sender has entered in this epoch.
+    entered: u64,
+}
+
+/// The part of the backstop that outlives an epoch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Rotation {
+    turn: u64,
+    /// None if that turn is over.
+    began: Option<Time>,
+    /// Turns entered since work was last not overdue.
+    failures: u32,
+}
+
+pub struct Backstop {
+    me: ValidatorId,
+    committee: Committee,
+    origin: ProposalId,
+    /// Each validator's furthest demand.
+    demands: Vec<Option<Verified<Vote>>>,
+    /// The last turn that each validator has entered in this epoch, by its own word.
+    entered: Vec<u64>,
+    /// Of the last turn that had one, until that turn has a certificate.
+    summons: Vec<Verified<Vote>>,
+    resend_summons_at: Time,
+    /// The turn that this validator last wanted, and when to ask for it again.
+    wanted: (u64, Time),
+}
+
+/// The number of the last turn that opens at or before `round`. Turn 0 has no holder.
+pub fn turn_of(round: Round) -> u64 {
+    round.0 / ROUNDS_PER_TURN
+}
+
+/// Who leads `round`, if it is among the first `rounds` of a turn.
+pub fn holder_of(committee: Committee, round: Round, rounds: u64) -> Option<ValidatorId> {
+    let (turn, size) = (turn_of(round), committee.size() as u64);
+    // Validators with neighbouring numbers tend to fail together. A stride that shares no factor with their count
+    // keeps them apart, and still comes to each once.
+    let is_coprime =
+        |stride: &u64| (2..=*stride).all(|by| !stride.is_multiple_of(by) || !size.is_multiple_of(by));
+    (turn > 0 && round.0 % ROUNDS_PER_TURN < rounds).then(|| {
+        let stride = (size * 5 / 13..).find(|stride| *stride > 0 && is_coprime(stride));
+        ValidatorId((turn % size * stride.expect("one less than the size will do") % size) as u16)
+    })
+}
+
+fn opening(turn: u64) -> Round {
+    Round(turn * ROUNDS_PER_TURN)
+}
+
+fn demanded(demand: &Vote) -> u64 {
+    turn_of(demand.statement.slot.round)
+}
+
+impl Backstop {
+    /// Takes its summons out of the `saved` votes of a checkpoint.
+    pub fn new(start: &Start, saved: &mut Vec<Verified<Vote>>) -> Self {
+        let mut backstop = Self {
+            me: start.me,
+            committee: start.committee,
+            origin: start.origin,
+            demands: vec![None; start.committee.size()],
+            entered: vec![0; start.committee.size()],
+            summons: Vec::new(),
+            resend_summons_at: start.now,
+            wanted: (0, start.now),
+        };
+        backstop.count(saved.extract_if(.., |vote| vote.statement.slot.kind == DEMAND).collect());
+        backstop
+    }
+
+    /// It belongs in the module's checkpoint.
+    pub fn summons(&self) -> &[Verified<Vote>] {
+        &self.summons
+    }
+
+    /// Whether `note` is for [`Self::on_note`].
+    pub fn owns(note: &Note) -> bool {
+        note.body.first() == Some(&TAG)
+    }
+
+    pub fn on_note(
+        &mut self,
+        sender: ValidatorId,
+        note: Note,
+        host: &mut dyn Host,
+    ) -> Result<(), Misbehaviour> {
+        let Body { entered, .. } = note.read()?;
+        let is_demand = |vote: &Verified<Vote>| vote.statement == self.demand(demanded(vote));
+        require(note.votes.iter().all(is_demand), "the backstop's votes are demands")?;
+        self.entered[sender.index()] = entered;
+        if note.votes.iter().any(|vote| vote.signer != sender) && entered <= self.entered[self.me.index()] {
+            host.send(Recipient::One(sender), self.note(Vec::new()), Release::Now);
+        }
+        self.count(note.votes);
+        Ok(())
+    }
+
+    /// For a leader that the core suspects.
+    pub fn on_suspicion(
+        &self,
+        leader: ValidatorId,
+        reason: Reason,
+        reputation: &mut Reputation,
+        host: &dyn Host,
+    ) {
+        let rotation = &mut reputation.rotation;
+        let is_holder = holder_of(self.committee, opening(rotation.turn), 1) == Some(leader);
+        if is_holder && matches!(reason, Reason::Absent | Reason::Convicted) && host.overdue().is_some() {
+            rotation.began = None;
+        }
+    }
+
+    /// Call it on every event, with the module's round and its anchor's. Returns the round that the module must go to.
+    pub fn step(
+        &mut self,
+        now: Time,
+        round: Round,
+        certified: Round,
+        reputation: &mut Reputation,
+        host: &mut dyn Host,
+    ) -> Option<Round> {
+        self.enter(now, turn_of(round), reputation, host);
+        match host.overdue() {
+            Some(wait) => self.make_demand(now, wait, reputation.rotation, host),
+            None => reputation.rotation.failures = 0,
+        }
+        let summoned = self.summons.last().map(|weakest| demanded(weakest))?;
+        self.enter(now, summoned, reputation, host);
+        if summoned <= turn_of(certified) || summoned < turn_of(round) {
+            self.summons.clear();
+        } else if now >= self.resend_summons_at {
+            self.resend_summons_at = now + resend_interval(host);
+            for absent in self.committee.validators().filter(|peer| self.entered[peer.index()] < summoned) {
+                host.send(Recipient::One(absent), self.note(self.summons.clone()), Release::Now);
+            }
+        }
+        Some(opening(summoned)).filter(|opening| *opening > round)
+    }
+
+    /// Rules 1, 4 and 5.
+    fn make_demand(&mut self, now: Time, wait: Duration, rotation: Rotation, host: &mut dyn Host) {
+        let doublings = rotation.failures.saturating_sub(1) / (self.committee.liars_max() as u32 + 1);
+        let wait = wait * (1 << doublings.min(DOUBLINGS_MAX));
+        let wanted = rotation.turn + u64::from(rotation.began.is_none_or(|began| now - began >= wait));
+        if wanted <= self.entered[self.me.index()] || (wanted == self.wanted.0 && now < self.wanted.1) {
+            return;
+        }
+        self.wanted = (wanted, now + resend_interval(host));
+        // After a restart, the core signs no demand below the furthest that it has signed.
+        let demand = (wanted..).find_map(|turn| host.sign(self.demand(turn))).expect("a further one is new");
+        host.send(Recipient::Others, self.note(vec![demand.clone()]), Release::Now);
+        self.count(vec![demand]);
+    }
+
+    /// Rule 2.
+    fn count(&mut self, demands: Vec<Verified<Vote>>) {
+        for demand in demands {
+            let furthest = &mut self.demands[demand.signer.index()];
+            if furthest.as_ref().is_none_or(|known| demanded(known) < demanded(&demand)) {
+                *furthest = Some(demand);
+            }
+        }
+        let is_ahead = |demand: &&Verified<Vote>| demanded(demand) > self.entered[self.me.index()];
+        let mut ahead: Vec<_> = self.demands.iter().flatten().filter(is_ahead).collect();
+        ahead.sort_by_key(|demand| Reverse(demanded(demand)));
+        if let Some(summons) = ahead.get(..=self.committee.liars_max()) {
+            self.summons = summons.iter().copied().cloned().collect();
+        }
+    }
+
+    fn enter(&mut self, now: Time, turn: u64, reputation: &mut Reputation, host: &mut dyn Host) {
+        if turn <= self.entered[self.me.index()] {
+            return;
+        }
+        self.entered[self.me.index()] = turn;
+        host.send(Recipient::Others, self.note(Vec::new()), Release::WhenDurable);
+        // Most will have said by then that they need no summons.
+        self.resend_summons_at = now + host.round_trip();
+        if turn > reputation.rotation.turn {
+            let failures = reputation.rotation.failures + 1;
+            reputation.rotation = Rotation { turn, began: Some(now), failures };
+            if !self.summons.is_empty() {
+                reputation.backstop_acted(now);
+            }
+        }
+    }
+
+    fn demand(&self, turn: u64) -> Statement {
+        Place { round: opening(turn), sequence: Sequence(0), id: self.origin }.vote(DEMAND)
+    }
+
+    fn note(&self, votes: Vec<Verified<Vote>>) -> Note {
+        Note { votes, ..Note::of(&Body { tag: TAG, entered: self.entered[self.me.index()] }) }
+    }
+}
+
+/// Sends a leader's proposal. While work is overdue it also goes to each validator by itself, past any relay.
+pub fn send_proposal(committee: Committee, me: ValidatorId, note: Note, host: &mut dyn Host) {
+    let direct = host.overdue().map(|_| note.clone());
+    host.send(Recipient::Others, note, Release::Now);
+    if let Some(note) = direct {
+        for peer in committee.validators().filter(|peer| *peer != me) {
+            host.send(Recipient::One(peer), note.clone(), Release::Now);
+        }
+    }
+}
