@@ -148,6 +148,7 @@ mod tests {
             protocol: "raft".into(),
             model: FaultModel::Crash,
             leader: Some(ValidatorId(0)),
+            panel: None,
             round: Round(1),
             pending_switch: None,
             motions: 0,

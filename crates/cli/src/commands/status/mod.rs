@@ -49,6 +49,8 @@ struct Status {
     model: FaultModel,
     leader: Option<ValidatorId>,
     round: Round,
+    /// Who prepares proposals, unless everyone does.
+    panel: Option<Vec<ValidatorId>>,
     pending_switch: Option<Switch>,
     quorum: usize,
     voters: usize,
@@ -216,6 +218,7 @@ impl Status {
             model: engine.model,
             leader: engine.leader,
             round: engine.round,
+            panel: engine.panel,
             pending_switch: engine.pending_switch,
             quorum: engine.quorum,
             voters: engine.voters,

@@ -34,9 +34,12 @@ pub fn render(status: &Status) -> String {
         ),
         format!("buffers   {buffered:.1} of {cap:.0} MiB"),
     ];
+    let list = |validators: &[ValidatorId]| {
+        validators.iter().map(ValidatorId::to_string).collect::<Vec<_>>().join(", ")
+    };
+    lines.extend(status.panel.iter().map(|panel| format!("panel     {}", list(panel))));
     if !diagnosis.missing.is_empty() {
-        let missing: Vec<_> = diagnosis.missing.iter().map(ValidatorId::to_string).collect();
-        lines.push(format!("missing   {}", missing.join(", ")));
+        lines.push(format!("missing   {}", list(&diagnosis.missing)));
     }
     lines.extend(
         status
