@@ -1,6 +1,6 @@
 //! What receipts tell of a path: its round trip, its loss, and the rate that it can bear.
 //!
-//! A link starts at the highest rate, and an idle one returns to it. Only congestion lowers the rate: loss well
+//! A link starts at the highest rate, and idleness never lowers it. Only congestion does: loss well
 //! beyond what parity is made for, or a queue that stands for a whole round. The rate then falls below what got
 //! through and climbs back slowly, so the queue drains and TCP has its turn.
 
@@ -28,8 +28,8 @@ const BACK_OFF: f64 = 0.6;
 const CUT_MAX: f64 = 4.0;
 /// Loss that so many cuts in a row have not cured may be that of every large datagram.
 const OVERFLOWS_MAX: u32 = 4;
+/// For each round's time, busy or idle. Any faster, and each burst would overflow a bottleneck anew.
 const GROWTH: f64 = 1.05;
-const IDLE_GROWTH: f64 = 2.0;
 
 /// Loss is averaged over about so many datagrams.
 const LOSS_MEMORY: f64 = 500.0;
@@ -97,8 +97,10 @@ impl Pace {
         self.round_trip
     }
 
+    /// It errs high by one standard deviation, since too little parity costs far more than too much.
     pub fn loss(&self) -> f64 {
-        if self.recent.lost < CLEAN_WEIGHT { 0.0 } else { self.recent.lost / self.recent.sent }
+        let Counts { sent, lost, .. } = self.recent;
+        if lost < CLEAN_WEIGHT { 0.0 } else { (lost + lost.sqrt()) / sent }
     }
 
     /// How long a group stays open, and a copy waits for a packet that is leaving anyway.
@@ -111,10 +113,9 @@ impl Pace {
         self.round_trip + 4 * self.variation + self.parity_wait() + 2 * REPORT_WAIT
     }
 
-    /// Begins anew on a path that has just answered. The rate doubles for each second in which it was not used.
+    /// Begins anew on a path that has just answered.
     pub fn restart(&mut self, now: Instant, round_trip: Duration) {
-        self.bytes_per_s =
-            self.bytes_per_s_max.min(self.bytes_per_s * (now - self.round.began).as_secs_f64().exp2());
+        self.bytes_per_s = self.grown(now - self.round.began);
         (self.round_trip, self.round) = (round_trip.min(ROUND_TRIP_MAX), Round::new(now));
         (self.variation, self.unqueued, self.overflows) = (Duration::ZERO, self.round_trip, 0);
     }
@@ -148,6 +149,10 @@ impl Pace {
         now < *began + ROUND * if counts.sent < ROUND_DATAGRAMS { 10 } else { 1 } || self.judge(now, sent)
     }
 
+    fn grown(&self, elapsed: Duration) -> f64 {
+        self.bytes_per_s_max.min(self.bytes_per_s * GROWTH.powf(elapsed.div_duration_f64(ROUND)))
+    }
+
     fn judge(&mut self, now: Instant, sent: u64) -> bool {
         let Round { began, counts, shortest } = std::mem::replace(&mut self.round, Round::new(now));
         let (delivered, is_sparse) =
@@ -158,10 +163,8 @@ impl Pace {
         let rate = if overflows || queues {
             self.judged_from = sent;
             (delivered * BACK_OFF).clamp(self.bytes_per_s / CUT_MAX, self.bytes_per_s)
-        } else if delivered < self.bytes_per_s / 2.0 {
-            self.bytes_per_s * IDLE_GROWTH.powf((now - began).div_duration_f64(ROUND))
         } else {
-            self.bytes_per_s * GROWTH
+            self.grown(now - began)
         };
         self.bytes_per_s = rate.clamp(BYTES_PER_S_MIN, self.bytes_per_s_max);
         // A delay that outlasts a real cut is a longer route or somebody else's queue, and is not yielded to twice.

@@ -49,7 +49,7 @@ fn an_origins_batches_are_hardly_ever_held_up_and_take_few_packets() {
         (300, 0.05, 1.1),
         (1_200, 0.0, 1.02),
         (1_200, 0.01, 1.6),
-        (1_200, 0.05, 1.9),
+        (1_200, 0.05, 2.0),
     ] {
         let mut pair = Pair::new(Weather { loss, ..OCEAN }, 1);
         pair.stream((Lane::Batches, bytes, 1), ms(4), BATCHES);
@@ -93,7 +93,7 @@ fn a_bottleneck_of_twice_the_load_costs_nothing_at_one_percent_loss() {
 }
 
 #[test]
-fn overload_neither_collapses_nor_fills_a_bottleneck_and_is_soon_forgotten() {
+fn overload_neither_collapses_nor_fills_a_bottleneck_and_is_forgotten_in_ten_seconds() {
     for queue_max in [ms(20), ms(100), ms(1_000)] {
         let mut pair = Pair::new(Weather { bottleneck: Some((1e6, queue_max)), ..OCEAN }, 5);
         pair.stream(pieces(30), ms(10), 500);
@@ -104,11 +104,22 @@ fn overload_neither_collapses_nor_fills_a_bottleneck_and_is_soon_forgotten() {
         println!("queue {queue_max:?}: {used} used, {passed} passed, idle {idle:?}");
         assert!(used > 0.7 && passed > 0.85 && idle > ms(1_000));
         pair.weather = OCEAN;
-        pair.stream(pieces(1), ms(10), 300);
+        pair.stream(pieces(1), ms(10), 1_000);
         pair.arrived.clear();
         pair.stream(pieces(1_000), ms(1_000), 1);
         assert!(slowest(&pair) < OCEAN.one_way + ms(50));
     }
+}
+
+#[test]
+fn bursts_learn_a_bottleneck_and_then_take_about_its_time() {
+    let mut pair = Pair::new(Weather { loss: 0.01, bottleneck: Some((6e6, ms(50))), ..OCEAN }, 8);
+    pair.stream((Lane::Batches, 128_000, 8), ms(1_000), 30);
+    pair.assert_reliable_frames_arrived_once_and_in_order();
+    let mean = pair.arrived.iter().map(|frame| frame.2).sum::<Duration>() / pair.arrived.len() as u32;
+    let bytes = pair.datagrams[0] * DATAGRAM_BYTES;
+    println!("mean {mean:?}, {bytes} bytes, {} by TCP", pair.bytes_by_tcp);
+    assert!(mean < OCEAN.one_way + ms(250) && bytes < 30 * 1_400_000);
 }
 
 #[test]

@@ -2,7 +2,9 @@ mod datagrams;
 mod dialling;
 mod fixture;
 
+use std::io::Read;
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fixture::*;
@@ -153,6 +155,26 @@ fn a_peer_that_never_reads_fills_only_its_share_and_leaves_room_for_votes() {
     assert_eq!(transport.counters().frames_dropped, 1);
     let [_, (_, outbound), _] = transport.buffered_bytes();
     assert!((OUTBOUND_BYTES_PER_PEER / 2..=OUTBOUND_BYTES_PER_PEER).contains(&outbound));
+}
+
+#[test]
+fn a_peer_on_a_slow_line_keeps_its_link_while_either_connection_moves() {
+    let network = Network::new(2);
+    let (mut nodes, (_connector, links)) = ([network.start(0)], network.start_raw(1));
+    let mut link = links.recv_timeout(PATIENCE).unwrap();
+    let frame = Bytes::from(vec![0; 100_000]);
+    // It reads 50 KB a second, and says nothing on the urgent connection.
+    for _ in 0..130 {
+        (0..50).for_each(|_| nodes[0].transport.send(Recipient::Others, Lane::Bulk, &frame));
+        let next = Instant::now() + Duration::from_millis(100);
+        run_until(&mut nodes, |_| Instant::now() >= next);
+        assert!(!nodes[0].links.contains(&(1, false)));
+        write_raw(&mut link.bulk, &[0; 4]);
+        if nodes[0].transport.counters().frames_dropped > 0 {
+            link.bulk.socket.read_exact(&mut [0; 5_000]).unwrap();
+        }
+    }
+    assert!(nodes[0].transport.counters().frames_dropped > 0);
 }
 
 #[test]
