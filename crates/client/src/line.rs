@@ -1,7 +1,7 @@
 //! Tells a slow line from a silent validator, by the bytes that arrive on a connection.
 //!
 //! A validator that has begun to send may pause for as long as it has been sending, within limits. So a transfer
-//! that goes on is never taken for a failure, and a validator that freezes is noticed nearly as soon as ever.
+//! that goes on is never taken for a failure, and a validator that freezes is soon noticed.
 
 use std::io;
 use std::pin::{Pin, pin};
@@ -14,7 +14,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
-const PAUSE_MIN: Duration = Duration::from_millis(250);
+/// On a full line, TCP takes nearly this long to mend a lost packet.
+const PAUSE_MIN: Duration = Duration::from_secs(1);
 /// Shorter than the time between pings, whose answers would otherwise pass for a transfer.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// A liar can trickle bytes for ever. After this long, bytes no longer keep a request from other validators.

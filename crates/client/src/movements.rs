@@ -74,7 +74,9 @@ impl Client {
             // The next page is fetched while the witnesses read this one.
             let first = unchecked.as_ref().map_or(next, |page| page.last.next());
             let until = last.min(Height(first.0.saturating_add(blocks - 1)));
-            let fetched = OptionFuture::from((first <= last).then(|| self.fetch_page(holder, first, until)));
+            let rest = unchecked.as_mut().and_then(|page| page.rest.take());
+            let fetched =
+                OptionFuture::from((first <= last).then(|| self.fetch_page(holder, first..=until, rest)));
             let checked = OptionFuture::from(unchecked.take().map(|page| self.check_page(holder, page)));
             let (fetched, checked) = tokio::join!(fetched, checked);
             if let Some(Ok(Page { first, last, entries, .. })) = &checked {
@@ -94,30 +96,42 @@ impl Client {
         Ok(())
     }
 
-    /// From a validator picked at random. The page may end before `last`.
-    async fn fetch_page(&self, holder: Holder, first: Height, last: Height) -> Result<Page, Error> {
-        let mut source = self
-            .for_bulk()
-            .read(Some(self.any_validator()), |link| open(link, request(holder, first, last)))
-            .await?;
+    /// From the `rest` of the last page's stream, or else from a validator picked at random. The page may end early.
+    async fn fetch_page(
+        &self,
+        holder: Holder,
+        heights: RangeInclusive<Height>,
+        rest: Option<Source>,
+    ) -> Result<Page, Error> {
+        let (first, last) = heights.into_inner();
+        let mut source = match rest {
+            Some(rest) => rest,
+            None => {
+                self.for_bulk()
+                    .read(Some(self.any_validator()), |link| open(link, holder, first, last))
+                    .await?
+            }
+        };
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
-        let line = source.0.line.clone();
-        while next <= last
-            && transfers < PAGE_TRANSFERS_MAX
-            && began.elapsed() < PAGE_TIME_MAX
-            && let Some(Ok((height, proved))) =
-                line.wait(SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await
-        {
+        let (line, last, mut is_sound) = (source.link.line.clone(), source.last, true);
+        while next <= last && transfers < PAGE_TRANSFERS_MAX && began.elapsed() < PAGE_TIME_MAX {
+            let received = line.wait(SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
+            let Some(Ok((height, proved))) = received else {
+                is_sound = false;
+                break;
+            };
             transfers += proved.iter().map(|one| one.outcomes().len()).sum::<usize>();
             entries.extend(proved);
             next = next.max(height.next());
         }
-        let validator = source.0.validator;
+        let validator = source.link.validator;
         if next == first {
             let detail = format!("validator {validator} does not serve the movements of block {first}");
             return Err(Error::Unavailable { detail });
         }
-        Ok(Page { validator, first, last: Height(next.0 - 1), entries })
+        // On a slow line, more is on its way already, and another validator would have to send it again.
+        let goes_on = is_sound && next <= last && transfers > 0 && source.opened.elapsed() < TRICKLE_MAX;
+        Ok(Page { validator, first, last: Height(next.0 - 1), entries, rest: goes_on.then_some(source) })
     }
 
     async fn check_page(&self, holder: Holder, page: Page) -> Result<Page, Error> {
@@ -148,9 +162,15 @@ struct Page {
     first: Height,
     last: Height,
     entries: Vec<Confirmation>,
+    rest: Option<Source>,
 }
 
-type Source = (Arc<Link>, Streaming<Movements>);
+struct Source {
+    link: Arc<Link>,
+    stream: Streaming<Movements>,
+    last: Height,
+    opened: Instant,
+}
 
 fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
     let holder = match holder {
@@ -161,14 +181,14 @@ fn request(holder: Holder, first: Height, last: Height) -> MovementsRequest {
     MovementsRequest { span: Some(span), holder: Some(holder), with_proofs: true }
 }
 
-async fn open(link: Arc<Link>, request: MovementsRequest) -> Result<Source, Setback> {
-    let stream = link.api.clone().follow_movements(request).await?.into_inner();
-    Ok((link, stream))
+async fn open(link: Arc<Link>, holder: Holder, first: Height, last: Height) -> Result<Source, Setback> {
+    let stream = link.api.clone().follow_movements(request(holder, first, last)).await?.into_inner();
+    Ok(Source { link, stream, last, opened: Instant::now() })
 }
 
 /// The height that the stream has reached, and the entries that it shows in that block.
 async fn receive(
-    (link, stream): &mut Source,
+    Source { link, stream, .. }: &mut Source,
     wanted: RangeInclusive<Height>,
 ) -> Result<(Height, Vec<Confirmation>), Setback> {
     let reply = stream.message().await?.ok_or_else(|| Setback::unreachable("it ended the stream"))?;

@@ -8,8 +8,10 @@ use super::requester::{Item, Requester, Sources, patience};
 use crate::Output;
 use crate::budget::PINNED_BYTES_MAX;
 use crate::tuning::{CATCH_UP_STUCK, DOWNLOAD_YIELD, DOWNLOAD_YIELD_MAX, SNAPSHOT_REMINDER};
-use crate::wire::Request;
+use crate::wire::{FETCH_BYTES_MAX, Request};
 
+/// A backlog begins when final proposals that lack batches name this much, and ends when one request would do.
+const BACKLOG_BYTES: usize = 1 << 20;
 const AHEAD_SEQUENCES_MAX: u64 = 2048;
 /// Further behind than this, a snapshot is quicker than a replay.
 const REPLAY_BLOCKS_MAX: u64 = 10_000;
@@ -47,6 +49,10 @@ impl CatchUp {
     pub fn run(&mut self, context: &mut Fetching, requester: &mut Requester) {
         let Fetching { now, chain, has_just_started, .. } = *context;
         let (tree, position, reach) = (&chain.tree, chain.position(), chain.tree.final_reach());
+        let gathered = tree.gathering().filter(|node| node.is_final());
+        let backlog_bytes: usize = gathered.map(|node| node.proposal.batch_bytes()).sum();
+        let least = if requester.has_backlog { FETCH_BYTES_MAX } else { BACKLOG_BYTES };
+        requester.has_backlog = context.is_behind || backlog_bytes > least;
         let full =
             tree.pinned_bytes() > PINNED_BYTES_MAX || reach.0 - position.sequence.0 > AHEAD_SEQUENCES_MAX;
         // Room that only undecided forks fill is no reason to wait: a certificate is what frees it.

@@ -2,6 +2,11 @@
 //!
 //! Hashes and certificates prove every answer, so anybody may give it. A near peer is asked first, then the
 //! author, and then every other source once before any is asked again.
+//!
+//! A validator with a backlog keeps to its line's [`Throughput`]. Otherwise, on a slow line, every request would time
+//! out behind the others, and its copies would fill the line.
+
+use std::time::Duration;
 
 use switchyard_types::*;
 
@@ -15,7 +20,7 @@ const ASKED_BYTES_PER_PEER_MAX: usize = 2 * FETCH_BYTES_MAX;
 const ITEM_BYTES_MIN: usize = 1 << 10;
 /// A request that has failed goes to this many peers at once, since a third of them may never answer,
 const HEDGED_PEERS: usize = 3;
-/// as long as all their answers come to no more than this.
+/// as long as all their answers come to no more than this, or the line is idle and few of them will answer.
 const HEDGED_BYTES_MAX: usize = 96 << 10;
 /// One attempt in so many goes beyond the known holders.
 const ANYBODY_EVERY: u32 = 6;
@@ -29,6 +34,10 @@ pub enum Item {
 }
 
 impl Item {
+    fn batch_bytes(self) -> usize {
+        if let Self::Batch(id) = self { id.bytes as usize } else { 0 }
+    }
+
     pub fn bytes(self) -> usize {
         match self {
             Self::Batch(id) => (id.bytes as usize).max(ITEM_BYTES_MIN),
@@ -60,8 +69,18 @@ struct Asked {
     /// Whether its silence counts against it.
     is_owed: bool,
     until: Time,
+    /// In a backlog, it is given the line's time too.
+    place: Option<QueuePlace>,
+    /// How much the line had brought by then.
+    arrived_before: usize,
     attempts: u32,
     tried: ValidatorSet,
+}
+
+impl Asked {
+    fn is_awaited(&self, now: Time, line: &Throughput) -> bool {
+        now < self.until + self.place.map_or(Duration::ZERO, |place| line.excuse(place))
+    }
 }
 
 #[derive(Default)]
@@ -69,32 +88,43 @@ pub struct Requester {
     asked: Map<Item, Asked>,
     /// What each peer has yet to answer.
     asked_bytes: Map<ValidatorId, usize>,
+    /// Counts batches alone.
+    line: Throughput,
+    pub has_backlog: bool,
 }
 
 /// How long a peer that holds an item is given to send it.
-pub fn patience(peers: &Peers) -> std::time::Duration {
+pub fn patience(peers: &Peers) -> Duration {
     FETCH_SLACK + peers.round_trip() * 3 / 2
 }
 
 impl Requester {
     /// Forgets the requests for what is no longer missing.
     pub fn retain(&mut self, now: Time, is_missing: impl Fn(Item) -> bool) {
-        self.asked.retain(|item, _| is_missing(*item));
-        self.asked_bytes.clear();
-        for (item, asked) in self.asked.iter().filter(|(_, asked)| now < asked.until) {
-            *self.asked_bytes.entry(asked.peer).or_default() += item.bytes();
+        let (mut arrived_bytes, mut awaited_bytes) = (0, 0);
+        for (item, _) in self.asked.extract_if(|item, _| !is_missing(*item)) {
+            arrived_bytes += item.batch_bytes();
         }
+        if arrived_bytes > 0 {
+            self.line.record(now, arrived_bytes);
+        }
+        self.asked_bytes.clear();
+        for (item, asked) in self.asked.iter().filter(|(_, asked)| asked.is_awaited(now, &self.line)) {
+            *self.asked_bytes.entry(asked.peer).or_default() += item.bytes();
+            awaited_bytes += item.batch_bytes();
+        }
+        self.line.set_awaited(awaited_bytes);
     }
 
     /// Whether nobody is being waited for.
     pub fn is_due(&self, now: Time, item: Item) -> bool {
-        self.asked.get(&item).is_none_or(|asked| now >= asked.until)
+        self.asked.get(&item).is_none_or(|asked| !asked.is_awaited(now, &self.line))
     }
 
     /// Takes in that `peer` says it lacks the item.
     pub fn take_refusal(&mut self, item: Item, peer: ValidatorId) {
         if let Some(asked) = self.asked.get_mut(&item).filter(|asked| asked.peer == peer) {
-            (asked.until, asked.is_owed) = (Time(0), false);
+            (asked.until, asked.place, asked.is_owed) = (Time(0), None, false);
         }
     }
 
@@ -106,6 +136,10 @@ impl Requester {
         items: &[Item],
         sources: Sources,
     ) -> Vec<ValidatorId> {
+        let batch_bytes = items.iter().map(|item| item.batch_bytes()).sum();
+        if self.has_backlog && batch_bytes > 0 && !self.line.has_room() {
+            return Vec::new();
+        }
         let mut asked = self.asked.get(&items[0]).copied().unwrap_or_default();
         if asked.is_owed {
             peers.shun(now, asked.peer);
@@ -113,8 +147,12 @@ impl Requester {
         let is_live = |&holder: &ValidatorId| peers.is_peer(holder) && peers.is_live(now, holder);
         let sources = Sources { holders: sources.holders.iter().filter(is_live).collect(), ..sources };
         let bytes: usize = items.iter().map(|item| item.bytes()).sum();
-        let widenings = asked.attempts.min(if sources.scarce && !sources.holders.is_empty() { 4 } else { 1 });
-        let width = HEDGED_PEERS.pow(widenings).min(HEDGED_BYTES_MAX / bytes).max(1);
+        let is_scarce = sources.scarce && !sources.holders.is_empty();
+        let is_idle = !self.has_backlog && self.line.arrived_bytes() - asked.arrived_before < bytes;
+        // One more than can lie are sure to include an honest holder.
+        let affordable = if is_scarce && is_idle { peers.committee().liars_max() + 1 } else { 1 };
+        let widenings = asked.attempts.min(if is_scarce { 4 } else { 1 });
+        let width = HEDGED_PEERS.pow(widenings).min(affordable.max(HEDGED_BYTES_MAX / bytes));
         let (near, chosen) = self.choose(now, peers, &mut asked, sources, width);
         let Some(&peer) = chosen.last() else { return chosen };
         let is_owed = sources.blames && sources.holders.contains(peer);
@@ -124,7 +162,16 @@ impl Requester {
             Item::Proposal(_) => patience(peers) / 2,
             _ => patience(peers) * (1 + asked.attempts.min(12) / 4),
         };
-        asked = Asked { peer, is_owed, until: now + wait, attempts: asked.attempts + 1, ..asked };
+        let place = self.line.enqueue(now, batch_bytes);
+        asked = Asked {
+            peer,
+            is_owed,
+            until: now + wait,
+            place: self.has_backlog.then_some(place),
+            arrived_before: self.line.arrived_bytes(),
+            attempts: asked.attempts + 1,
+            tried: asked.tried,
+        };
         self.asked.extend(items.iter().map(|&item| (item, asked)));
         *self.asked_bytes.entry(peer).or_default() += bytes;
         chosen
@@ -209,5 +256,48 @@ mod tests {
         assert_eq!(attempts(Sources { author: Some(author), ..Sources::default() }, 1), [[author]]);
         let asked = attempts(Sources { holders: [liar].into_iter().collect(), ..Sources::default() }, 6);
         assert!(asked[..5].iter().all(|peers| *peers == [liar]) && asked[5].iter().any(|peer| *peer != liar));
+    }
+
+    /// Fetches 6 MB of batches from `peers`, who share a line. Returns the time that it takes, and the bytes sent.
+    fn backlog_on_line(peers: usize, bytes_per_second: usize) -> (Duration, usize) {
+        let mut peers = Peers::new(Time(0), ValidatorId(0), Committee::new(peers + 1), Timestamp(0), 0);
+        let batch = |number| Item::Batch(BatchId { digest: Digest([number; 32]), bytes: 120_000 });
+        let (mut missing, mut sent): (Vec<_>, _) = ((0..50).map(batch).collect(), 0);
+        let mut requester = Requester { has_backlog: true, ..Requester::default() };
+        let (mut now, mut sending) = (Time(0), Vec::<(Item, usize)>::new());
+        while !missing.is_empty() {
+            now = now + Duration::from_millis(10);
+            let share = bytes_per_second / 100 / sending.len().max(1);
+            sending.iter_mut().for_each(|(_, arrived)| *arrived += share);
+            for (whole, _) in sending.extract_if(.., |(item, arrived)| *arrived >= item.bytes()) {
+                missing.retain(|item| *item != whole);
+            }
+            for peer in peers.others() {
+                peers.set_link(now, peer, true);
+                peers.hear(now, peer);
+            }
+            requester.retain(now, |item| missing.contains(&item));
+            let sources = Sources { holders: peers.linked(), ..Sources::default() };
+            for &item in &missing {
+                if requester.is_due(now, item) {
+                    let copies = requester.ask(now, &mut peers, &[item], sources).len();
+                    sending.extend(std::iter::repeat_n((item, 0), copies));
+                    sent += copies * item.bytes();
+                }
+            }
+            assert!(sent < 60_000_000, "copies fill the line");
+        }
+        (now - Time(0), sent)
+    }
+
+    #[test]
+    fn a_backlog_takes_the_lines_time_and_nothing_is_asked_for_twice() {
+        for (peers, bytes_per_second) in
+            [(3, 125_000), (3, 500_000), (48, 125_000), (48, 500_000), (48, 12_000_000)]
+        {
+            let (took, sent) = backlog_on_line(peers, bytes_per_second);
+            assert_eq!(sent, 6_000_000, "{peers} peers at {bytes_per_second} bytes a second");
+            assert!(took.as_secs_f64() < 0.1 + 1.1 * sent as f64 / bytes_per_second as f64, "{took:?}");
+        }
     }
 }

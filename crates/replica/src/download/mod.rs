@@ -127,7 +127,7 @@ impl Download {
             }
             Phase::Transfer(transfer) if !self.is_ahead(&transfer.proof) => self.abandon()?,
             Phase::Transfer(transfer) if transfer.is_complete() => self.install(*transfer)?,
-            Phase::Transfer(transfer) if transfer.has_failed(now) => {
+            Phase::Transfer(transfer) if transfer.has_failed(now, self.genesis.committee().liars_max()) => {
                 tracing::warn!(height = %transfer.proof.header.height, "the peers did not deliver a snapshot");
                 self.failures += 1;
                 self.failed = self.failed.iter().chain(transfer.offerers.iter()).collect();
@@ -169,7 +169,8 @@ impl Download {
         let checker = PieceChecker::new(&self.genesis, &proof.tip());
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
         let landing = Landing::new(height, checker, writer, self.archive.clone());
-        let transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, landing);
+        let mut transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, landing);
+        transfer.has_rival = offerers.len() < offers.len();
         Ok(Phase::Transfer(Box::new(transfer)))
     }
 

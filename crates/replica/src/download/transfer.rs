@@ -1,6 +1,7 @@
 //! Fetches one snapshot's pieces from all who hold them.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use switchyard_ledger::PIECE_BYTES_MAX;
@@ -14,12 +15,15 @@ use crate::snapshot::TipProof;
 
 /// How far beyond the next piece to check others are asked for.
 const WINDOW_PIECES: u32 = 64;
+/// The size of most pieces, at most.
+const PIECE_BYTES_USUAL: usize = 64 << 10;
 /// Pieces are checked in order, so those that come early wait.
 const WAITING_BYTES_MAX: usize = 4 << 20;
 /// A source's open asks rise by one with each prompt piece, and fall to the least with a late one.
 const ASKS_PER_SOURCE_MIN: usize = 4;
 const ASKS_PER_SOURCE_MAX: usize = 24;
-/// A transfer fails unless it gains this many pieces within each span of its patience.
+/// A transfer fails unless it gains this many pieces within each span of its patience. If there is no better snapshot to
+/// turn to, the span includes the line's time for them.
 const PIECES_PER_PATIENCE_MIN: u32 = 24;
 /// A piece is asked of another source after this part of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
@@ -27,6 +31,8 @@ const HEDGES_PER_PATIENCE: u32 = 4;
 pub(super) struct Transfer {
     pub proof: TipProof,
     pub offerers: ValidatorSet,
+    /// Somebody offers another snapshot.
+    pub has_rival: bool,
     pub landing: Landing,
     /// Those that have neither denied holding the snapshot nor sent a wrong piece.
     sources: ValidatorSet,
@@ -35,6 +41,7 @@ pub(super) struct Transfer {
     asked: Vec<Asked>,
     waiting: BTreeMap<u32, (ValidatorId, Vec<u8>)>,
     patience: Duration,
+    line: Throughput,
     /// The next piece to reach, and by when.
     goal: (u32, Time),
 }
@@ -43,6 +50,14 @@ struct Asked {
     peer: ValidatorId,
     number: u32,
     at: Time,
+    place: QueuePlace,
+}
+
+impl Asked {
+    /// How long it has waited, beyond what the line explains.
+    fn wait(&self, now: Time, line: &Throughput) -> Duration {
+        (now - self.at).saturating_sub(line.excuse(self.place))
+    }
 }
 
 impl Transfer {
@@ -56,12 +71,14 @@ impl Transfer {
         Self {
             proof,
             offerers,
+            has_rival: false,
             landing,
             sources,
             allowances: offerers.iter().map(|peer| (peer, ASKS_PER_SOURCE_MIN)).collect(),
             asked,
             waiting,
             patience,
+            line: Throughput::default(),
             goal,
         }
     }
@@ -74,8 +91,11 @@ impl Transfer {
         self.landing.next_piece()
     }
 
-    pub fn has_failed(&self, now: Time) -> bool {
-        self.sources.is_empty() || now >= self.goal.1
+    pub fn has_failed(&self, now: Time, liars_max: usize) -> bool {
+        let holders = self.offerers.iter().filter(|peer| self.sources.contains(*peer)).count();
+        let is_held = holders > liars_max && !self.has_rival;
+        let bytes = if is_held { PIECES_PER_PATIENCE_MIN as usize * PIECE_BYTES_USUAL } else { 0 };
+        self.sources.is_empty() || now >= self.goal.1 + self.line.time_for(bytes)
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -88,6 +108,7 @@ impl Transfer {
 
     pub fn take(&mut self, now: Time, peer: ValidatorId, reply: Reply) -> Result<(), StoreError> {
         match reply {
+            Reply::Offer(_, proof) => self.has_rival |= proof.header.height != self.proof.header.height,
             _ if !self.sources.contains(peer) => {}
             Reply::Missing { height } if height == self.proof.header.height => self.give_up_on(peer),
             Reply::Piece { height, number, bytes }
@@ -116,7 +137,10 @@ impl Transfer {
         if bytes.len() > PIECE_BYTES_MAX {
             self.give_up_on(peer);
         } else if self.window().contains(&number) && self.has_room_for(number) {
-            self.waiting.entry(number).or_insert((peer, bytes));
+            if let Entry::Vacant(place) = self.waiting.entry(number) {
+                self.line.record(now, bytes.len());
+                place.insert((peer, bytes));
+            }
             self.check_waiting(now)?;
         }
         Ok(())
@@ -132,7 +156,7 @@ impl Transfer {
 
     fn settle(&mut self, now: Time, peer: ValidatorId, number: u32) {
         let answered = self.asked.extract_if(.., |asked| (asked.peer, asked.number) == (peer, number)).last();
-        if answered.is_some_and(|asked| now - asked.at < self.hedge()) {
+        if answered.is_some_and(|asked| asked.wait(now, &self.line) < self.hedge()) {
             let allowance = self.allowances.entry(peer).or_insert(ASKS_PER_SOURCE_MIN);
             *allowance = ASKS_PER_SOURCE_MAX.min(*allowance + 1);
         } else {
@@ -178,25 +202,34 @@ impl Transfer {
         if stored == WINDOW_PIECES as usize {
             return Ok(());
         }
-        for expired in self.asked.extract_if(.., |asked| now - asked.at >= self.patience / 2) {
+        for expired in self.asked.extract_if(.., |asked| asked.wait(now, &self.line) >= self.patience / 2) {
             self.allowances.remove(&expired.peer);
         }
-        let hedge = self.hedge();
+        let (hedge, line) = (self.hedge(), self.line);
+        let is_timely = |asked: &Asked| asked.wait(now, &line) < hedge;
+        self.line.set_awaited(self.asked.iter().filter(|asked| is_timely(asked)).count() * PIECE_BYTES_USUAL);
         for number in self.window().filter(|number| !self.waiting.contains_key(number)) {
             let Some(ask) = self.landing.ask_for(number) else { break };
-            let is_coming = self.asked.iter().any(|asked| asked.number == number && now - asked.at < hedge);
+            let is_coming = self.asked.iter().any(|asked| asked.number == number && is_timely(asked));
             if is_coming || !self.has_room_for(number) {
                 continue;
+            }
+            if !self.line.has_room() {
+                break;
             }
             let rank = |peer| {
                 let mut its = self.asked.iter().filter(|asked| asked.peer == peer);
                 let (count, allowance) = (its.clone().count(), self.allowances.get(&peer).copied());
-                let is_free = count < allowance.unwrap_or(ASKS_PER_SOURCE_MIN)
-                    && its.all(|asked| now - asked.at < hedge);
+                let is_free = count < allowance.unwrap_or(ASKS_PER_SOURCE_MIN) && its.all(is_timely);
                 is_free.then_some((allowance.is_none(), count, peer))
             };
             let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { break };
-            self.asked.push(Asked { peer, number, at: now });
+            self.asked.push(Asked {
+                peer,
+                number,
+                at: now,
+                place: self.line.enqueue(now, PIECE_BYTES_USUAL),
+            });
             requests.push((peer, ask.frame()));
         }
         Ok(())

@@ -15,6 +15,7 @@ use crate::machine::*;
 /// Enough accounts for several windows of pieces.
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_accounts(5, 120, 150_000));
 const SERVER: Settings = Settings { snapshot_period: Duration::from_secs(4), ..SETTINGS };
+const LINE_BYTES_PER_SECOND: u64 = 250_000;
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The first byte of an ask for a piece.
 /// The first byte of an offer.
@@ -38,6 +39,8 @@ enum Manner {
     Withholding,
     /// Sends one piece a second.
     Trickling,
+    /// Honest, behind a line of [`LINE_BYTES_PER_SECOND`] that all such peers share.
+    Throttled,
 }
 
 /// The readers of a peer with the newest snapshot and of one with an older snapshot.
@@ -48,6 +51,7 @@ static READERS: LazyLock<[Reader; 2]> = LazyLock::new(|| {
 struct Peers {
     peers: Vec<(Manner, Reader)>,
     random: ChaCha8Rng,
+    sent_bytes: u64,
     in_flight: Vec<(Time, ValidatorId, Vec<u8>)>,
 }
 
@@ -56,7 +60,7 @@ impl Peers {
     fn new(newer: &[Manner], older: &[Manner]) -> Self {
         let with = |reader: &'static Reader| move |manner: &Manner| (*manner, reader.clone());
         let peers = newer.iter().map(with(&READERS[0])).chain(older.iter().map(with(&READERS[1]))).collect();
-        Self { peers, random: ChaCha8Rng::seed_from_u64(0), in_flight: Vec::new() }
+        Self { peers, random: ChaCha8Rng::seed_from_u64(0), sent_bytes: 0, in_flight: Vec::new() }
     }
 
     fn answer(&mut self, now: Time, peer: ValidatorId, frame: &[u8]) {
@@ -85,8 +89,13 @@ impl Peers {
                 let queued = self.in_flight.iter().filter(|(_, sender, _)| *sender == peer);
                 due = queued.map(|(due, ..)| *due).fold(now, Time::max) + Duration::from_secs(1);
             }
+            (Manner::Throttled, _) => {
+                let free = self.in_flight.iter().map(|(due, ..)| *due).fold(due, Time::max);
+                due = free + Duration::from_micros(bytes.len() as u64 * 1_000_000 / LINE_BYTES_PER_SECOND);
+            }
             _ => {}
         }
+        self.sent_bytes += bytes.len() as u64;
         self.in_flight.push((due, peer, bytes));
     }
 
@@ -178,6 +187,15 @@ fn lost_replies_and_a_slow_link_cost_only_time() {
     for (manner, seconds) in [(Manner::Lossy, 60), (Manner::Trickling, 400)] {
         assert!(Peers::new(&[manner], &[]).serve(&mut laggard().1, seconds).unwrap(), "{manner:?}");
     }
+}
+
+#[test]
+fn a_slow_line_carries_each_piece_once_and_is_kept_busy() {
+    let mut quick = Peers::new(&[Manner::Honest; 3], &[]);
+    assert!(quick.serve(&mut laggard().1, 5).unwrap());
+    let mut slow = Peers::new(&[Manner::Throttled; 3], &[]);
+    assert!(slow.serve(&mut laggard().1, quick.sent_bytes / LINE_BYTES_PER_SECOND + 3).unwrap());
+    assert!(slow.sent_bytes < quick.sent_bytes / 100 * 101);
 }
 
 #[test]
