@@ -122,8 +122,8 @@ impl Download {
     pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Survey(survey) if self.is_over(now, &survey) => {
-                self.peers = self.peers.iter().filter(|peer| !survey.is_silent(*peer)).collect();
-                self.begin_transfer(now, survey.into_offers())?
+                let unheard = self.peers.iter().filter(|peer| survey.is_silent(*peer)).collect();
+                self.begin_transfer(now, survey.into_offers(), unheard)?
             }
             Phase::Transfer(transfer) if !self.is_ahead(&transfer.proof) => self.abandon()?,
             Phase::Transfer(transfer) if transfer.is_complete() => self.install(*transfer)?,
@@ -158,6 +158,7 @@ impl Download {
         &mut self,
         now: Time,
         mut offers: Vec<(ValidatorId, TipProof)>,
+        unheard: ValidatorSet,
     ) -> Result<Phase, StoreError> {
         self.failures += u32::from(offers.is_empty());
         offers.retain(|(_, proof)| self.is_ahead(proof));
@@ -169,8 +170,9 @@ impl Download {
         let checker = PieceChecker::new(&self.genesis, &proof.tip());
         let writer = SnapshotWriter::new(&self.catalog.disk, DRAFT, &self.catalog.network)?;
         let landing = Landing::new(height, checker, writer, self.archive.clone());
-        let mut transfer = Transfer::new((now, self.patience()), (proof, offerers), self.peers, landing);
-        transfer.has_rival = offerers.len() < offers.len();
+        let heard = self.peers.iter().filter(|peer| !unheard.contains(*peer)).collect();
+        let mut transfer = Transfer::new((now, self.patience()), (proof, offerers), heard, landing);
+        (transfer.has_rival, transfer.unheard) = (offerers.len() < offers.len(), unheard);
         Ok(Phase::Transfer(Box::new(transfer)))
     }
 

@@ -33,6 +33,8 @@ pub(super) struct Transfer {
     pub offerers: ValidatorSet,
     /// Somebody offers another snapshot.
     pub has_rival: bool,
+    /// Those whose offers the survey did not wait for. Each becomes a source when its offer comes.
+    pub unheard: ValidatorSet,
     pub landing: Landing,
     /// Those that have neither denied holding the snapshot nor sent a wrong piece.
     sources: ValidatorSet,
@@ -50,13 +52,14 @@ struct Asked {
     peer: ValidatorId,
     number: u32,
     at: Time,
-    place: QueuePlace,
+    /// None for a source that is asked last. Its silence must not hold up the others.
+    place: Option<QueuePlace>,
 }
 
 impl Asked {
     /// How long it has waited, beyond what the line explains.
     fn wait(&self, now: Time, line: &Throughput) -> Duration {
-        (now - self.at).saturating_sub(line.excuse(self.place))
+        (now - self.at).saturating_sub(self.place.map_or(Duration::ZERO, |place| line.excuse(place)))
     }
 }
 
@@ -72,6 +75,7 @@ impl Transfer {
             proof,
             offerers,
             has_rival: false,
+            unheard: ValidatorSet::default(),
             landing,
             sources,
             allowances: offerers.iter().map(|peer| (peer, ASKS_PER_SOURCE_MIN)).collect(),
@@ -108,7 +112,14 @@ impl Transfer {
 
     pub fn take(&mut self, now: Time, peer: ValidatorId, reply: Reply) -> Result<(), StoreError> {
         match reply {
-            Reply::Offer(_, proof) => self.has_rival |= proof.header.height != self.proof.header.height,
+            Reply::Offer(_, proof) if self.unheard.contains(peer) => {
+                self.unheard.remove(peer);
+                self.sources.insert(peer);
+                match proof.header.height == self.proof.header.height {
+                    true => _ = self.allowances.insert(peer, ASKS_PER_SOURCE_MIN),
+                    false => self.has_rival = true,
+                }
+            }
             _ if !self.sources.contains(peer) => {}
             Reply::Missing { height } if height == self.proof.header.height => self.give_up_on(peer),
             Reply::Piece { height, number, bytes }
@@ -190,6 +201,7 @@ impl Transfer {
 
     fn give_up_on(&mut self, peer: ValidatorId) {
         self.sources.remove(peer);
+        self.allowances.remove(&peer);
         self.asked.retain(|asked| asked.peer != peer);
         self.waiting.retain(|_, (sender, _)| *sender != peer);
     }
@@ -224,12 +236,9 @@ impl Transfer {
                 is_free.then_some((allowance.is_none(), count, peer))
             };
             let Some((.., peer)) = self.sources.iter().filter_map(rank).min() else { break };
-            self.asked.push(Asked {
-                peer,
-                number,
-                at: now,
-                place: self.line.enqueue(now, PIECE_BYTES_USUAL),
-            });
+            let is_last = !self.allowances.is_empty() && !self.allowances.contains_key(&peer);
+            let place = Some(self.line.enqueue(now, PIECE_BYTES_USUAL)).filter(|_| !is_last);
+            self.asked.push(Asked { peer, number, at: now, place });
             requests.push((peer, ask.frame()));
         }
         Ok(())
