@@ -1,5 +1,6 @@
 """What is refused before it is sent, and when a validator's answer stands."""
 
+import asyncio
 import json
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,8 +13,19 @@ import pytest
 from fakes import FIRST_USE_HEIGHT, Stance, fakes
 from test_vectors import GENESIS, vectors
 
-from switchyard import AlreadyFinal, Client, Name, Refused, Transfer, Unanswered, check_receipt
+from switchyard import (
+    AlreadyFinal,
+    AsyncClient,
+    Client,
+    Name,
+    Network,
+    Refused,
+    Transfer,
+    Unanswered,
+    check_receipt,
+)
 from switchyard.encoding import decode
+from switchyard.race import CLOSED
 from switchyard.receipt import Receipt
 
 KEY = GENESIS.test_account_key(0)
@@ -149,3 +161,14 @@ def test_a_receipt_from_before_the_checkpoint_needs_more_validators_than_can_lie
         client.submit(old.submission)
     with hearing(old.receipt, "behind", "behind", old.receipt, checkpoint=file) as client:
         assert client.submit(old.submission) == old
+
+
+def test_closing_a_client_ends_its_calls_as_unanswered() -> None:
+    async def scenario(network: Network) -> None:
+        async with AsyncClient(network) as client:
+            calls = asyncio.gather(client.submit(PAID), client.receipt(0, "rent"), return_exceptions=True)
+            await asyncio.sleep(0.1)
+        assert [repr(error) for error in await calls] == [repr(Unanswered(CLOSED))] * 2
+
+    with fakes(GENESIS, [None] * 4) as network:
+        asyncio.run(scenario(network))

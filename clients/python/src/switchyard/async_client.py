@@ -45,7 +45,7 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """Closes the connections. A later call opens new ones."""
+        """Calls that are running end as `Unanswered`. A later call opens new connections."""
         used = self._submitter.validators if self._submitter else None, self._reads
         self._submitter = self._reads = None
         for validators in filter(None, used):

@@ -5,7 +5,7 @@ import os
 import threading
 import weakref
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import CancelledError, Future
 from functools import partial
 from typing import Self, TypeVar
 from uuid import UUID
@@ -13,8 +13,10 @@ from uuid import UUID
 from .async_client import AsyncClient
 from .credits import Credit
 from .crypto import SecretKey
+from .errors import Unanswered
 from .genesis import Account
 from .network import Network
+from .race import CLOSED
 from .receipt import Confirmation
 from .submission import Submission, Transfer
 
@@ -115,9 +117,11 @@ class _Worker:
             return await call(self._client)
 
         if not self.is_running():
-            raise RuntimeError("the client has been closed")
+            raise Unanswered(CLOSED)
         answer = asyncio.run_coroutine_threadsafe(in_loop(), self._loop)
         try:
             return answer.result()
+        except CancelledError:
+            raise Unanswered(CLOSED) from None
         finally:
             answer.cancel()

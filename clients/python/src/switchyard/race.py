@@ -11,7 +11,7 @@
 8. While an attempt's bytes keep coming, the request does not time out. Nor is the attempt joined by another
    before half the timeout has passed, which is all that a liar gains by sending slowly.
 
-It runs on callbacks, because a stall puts thousands of submissions into races at once.
+It runs on callbacks, because an outage puts thousands of submissions into races at once.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from math import inf
 from time import monotonic
 from typing import Any, Generic, TypeVar
 
-from .errors import Refused
+from .errors import Refused, Unanswered
 from .setback import PASSING_CAUSES, SETBACKS, Hearsay, Word
 from .tally import Tally
 from .validators import GAP_MAX_SECONDS, Validator, Validators
@@ -36,6 +36,7 @@ OVERTAKING_MARGIN_SECONDS = 0.05
 SLOW_LINE_BYTES_PER_SECOND = 50_000
 # No true answer takes that line so long, so a liar cannot hold a request open by sending bytes for ever.
 OVERTIME_MAX_SECONDS = 300.0
+CLOSED = "the client was closed before an answer came"
 
 Ask = Callable[[Validator, bool], asyncio.Future[T]]
 """Starts an attempt at a validator. The flag says that its answer must be signed."""
@@ -81,6 +82,8 @@ class Race(Generic[T]):
         `begun` is an attempt at `first` that is running already, and `began` is when the timeout started.
         """
         validators, now = self._validators, monotonic()
+        if validators.is_closed:
+            raise Unanswered(CLOSED)
         self._deadline = (began or now) + validators.timeout_seconds
         if first and begun:
             self._watch(first, *begun)
@@ -201,6 +204,9 @@ class Race(Generic[T]):
     def _look(self) -> None:
         """Does whatever is due, and sets the timer for what comes next."""
         if self._ended.done():
+            return
+        if self._validators.is_closed:
+            self._ended.set_exception(Unanswered(CLOSED))
             return
         now = monotonic()
         wake_at = min(self._deadline, self._tally.ends_at) if self._tally else self._deadline

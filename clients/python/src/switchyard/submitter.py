@@ -1,4 +1,7 @@
-"""Sends each submission to the favourite validator, and starts a race only if that one fails or is slow."""
+"""Sends each submission to the favourite validator, and starts a race only if that one fails or is slow.
+
+A race for each would cost half as much processor time again, and most of all just after a failure.
+"""
 
 import asyncio
 from collections import deque
@@ -8,7 +11,7 @@ from .errors import Unanswered
 from .race import Begun, Race
 from .receipt import Confirmation
 from .results import ALL_EPOCHS, Answer, confirmation_of, signed_receipt, witnesses_needed
-from .setback import SETBACKS
+from .setback import SETBACKS, Unreachable
 from .stream import Ticket
 from .submission import Submission
 from .v1 import validator_pb2 as api
@@ -18,13 +21,17 @@ from .validators import Validator, Validators
 IN_FLIGHT_MAX = 10_000
 SUBMISSION_BYTES_MAX = 128 << 10
 WATCH_SECONDS = 0.01
+# A few races show whether the validator is at fault. If it is, all that wait on it move to another.
+RACES_PER_WATCH = 4
+TRIES_BEFORE_A_RACE = 2
 
 
 class Submitter:
     def __init__(self, validators: Validators) -> None:
         self.validators = validators
         self._places = asyncio.Semaphore(IN_FLIGHT_MAX)
-        self._oldest_first: deque[Ticket] = deque()
+        self._oldest_first: deque[tuple[Validator, Ticket, float]] = deque()
+        """With the deadline of each."""
 
     async def submit(self, submission: Submission) -> Confirmation:
         if len(submission.encode()) > SUBMISSION_BYTES_MAX:
@@ -32,39 +39,50 @@ class Submitter:
         validators, began = self.validators, monotonic()
         await self._places.acquire()
         try:
-            now, validator = monotonic(), validators.favourite
-            if now - began > validators.timeout_seconds > 0:
+            if monotonic() - began > validators.timeout_seconds > 0:
                 raise Unanswered(f"this call has sent nothing, since {IN_FLIGHT_MAX} others are in flight")
-            if validator.is_suspect or validators.is_probe_due(now):
-                return await self._race(submission, began)
-            validator.note_request(now)
-            ticket = validator.stream().send(submission)
-            if not self._oldest_first:
-                validators.loop.call_later(WATCH_SECONDS, self._watch)
-            self._oldest_first.append(ticket)
-            try:
-                confirmation: Confirmation | None = await ticket.answer
-            except SETBACKS:
-                confirmation = None
-            if confirmation is None:
-                return await self._race(submission, began, validator, (ticket.answer, ticket.sent_at))
-            validator.note_reply(ticket.sent_at)
-            validators.note_answer(validator, ticket.sent_at, monotonic())
-            return confirmation
+            for _ in range(TRIES_BEFORE_A_RACE):
+                now, validator = monotonic(), validators.favourite
+                if validator.is_suspect or validators.is_probe_due(now) or validators.is_closed:
+                    break
+                validator.note_request(now)
+                ticket = validator.stream().send(submission)
+                if not self._oldest_first:
+                    validators.loop.call_later(WATCH_SECONDS, self._watch)
+                self._oldest_first.append((validator, ticket, began + validators.timeout_seconds))
+                confirmation: Confirmation | None = None
+                try:
+                    confirmation = await ticket.answer
+                except Unreachable:
+                    validators.suspect(validator)
+                except SETBACKS:
+                    return await self._race(submission, began, validator, (ticket.answer, now))
+                if confirmation is not None:
+                    validator.note_reply(now)
+                    validators.note_answer(validator, now, monotonic())
+                    return confirmation
+                if not validator.is_suspect or validators.favourite.is_suspect:
+                    return await self._race(submission, began, validator, (ticket.answer, now))
+                ticket.answer.cancel()
+            return await self._race(submission, began)
         finally:
             self._places.release()
 
     def _watch(self) -> None:
-        """Wakes those that are overdue with None, and leaves each a new future for its answer."""
-        validators, tickets = self.validators, self._oldest_first
-        overdue_before = monotonic() - min(validators.patience, validators.timeout_seconds)
-        while tickets and (tickets[0].answer.done() or tickets[0].sent_at < overdue_before):
-            ticket = tickets.popleft()
+        """Wakes with None those that should wait no longer, and leaves each a new future for its answer."""
+        validators, waiting, now = self.validators, self._oldest_first, monotonic()
+        races = RACES_PER_WATCH
+        while waiting:
+            validator, ticket, deadline = waiting[0]
             if not ticket.answer.done():
+                if not validator.is_suspect and now < deadline:
+                    if not races or now < ticket.sent_at + validators.patience:
+                        validators.loop.call_later(WATCH_SECONDS, self._watch)
+                        return
+                    races -= 1
                 ticket.answer.set_result(None)
                 ticket.answer = validators.loop.create_future()
-        if tickets:
-            validators.loop.call_later(WATCH_SECONDS, self._watch)
+            waiting.popleft()
 
     async def _race(
         self,

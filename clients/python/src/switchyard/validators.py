@@ -143,6 +143,7 @@ class Validators:
         self.witnesses = liars_max(len(self.all)) + 1
         self.timeout_seconds = timeout_seconds
         self.loop = asyncio.get_running_loop()
+        self.is_closed = False
         self.answers = 0
         self._normal_wait = WAIT_ASSUMED_SECONDS
         self.patience = 2 * WAIT_ASSUMED_SECONDS
@@ -153,6 +154,7 @@ class Validators:
         """Requests sent again after a pause, or to a suspect for want of anyone else."""
 
     async def close(self) -> None:
+        self.is_closed = True
         if streams := [task for validator in self.all if (task := validator.disconnect())]:
             await asyncio.wait(streams)
 
