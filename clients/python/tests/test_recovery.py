@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import pytest
 from networks import VALIDATORS, Cluster, pay
 
-from switchyard import Client, Credit, GivenUp, Transfer
+from switchyard import Client, Credit, GivenUp, Network, Transfer
 
 ALL = range(VALIDATORS)
 
@@ -71,3 +71,8 @@ def test_credits_stop_at_a_recovery_and_go_on_from_what_it_kept(
             after = [next(feed) for _ in range(11)]
             assert [credit.transfer.amount for credit in after] == list(range(201, 212))
             assert next(fresh.credits(after[5].height, account=7, last_block=after[5].block)) == after[5]
+
+    # A recovery retires no key, so a checkpoint after it leaves the blocks before it readable.
+    cluster.run("checkpoint --out checkpoint.json")
+    with Client(Network.load(cluster.folder)) as client:
+        assert next(client.credits(1, account=7)) == seen[0]

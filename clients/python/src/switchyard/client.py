@@ -1,26 +1,25 @@
-"""The client for programs that do not use asyncio. It runs an `AsyncClient` on a thread of its own."""
+"""The client for programs that do not use asyncio. It runs an `AsyncClient` on a background thread."""
 
 import asyncio
 import os
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Iterable, Iterator
-from concurrent.futures import CancelledError, Future
+from collections.abc import Coroutine, Iterable, Iterator
 from functools import partial
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 from uuid import UUID
 
 from .async_client import AsyncClient
 from .credits import Credit
 from .crypto import SecretKey
-from .errors import Unanswered
 from .genesis import Account
 from .network import Network
-from .race import CLOSED
 from .receipt import Confirmation
 from .submission import Submission, Transfer
 
 T = TypeVar("T")
+
+_LOOPS: dict[int, asyncio.AbstractEventLoop] = {}
 
 
 class Client:
@@ -28,9 +27,8 @@ class Client:
 
     def __init__(self, network: Network, validator: int | None = None, timeout_seconds: float = 30.0) -> None:
         self._new_client = partial(AsyncClient, network, validator, timeout_seconds)
-        self._client = self._new_client()
-        self._worker: _Worker | None = None
-        self._lock = threading.Lock()
+        self._client, self._process = self._new_client(), os.getpid()
+        self._finalizer: weakref.finalize[Any, Any] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -39,29 +37,26 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Closes the connections and ends the thread. A later call starts both again."""
-        with self._lock:
-            if self._worker is not None and self._worker.is_running():
-                self._worker.stop()
-                self._worker.thread.join()
+        if self._finalizer is not None:
+            _run(self._connected().close())
 
     def sign(self, key: SecretKey, transfers: Iterable[Transfer], name: str | None = None) -> Submission:
         return self._client.sign(key, transfers, name)
 
     def submit(self, submission: Submission) -> Confirmation:
-        return self._started().run(lambda client: client.submit(submission))
+        return _run(self._connected().submit(submission))
 
     def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
-        return self._started().run(lambda client: client.receipt(payer, id_or_name, part))
+        return _run(self._connected().receipt(payer, id_or_name, part))
 
     def account(self, number: int) -> Account:
-        return self._started().run(lambda client: client.account(number))
+        return _run(self._connected().account(number))
 
     def latest_account(self, number: int) -> Account:
-        return self._started().run(lambda client: client.latest_account(number))
+        return _run(self._connected().latest_account(number))
 
     def block_hash(self, height: int) -> bytes:
-        return self._started().run(lambda client: client.block_hash(height))
+        return _run(self._connected().block_hash(height))
 
     def credits(
         self,
@@ -72,56 +67,45 @@ class Client:
         member: int | None = None,
         last_block: bytes | None = None,
     ) -> Iterator[Credit]:
-        worker = self._started()
         # The event loop closes the generator once it is dropped.
-        blocks = self._client.credits_by_block(from_height, until_height, account, member, last_block)
-        while credits := worker.run(lambda _: anext(blocks, None)):
+        blocks = self._connected().credits_by_block(from_height, until_height, account, member, last_block)
+
+        async def next_block() -> list[Credit] | None:
+            return await anext(blocks, None)
+
+        while credits := _run(next_block()):
             yield from credits
 
-    def _started(self) -> "_Worker":
-        with self._lock:
-            if self._worker is not None and self._worker.process != os.getpid():
-                # A fork has copied the parent's connections, and not its thread.
-                self._client = self._new_client()
-            if self._worker is None or not self._worker.is_running():
-                self._worker = _Worker(self._client)
-                weakref.finalize(self, self._worker.stop).atexit = False
-            return self._worker
+    def _connected(self) -> AsyncClient:
+        if self._process != os.getpid():
+            # A fork has copied the parent's connections, and not its thread.
+            self._client, self._process, self._finalizer = self._new_client(), os.getpid(), None
+        if self._finalizer is None:
+            self._finalizer = weakref.finalize(self, _close_dropped, self._client, self._process)
+            self._finalizer.atexit = False
+        return self._client
 
 
-class _Worker:
-    def __init__(self, client: AsyncClient) -> None:
-        self._client = client
-        self.process = os.getpid()
-        self._stopped: Future[None] = Future()
-        started: Future[asyncio.AbstractEventLoop] = Future()
+def _close_dropped(client: AsyncClient, process: int) -> None:
+    if process == os.getpid():
+        asyncio.run_coroutine_threadsafe(client.close(), _loop())
 
-        async def serve() -> None:
-            async with client:
-                started.set_result(asyncio.get_running_loop())
-                await asyncio.wrap_future(self._stopped)
 
-        self.thread = threading.Thread(target=asyncio.run, args=(serve(),), name="switchyard", daemon=True)
-        self.thread.start()
-        self._loop = started.result()
+def _run(call: Coroutine[Any, Any, T]) -> T:
+    answer = asyncio.run_coroutine_threadsafe(call, _loop())
+    try:
+        return answer.result()
+    finally:
+        answer.cancel()
 
-    def is_running(self) -> bool:
-        return self.process == os.getpid() and not self._stopped.done()
 
-    def stop(self) -> None:
-        if self.is_running():
-            self._stopped.set_result(None)
-
-    def run(self, call: Callable[[AsyncClient], Awaitable[T]]) -> T:
-        async def in_loop() -> T:
-            return await call(self._client)
-
-        if not self.is_running():
-            raise Unanswered(CLOSED)
-        answer = asyncio.run_coroutine_threadsafe(in_loop(), self._loop)
-        try:
-            return answer.result()
-        except CancelledError:
-            raise Unanswered(CLOSED) from None
-        finally:
-            answer.cancel()
+def _loop() -> asyncio.AbstractEventLoop:
+    """All the clients of a process share one, since many threads would only contend for the interpreter."""
+    process = os.getpid()
+    if process not in _LOOPS:
+        loop = asyncio.new_event_loop()
+        if _LOOPS.setdefault(process, loop) is loop:
+            threading.Thread(target=loop.run_forever, name="switchyard", daemon=True).start()
+        else:
+            loop.close()
+    return _LOOPS[process]

@@ -1,7 +1,7 @@
 """Hashes and signatures, each of which names its purpose."""
 
 from enum import IntEnum
-from functools import cache
+from functools import cache, lru_cache
 from pathlib import Path
 from typing import Self
 
@@ -11,6 +11,9 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
 from . import zip215
+
+# The clients of one process get the same certificates at about the same time.
+SIGNATURES_KEPT = 1024
 
 
 class Purpose(IntEnum):
@@ -32,6 +35,7 @@ def signed_bytes(purpose: Purpose, scope: bytes, message: bytes) -> bytes:
     return b"\x25SWY1" + bytes([purpose]) + scope + message
 
 
+@lru_cache(maxsize=SIGNATURES_KEPT)
 def verifies(key: bytes, signed: bytes, signature: bytes) -> bool:
     """All that libsodium accepts passes ZIP-215, so the slow check runs only on what it refuses."""
     try:

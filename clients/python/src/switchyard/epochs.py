@@ -88,7 +88,8 @@ class Epochs:
             return
         self._check(header, handoff.certificate)
         epoch = self._epoch_after(header)
-        if epoch.era and epoch.begins_era():
+        # The id of a recovery's era may rest on its decision, which no proof holds.
+        if epoch.era and epoch.begins_era() and not handoff.is_recovery():
             is_own = epoch.era == epoch.own_era(header.parent)
             require(is_own, f"the id of the era that epoch {epoch.number} begins is not that of its keys")
         if epoch.number <= newest.number:
