@@ -46,6 +46,7 @@ mod rules;
 mod timeouts;
 mod voting;
 
+pub use rota::Rota;
 use switchyard_protocol::{FaultModel, Protocol};
 
 pub const PROTOCOL: Protocol = Protocol {

@@ -52,6 +52,8 @@ pub enum Kind {
     Junk,
     /// Sends its heartbeats late, so that it seems far away
     Late,
+    /// Claims to be next to everybody, as every other kind does too
+    Nearby,
     /// Tells each peer something else about itself and its batches
     TwoFaced,
     /// Builds true quorums from all that it overhears, and sends them by every route
@@ -62,6 +64,16 @@ pub enum Kind {
     FickleRelay,
     /// Alters or replays the pieces and quorums that it passes on
     ForgingRelay,
+    /// Plays old pieces back to everybody
+    Echo,
+    /// Asks everybody for every piece, and blames the honest relays
+    Beg,
+    /// Deals no pieces to its honest neighbours, so that they are blamed
+    ShortDeal,
+    /// Deals pieces that rebuild differently for each validator
+    Misdeal,
+    /// Gives each validator another plan of who relays what
+    FalsePlan,
     /// Seals promptly, but never prepares as a member of a panel
     WithholdPrepares,
     /// Seats panels that hold all the liars, and shows rival chains with false panels
@@ -94,6 +106,10 @@ impl Kind {
         Self::WithholdPrepares,
         Self::DeadRelay,
         Self::FickleRelay,
+        Self::Echo,
+        Self::Beg,
+        Self::ShortDeal,
+        Self::FalsePlan,
     ];
 
     /// None for the kinds that misuse sockets or clients, and tell no lie in frames.
@@ -121,11 +137,17 @@ impl Kind {
             Self::Rekey => Box::<Rekeying>::default(),
             Self::Junk => Box::<Junk>::default(),
             Self::Late => Box::new(Late),
+            Self::Nearby => Box::new(Nearby),
             Self::TwoFaced => Box::<TwoFaced>::default(),
             Self::Parrot => Box::<Parrot>::default(),
             Self::DeadRelay => Box::new(DeadRelay),
             Self::FickleRelay => Box::new(FickleRelay),
             Self::ForgingRelay => Box::<ForgingRelay>::default(),
+            Self::Echo => Box::<Echo>::default(),
+            Self::Beg => Box::<Beg>::default(),
+            Self::ShortDeal => Box::new(ShortDeal),
+            Self::Misdeal => Box::new(Misdeal),
+            Self::FalsePlan => Box::<FalsePlan>::default(),
             Self::WithholdPrepares => Box::new(WithholdPrepares),
             Self::Gerrymander => Box::<Gerrymander>::default(),
             Self::Turncoat => Box::<Turncoat>::default(),

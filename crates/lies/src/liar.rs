@@ -1,7 +1,4 @@
 //! Puts lies between a true engine and its links.
-//!
-//! Whatever its lies, a liar also wants to lead: it claims to be next to everybody, and keeps its own engine
-//! from hearing that anybody else is closer.
 
 use std::time::Duration;
 
@@ -10,7 +7,7 @@ use switchyard_engine::wire::Message;
 use switchyard_engine::{Deal, Engine, Recipient};
 use switchyard_types::*;
 
-use crate::lies::{Lie, Medley, TICK};
+use crate::lies::{Deed, Habit, Improviser, Lie, Medley, TICK};
 use crate::pen::{Ballot, Cast, Letter, Pen};
 use crate::repack::Opener;
 use crate::{Dice, Kind, redeal};
@@ -25,15 +22,22 @@ pub struct Liar {
 }
 
 impl Liar {
-    /// It tells all these kinds of lie at once.
+    /// It tells all these kinds of lie at once. Whatever they are, it also wants to lead.
     pub fn new(cast: Cast, kinds: &[Kind], epochs: &EpochChain, dice: Dice) -> Self {
         Self {
-            lie: Medley::of(kinds),
+            lie: Medley::of(&[&[Kind::Nearby], kinds].concat()),
             pen: Pen::new(cast, epochs, dice),
             opener: Opener::default(),
             is_lying: false,
             next_tick: Time(0),
         }
+    }
+
+    /// It has these habits, and tells no other lie.
+    pub fn improvising(cast: Cast, habits: &[Habit], epochs: &EpochChain, dice: Dice) -> Self {
+        let told = |habit: &Habit| if let Deed::Tell(kind) = habit.deed { Some(kind) } else { None };
+        let kinds: Vec<_> = habits.iter().filter_map(told).collect();
+        Self { lie: Medley::of(&kinds).and(Improviser::new(habits)), ..Self::new(cast, &[], epochs, dice) }
     }
 
     /// What the engine gets of a peer's frame.
@@ -62,15 +66,9 @@ impl Liar {
     /// Takes a frame of the engine's. What is sent in its place comes from [`Self::take_due`].
     pub fn send(&mut self, to: Recipient, frame: &[u8]) {
         let pen = &mut self.pen;
-        let mut message = Message::decode(frame).expect("the engine encoded it");
-        match &mut message {
-            Message::Heartbeat(heartbeat) => {
-                heartbeat.ping.iter_mut().for_each(|ping| ping.distances.fill(Some(0)))
-            }
-            Message::Vote { statement, mark, .. } => {
-                pen.ballot = Some(Ballot { statement: *statement, mark: *mark })
-            }
-            _ => {}
+        let message = Message::decode(frame).expect("the engine encoded it");
+        if let Message::Vote { statement, mark, .. } = message {
+            pen.ballot = Some(Ballot { statement, mark });
         }
         let to = match to {
             Recipient::One(peer) => vec![peer],
@@ -85,6 +83,9 @@ impl Liar {
 
     /// As [`Self::send`], for a parcel. Each peer's version leaves as late as the latest of its messages would.
     pub fn deal(&mut self, deal: &Deal) {
+        if self.lie.deal(&mut self.pen, deal) {
+            return;
+        }
         let (first_new, pen) = (self.pen.drafts.len(), &mut self.pen);
         let mut versions = Vec::new();
         for peer in pen.others() {
@@ -125,7 +126,7 @@ impl Liar {
         let mut round_trips: Vec<_> = status.peers.iter().map(|peer| peer.round_trip_us).collect();
         round_trips.sort_by_key(|round_trip| round_trip.unwrap_or(u64::MAX));
         pen.round_trip = Duration::from_micros(round_trips[status.quorum - 1].unwrap_or_default());
-        (pen.leader, pen.network_time) = (status.leader, status.network_time);
+        (pen.leader, pen.round, pen.network_time) = (status.leader, status.round, status.network_time);
         self.lie.tick(pen);
     }
 }

@@ -11,5 +11,6 @@ mod repack;
 pub use dice::Dice;
 pub use kind::Kind;
 pub use liar::Liar;
+pub use lies::Habit;
 pub use pen::{Cast, Letter};
 pub use repack::redeal;

@@ -52,6 +52,7 @@ pub struct Pen {
     pub network: NetworkId,
     pub epoch: Epoch,
     pub leader: Option<ValidatorId>,
+    pub round: Round,
     /// Within which a quorum answers.
     pub round_trip: Duration,
     pub ballot: Option<Ballot>,
@@ -76,6 +77,7 @@ impl Pen {
             network: *epochs.network(),
             epoch: epochs.current().clone(),
             leader: None,
+            round: Round(0),
             round_trip: Duration::ZERO,
             ballot: None,
             offered: None,

@@ -15,5 +15,5 @@ pub use cluster::*;
 pub use map::Map;
 use network::Network;
 pub use network::{Effect, Rule, RuleId, Topic, Weather};
-pub use switchyard_lies::{Dice, Kind};
+pub use switchyard_lies::{Dice, Habit, Kind};
 pub use trace::{Detail, Trace};

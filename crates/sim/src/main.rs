@@ -7,7 +7,7 @@ use std::panic;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, SendError, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SendError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PROGRESS_EVERY: u64 = 5_000;
 /// With no run starting or ending for this long, those under way are in a deadlock or a loop.
 const HUNG_AFTER: Duration = Duration::from_secs(600);
+/// No run needs this much, so one of those under way is growing without end.
+const RESIDENT_BYTES_PER_RUN_MAX: usize = 1 << 30;
+const WATCH_EVERY: Duration = Duration::from_millis(200);
 
 /// Simulates a network under faults for each seed, and checks every promise.
 #[derive(Parser)]
@@ -40,6 +43,12 @@ struct Args {
     /// Skips the seeds whose network never runs this protocol.
     #[arg(long, value_parser = switchyard_modules::all().iter().map(|protocol| protocol.name).collect::<Vec<_>>())]
     protocol: Option<String>,
+    /// Runs the seeds in which liars with no script try to hold up payments.
+    #[arg(long)]
+    improvised: bool,
+    /// Lets the liars of each seed try this many changes of their habits, and keep those that hurt.
+    #[arg(long, default_value_t = 0, requires = "improvised")]
+    tries: u64,
     /// Stops once this many runs have failed.
     #[arg(long, default_value_t = 10)]
     failures_max: u64,
@@ -51,7 +60,7 @@ struct Args {
 enum Progress {
     Started(Box<Plan>),
     Passed(u64, Totals),
-    Failed(u64, String),
+    Failed(Box<Plan>, String),
 }
 
 #[derive(Default)]
@@ -112,7 +121,7 @@ fn main() -> ExitCode {
     }
     drop(progress);
     let (Totals { runs, blocks, epochs, downloads, relayed, narrowed, simulated, worst }, failed) =
-        follow(&news, args.failures_max);
+        follow(&news, &args);
     print_line(format!(
         "{runs} passed, {failed} failed in {:.1?}: {blocks} blocks, {epochs} epochs, {downloads} downloads, {relayed} runs with relays, {narrowed} with narrow panels, {simulated:.0?} simulated",
         began.elapsed(),
@@ -127,10 +136,22 @@ fn main() -> ExitCode {
 }
 
 /// Prints each failure. Returns the totals of the runs that passed, and how many did not.
-fn follow(news: &Receiver<Progress>, failures_max: u64) -> (Totals, u64) {
-    let (mut totals, mut failed, mut running) = (Totals::default(), 0, BTreeMap::new());
-    while failed < failures_max {
-        match news.recv_timeout(HUNG_AFTER) {
+fn follow(news: &Receiver<Progress>, args: &Args) -> (Totals, u64) {
+    let (mut totals, mut failed, mut running) = (Totals::default(), 0, BTreeMap::<_, Box<Plan>>::new());
+    let mut last_news = Instant::now();
+    while failed < args.failures_max {
+        let progress = news.recv_timeout(WATCH_EVERY);
+        if progress.is_ok() {
+            last_news = Instant::now();
+        }
+        let is_swollen = resident_bytes() > (running.len() + 4) * RESIDENT_BYTES_PER_RUN_MAX;
+        if is_swollen || last_news.elapsed() > HUNG_AFTER {
+            let cause =
+                if is_swollen { "was under way when a run used up the memory" } else { "never ended" };
+            running.values().for_each(|plan| print_failure(args, plan, cause));
+            return (totals, failed + running.len() as u64);
+        }
+        match progress {
             Ok(Progress::Started(plan)) => drop(running.insert(plan.setup.seed, plan)),
             Ok(Progress::Passed(seed, more)) => {
                 running.remove(&seed);
@@ -139,42 +160,63 @@ fn follow(news: &Receiver<Progress>, failures_max: u64) -> (Totals, u64) {
                     eprintln!("{} passed, {failed} failed so far", totals.runs);
                 }
             }
-            Ok(Progress::Failed(seed, cause)) => {
-                print_failure(&running.remove(&seed).expect("it was started"), &cause);
+            Ok(Progress::Failed(plan, cause)) => {
+                running.remove(&plan.setup.seed);
+                print_failure(args, &plan, &cause);
                 failed += 1;
             }
-            Err(_) => {
-                running.values().for_each(|plan| print_failure(plan, "never ended"));
-                return (totals, failed + running.len() as u64);
-            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => break,
         }
     }
     (totals, failed)
 }
 
+/// Zero where the system does not say.
+fn resident_bytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    line.and_then(|line| line.split_whitespace().next()?.parse().ok())
+        .map_or(0, |kibibytes: usize| kibibytes << 10)
+}
+
 fn work(args: &Args, next_run: &AtomicU64, progress: &Sender<Progress>) -> Result<(), SendError<Progress>> {
     let runs = std::iter::repeat_with(|| next_run.fetch_add(1, Relaxed)).take_while(|&run| run < args.runs);
-    let plans = runs.map(|run| Plan::new(args.seed.wrapping_add(run), args.validators.map(usize::from)));
+    let plan = if args.improvised { Plan::improvised } else { Plan::new };
+    let plans = runs.map(|run| plan(args.seed.wrapping_add(run), args.validators.map(usize::from)));
     let is_wanted = |plan: &Plan| {
         args.protocol.as_ref().is_none_or(|name| plan.protocols().any(|protocol| protocol.name == name))
     };
     for plan in plans.filter(is_wanted) {
+        let (seed, mut totals) = (plan.setup.seed, Totals::default());
+        let mut run = |plan: &Plan, trace: Option<Detail>| {
+            progress.send(Progress::Started(Box::new(plan.clone()))).map_err(|_| String::new())?;
+            let run = || suite::run(plan, trace.map(|detail| Trace::new(detail, print_line)));
+            let cluster = panic::catch_unwind(run).map_err(|_| LAST_PANIC.take())?;
+            let harm = suite::harm(&cluster);
+            totals.add(Totals::of(cluster));
+            Ok(harm)
+        };
+        let (plan, outcome) = match args.trace {
+            Some(_) if !args.improvised => (plan, Ok(0.0)),
+            _ => suite::search(&plan, args.tries, |plan| run(plan, None)),
+        };
         if args.trace.is_some() {
             print_line(format!("{plan:?}"));
         }
-        progress.send(Progress::Started(Box::new(plan.clone())))?;
-        let run = || Totals::of(suite::run(&plan, args.trace.map(|detail| Trace::new(detail, print_line))));
-        progress.send(match panic::catch_unwind(run) {
-            Ok(totals) => Progress::Passed(plan.setup.seed, totals),
-            Err(_) => Progress::Failed(plan.setup.seed, LAST_PANIC.take()),
+        let outcome = if args.trace.is_some() { run(&plan, args.trace) } else { outcome };
+        progress.send(match outcome {
+            Ok(_) => Progress::Passed(seed, totals),
+            Err(cause) => Progress::Failed(Box::new(plan), cause),
         })?;
     }
     Ok(())
 }
 
-fn print_failure(plan: &Plan, cause: &str) {
+fn print_failure(args: &Args, plan: &Plan, cause: &str) {
+    let tries = if args.tries > 0 { format!(" --tries {}", args.tries) } else { String::new() };
     print_line(format!(
-        "seed {} ({plan}) {}\nreplay: {}\n",
+        "seed {} ({plan}) {}\nreplay: {}{tries}\n",
         plan.setup.seed,
         cause.trim_end(),
         plan.replay_command()

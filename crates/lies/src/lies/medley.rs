@@ -3,6 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
+use switchyard_engine::Deal;
 use switchyard_engine::wire::Message;
 use switchyard_types::*;
 
@@ -17,6 +18,11 @@ pub struct Medley(Vec<Box<dyn Lie>>);
 impl Medley {
     pub fn of(kinds: &[Kind]) -> Self {
         Self(kinds.iter().filter_map(|kind| kind.lie()).collect())
+    }
+
+    pub fn and(mut self, lie: impl Lie + 'static) -> Self {
+        self.0.push(Box::new(lie));
+        self
     }
 }
 
@@ -40,6 +46,10 @@ impl Lie for Medley {
             }
         }
         pen.drafts.splice(..0, finished);
+    }
+
+    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
+        self.0.iter_mut().any(|lie| lie.deal(pen, deal))
     }
 
     fn tick(&mut self, pen: &mut Pen) {
@@ -68,6 +78,10 @@ impl Lie for Scheme {
 
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
         self.moves.say(pen, to, message);
+    }
+
+    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
+        self.moves.deal(pen, deal)
     }
 
     fn tick(&mut self, pen: &mut Pen) {

@@ -8,14 +8,17 @@ mod flood_bytes;
 mod flood_future;
 mod flood_hashes;
 mod forge;
+mod improviser;
 mod junk;
 mod late;
 mod medley;
 mod mislead;
 mod mute;
+mod nearby;
 mod pad;
 mod panel;
 mod parrot;
+mod pieces;
 mod relay;
 mod rivals;
 mod shy;
@@ -36,18 +39,22 @@ pub use flood_bytes::FloodBytes;
 pub use flood_future::FloodFuture;
 pub use flood_hashes::FloodHashes;
 pub use forge::Forge;
+pub use improviser::{Deed, Habit, Improviser};
 pub use junk::Junk;
 pub use late::Late;
 pub use medley::{Medley, Scheme};
 pub use mislead::Mislead;
 pub use mute::Mute;
+pub use nearby::Nearby;
 pub use pad::Pad;
 pub use panel::{Gerrymander, WithholdPrepares};
 pub use parrot::Parrot;
+pub use pieces::{Beg, Echo, FalsePlan, Misdeal, ShortDeal};
 pub use relay::{DeadRelay, FickleRelay, ForgingRelay};
 pub use shy::Shy;
 pub use silent::Silent;
 pub use slow::Slow;
+use switchyard_engine::Deal;
 use switchyard_engine::wire::Message;
 use switchyard_types::{Time, ValidatorId};
 pub use turncoat::Turncoat;
@@ -73,6 +80,11 @@ pub trait Lie: Send {
     /// Sends something in place of the engine's message.
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
         pen.send(to, &message);
+    }
+
+    /// True if it has sent something in place of the liar's own parcel. If not, [`Self::say`] gets its messages.
+    fn deal(&mut self, _pen: &mut Pen, _deal: &Deal) -> bool {
+        false
     }
 
     fn tick(&mut self, _pen: &mut Pen) {}

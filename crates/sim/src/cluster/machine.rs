@@ -9,9 +9,9 @@ use switchyard_replica::{Chores, DownloadInput, Executor, MemoryDisk, Reader, Wr
 use switchyard_types::*;
 
 use super::door::Door;
-use crate::Kind;
 use crate::check::Saved;
 use crate::liars::Liar;
+use crate::{Habit, Kind};
 
 /// Validator `v` runs on machine `v`. Twins come after.
 pub type MachineId = usize;
@@ -50,6 +50,7 @@ pub struct Machine {
     pub(super) liar: Option<Liar>,
     /// The lies that each of its processes tells.
     pub(super) schemes: Vec<Kind>,
+    pub(super) habits: Vec<Habit>,
 }
 
 pub(super) struct Process {
@@ -139,6 +140,7 @@ impl Machine {
             failing: false,
             liar: None,
             schemes: Vec::new(),
+            habits: Vec::new(),
         }
     }
 

@@ -6,7 +6,7 @@ use switchyard_lies::{Cast, Letter, Liar};
 use switchyard_types::*;
 
 use super::{Cluster, MachineId};
-use crate::{Detail, Kind};
+use crate::{Detail, Habit, Kind};
 
 impl Cluster {
     /// Has the machines tell all these kinds of lie together, whenever the fault model allows lies.
@@ -21,8 +21,15 @@ impl Cluster {
         }
     }
 
+    /// As [`Self::conspire`], with habits in place of kinds.
+    pub fn improvise(&mut self, machines: &[MachineId], habits: &[Habit]) {
+        machines.iter().for_each(|&machine| self.machines[machine].habits = habits.to_vec());
+        self.conspire(machines, &[]);
+    }
+
     pub(super) fn start_scheming(&mut self, machine: MachineId) {
-        if self.machines[machine].schemes.is_empty() || !self.machines[machine].is_running() {
+        let (kinds, habits) = (self.machines[machine].schemes.clone(), self.machines[machine].habits.clone());
+        if kinds.is_empty() && habits.is_empty() || !self.machines[machine].is_running() {
             return;
         }
         let (me, committee) = (self.machines[machine].validator, self.genesis.committee());
@@ -36,9 +43,12 @@ impl Cluster {
             keys,
             plot: self.setup.seed,
         };
-        let (kinds, dice) = (self.machines[machine].schemes.clone(), self.dice.fork());
+        let dice = self.dice.fork();
         let process = self.process(machine);
-        process.schemer = Some(Liar::new(cast, &kinds, process.engine.epochs(), dice));
+        process.schemer = Some(match process.engine.epochs() {
+            epochs if habits.is_empty() => Liar::new(cast, &kinds, epochs, dice),
+            epochs => Liar::improvising(cast, &habits, epochs, dice),
+        });
         self.wake_by(machine, self.now());
     }
 

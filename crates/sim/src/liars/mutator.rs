@@ -1,6 +1,6 @@
 //! Small changes to real messages, after ByzzFuzz. They pass the first checks, so they reach the deep ones.
 
-use switchyard_engine::wire::{Heartbeat, Message, Position, Request, WireNote};
+use switchyard_engine::wire::{Heartbeat, Message, Piece, Plan, Position, Request, WireNote};
 use switchyard_types::*;
 
 use super::{Liar, Pen};
@@ -44,6 +44,10 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
             *batch = Batch::new(bytes.into()).unwrap_or(batch.clone());
         }
         Message::Heartbeat(heartbeat) => mutate_heartbeat(pen, heartbeat),
+        Message::Piece(piece) => mutate_piece(pen.dice, piece),
+        Message::Plan(plan) => mutate_plan(pen.dice, plan),
+        Message::Lacking { label, .. } if pen.dice.percent(50) => nudge(pen.dice, &mut label.serial),
+        Message::Lacking { held, .. } => held.resize(pen.dice.pick(&[0, 1, 5_000]), false),
         Message::Stored(bytes) => mutate_bytes(pen.dice, bytes),
         Message::Report(report) => mutate_position(pen.dice, &mut report.position),
         Message::Sealed { height, .. } => nudge(pen.dice, &mut height.0),
@@ -155,8 +159,32 @@ fn mutate_quorum(pen: &mut Pen, quorum: &mut Quorum) {
     }
 }
 
+fn mutate_piece(dice: &mut Dice, piece: &mut Piece) {
+    match dice.below(6) {
+        0 => nudge(dice, &mut piece.label.serial),
+        1 => nudge(dice, &mut piece.label.epoch.0),
+        2 => piece.index = dice.pick(&[0, piece.index ^ 1, u16::MAX]),
+        3 => piece.parcel_bytes = dice.pick(&[0, piece.parcel_bytes ^ 1, 2 << 20, u32::MAX]),
+        4 => piece.path.resize(dice.below(70), Default::default()),
+        _ => piece.data.truncate(dice.below(piece.data.len() + 1)),
+    }
+}
+
+fn mutate_plan(dice: &mut Dice, plan: &mut Plan) {
+    let place = dice.below(plan.circles.len() + 1);
+    match (dice.below(6), plan.circles.get_mut(place)) {
+        (0, Some(circle)) => circle.rest.append(&mut circle.relays),
+        (1, Some(circle)) => circle.relays.push(ValidatorId(dice.pick(&[0, 255, u16::MAX]))),
+        (2, _) => plan.circles.truncate(place),
+        (3, _) => nudge(dice, &mut plan.dealt),
+        (4, _) => nudge(dice, &mut plan.start),
+        _ => nudge(dice, &mut plan.round.0),
+    }
+}
+
 fn mutate_heartbeat(pen: &mut Pen, heartbeat: &mut Heartbeat) {
-    match pen.dice.below(8) {
+    match pen.dice.below(9) {
+        8 => nudge(pen.dice, &mut heartbeat.dealt),
         0 => heartbeat.voting ^= true,
         1 => nudge(pen.dice, &mut heartbeat.wall_clock.0),
         2 => heartbeat.echo = Some(Time(pen.dice.pick(&[0, u64::MAX]))),

@@ -22,6 +22,8 @@ const MUFFLED: [&[Topic]; 8] = [
     &[Topic::Other],
     &[Topic::Seal, Topic::Other],
 ];
+const ALL_BUT_HEARTBEATS: &[Topic] =
+    &[Topic::Seal, Topic::Vote, Topic::Proposal, Topic::Note, Topic::Batch, Topic::Other];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -51,6 +53,8 @@ pub enum Fault {
     Rush,
     /// One validator is given more large batches than its buffers hold. Slow, so not among [`Self::ALL`].
     Glut,
+    /// One validator hears only heartbeats, and so stays behind among live peers. Only improvised runs have it.
+    Deafen,
 }
 
 /// What is left to do of a fault.
@@ -104,6 +108,11 @@ impl Fault {
         match self {
             Self::Isolate | Self::Partition | Self::OneWayPartition | Self::Muffle | Self::Lag => {
                 let rule = self.rule(cluster, victim, span);
+                return vec![(span, Sequel::Lift(cluster.impose(rule)))];
+            }
+            Self::Deafen => {
+                let rule = Rule::one_way(&cluster.others(&[victim]), &[victim], Effect::Lose)
+                    .only(ALL_BUT_HEARTBEATS);
                 return vec![(span, Sequel::Lift(cluster.impose(rule)))];
             }
             Self::Weather => {

@@ -1,8 +1,10 @@
 //! The conformance suite: for each seed, a spell of faults, then a demand for progress.
 
 mod fault;
+mod improvised;
 mod operators;
 mod plan;
+mod search;
 mod turmoil;
 
 use std::time::Duration;
@@ -10,6 +12,7 @@ use std::time::Duration;
 pub use fault::Fault;
 use operators::Operators;
 pub use plan::{Lie, Plan};
+pub use search::{harm, search};
 use switchyard_types::{FaultModel, FormatVersion};
 
 use crate::*;
@@ -28,6 +31,11 @@ pub fn run(plan: &Plan, trace: Option<Trace>) -> Cluster {
     let mut cluster = Cluster::start(plan.setup.clone(), trace);
     let mut operators = Operators::new(plan);
     cluster.set_load(Some(plan.load_gap));
+    if !plan.habits.is_empty() {
+        improvised::run(&mut cluster, plan, &mut operators);
+        cluster.audit();
+        return cluster;
+    }
     turmoil::run(&mut cluster, plan, &mut operators);
     cluster.set_load(None);
     stand_still(&mut cluster, plan);

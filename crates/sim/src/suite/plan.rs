@@ -52,6 +52,8 @@ pub struct Plan {
     pub liars: Vec<(MachineId, Lie)>,
     /// The lies that all the liars of [`Lie::Conspire`] tell together.
     pub conspiracy: Vec<Kind>,
+    /// What they do instead in an [improvised](Self::improvised) run. Empty in any other.
+    pub habits: Vec<Habit>,
     pub faults: Vec<Fault>,
     /// The share of the rounds' steps that some machines never hear.
     pub muted_percent: u32,
@@ -94,6 +96,7 @@ impl Plan {
             switch: second.map(|second| (second, dice.up_to(turmoil / 2))),
             liars: Vec::new(),
             conspiracy: Vec::new(),
+            habits: Vec::new(),
             faults: dice.sample(Fault::ALL, kinds),
             muted_percent,
             turmoil,
@@ -139,7 +142,8 @@ impl Plan {
 
     pub fn replay_command(&self) -> String {
         let Setup { seed, validators, .. } = self.setup;
-        format!("scripts/simulate.sh --seed {seed} --validators {validators} --trace messages")
+        let family = if self.habits.is_empty() { "" } else { " --improvised" };
+        format!("scripts/simulate.sh{family} --seed {seed} --validators {validators} --trace messages")
     }
 }
 
@@ -153,16 +157,17 @@ impl fmt::Display for Plan {
             self.setup.validators,
             self.liars.len()
         )?;
-        self.conspiracy.iter().try_for_each(|kind| write!(f, " {kind:?}"))
+        self.conspiracy.iter().try_for_each(|kind| write!(f, " {kind:?}"))?;
+        self.habits.iter().try_for_each(|Habit { deed, aim, when }| write!(f, "; {when:?} {aim:?} {deed:?}"))
     }
 }
 
-fn millis(dice: &mut Dice, choices: &[u64]) -> Duration {
+pub(super) fn millis(dice: &mut Dice, choices: &[u64]) -> Duration {
     Duration::from_millis(dice.pick(choices))
 }
 
 /// Segments, snapshots and history are tiny, so that a short run fills, takes and prunes them.
-fn machines(dice: &mut Dice, setup: Setup) -> Setup {
+pub(super) fn machines(dice: &mut Dice, setup: Setup) -> Setup {
     let map = (setup.validators > USUAL_SIZE_MAX && dice.percent(90)).then(|| Map::draw(dice));
     Setup {
         delay_max: millis(dice, if map.is_some() { &[1] } else { &[2, 20, 20, 100] }),
@@ -210,6 +215,7 @@ fn conspiracy(dice: &mut Dice, plan: &Plan) -> Vec<Kind> {
             Some(Kind::DeadRelay),
             Some(Kind::FickleRelay),
             Some(Kind::ForgingRelay),
+            Some(Kind::Misdeal),
         ]));
     }
     kinds

@@ -100,7 +100,10 @@ fn corrupt(cluster: &mut Cluster, plan: &Plan) -> Vec<MachineId> {
             Lie::Conspire => conspirators.push(machine),
         }
     }
-    cluster.conspire(&conspirators, &plan.conspiracy);
+    match &plan.habits[..] {
+        [] => cluster.conspire(&conspirators, &plan.conspiracy),
+        habits => cluster.improvise(&conspirators, habits),
+    }
     twins
 }
 

@@ -1,22 +1,26 @@
 //! One validator sends the others arbitrary bytes, and real frames with bytes or fields changed.
 
+use switchyard_engine::wire::{Circle, Label, Message, Parcel, Piece, Plan};
+
 use crate::fixture::*;
+use crate::relays::among_relays;
 
 const LIAR: MachineId = 3;
 const SEEDS: u64 = 3;
 const BURSTS: usize = 40;
 const FRAMES_PER_BURST: usize = 60;
 
-fn send_burst(cluster: &mut Cluster) {
+fn send_burst(cluster: &mut Cluster, liar: MachineId) {
+    let honest = cluster.others(&[liar]);
     for _ in 0..FRAMES_PER_BURST {
-        let mut pen = cluster.pen(LIAR);
-        let (mut message, to) = (pen.overheard.any_message(pen.dice).unwrap(), id(pen.dice.below(LIAR)));
+        let mut pen = cluster.pen(liar);
+        let (mut message, to) = (pen.overheard.any_message(pen.dice).unwrap(), id(pen.dice.pick(&honest)));
         for _ in 0..pen.dice.below(4) {
             message = liars::mutate(&mut pen, message);
         }
         let frame = message.encode().to_vec();
         let frame = if pen.dice.percent(50) { liars::garble(pen.dice, frame) } else { frame };
-        cluster.inject_bytes(LIAR, to, frame.into());
+        cluster.inject_bytes(liar, to, frame.into());
     }
 }
 
@@ -33,11 +37,56 @@ fn no_frame_stops_a_validator_or_the_chain() {
                     7 => cluster.restart(machine),
                     _ => {}
                 }
-                send_burst(cluster);
+                send_burst(cluster, LIAR);
                 cluster.run_for(millis(100));
             }
             cluster.expect_voting(&[0, 1, 2], SOON);
             all_settle(cluster, &[0, 1, 2]);
         });
     }
+}
+
+/// A plan, and a damaged parcel in well-signed pieces, of which a few are then changed. So the damage gets past the
+/// check of the pieces, to the code that rebuilds and reads a parcel.
+fn damaged_deal(cluster: &mut Cluster, liar: MachineId) -> Vec<Message> {
+    let (network, epoch, batch) =
+        (cluster.genesis.id(), cluster.epoch().config.number, batch_of(&junk(cluster, 60)));
+    let circles = vec![Circle { relays: cluster.everyone().into_iter().map(id).collect(), rest: Vec::new() }];
+    let mut pen = cluster.pen(liar);
+    let Some(Message::Note { note, mark, .. }) = pen.overheard.about(Topic::Proposal).next_back().cloned()
+    else {
+        panic!("nothing has been proposed")
+    };
+    let (start, round, serial) =
+        (pen.dice.number(), note.proposals[0].round, pen.dice.pick(&[1, 100, u64::MAX]));
+    let plan = Plan { start, epoch, number: 0, dealt: 0, round, after: Sequence(0), circles };
+    let parcel = Parcel { note, mark, batches: vec![batch; pen.dice.below(3)] };
+    let contents = [liars::garble(pen.dice, encode(&parcel)), vec![0; pen.dice.below(2)]].concat();
+    let label = Label { author: pen.me, start, epoch, plan: 0, serial };
+    let frames =
+        if contents.is_empty() { Vec::new() } else { Piece::cut(&network, pen.key, label, contents) };
+    let pieces =
+        pen.dice.sample(frames, usize::MAX).into_iter().map(|frame| Message::decode(&frame).unwrap());
+    let messages = [Message::Plan(Box::new(plan))].into_iter().chain(pieces);
+    messages
+        .map(|message| if pen.dice.percent(10) { liars::mutate(&mut pen, message) } else { message })
+        .collect()
+}
+
+/// A validator soon convicts the liar and hears no more, so each is sent other damage, by one leader after another.
+#[test]
+fn no_piece_or_plan_of_a_leader_stops_a_validator_or_the_chain() {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        for _ in 0..cluster.genesis.committee().liars_max() {
+            let liar = cluster.leader().unwrap();
+            cluster.witness.faulty.insert(id(liar));
+            for victim in cluster.honest() {
+                for message in (0..3).flat_map(|_| damaged_deal(cluster, liar)).collect::<Vec<_>>() {
+                    cluster.inject(liar, id(victim), &message);
+                }
+            }
+            send_burst(cluster, liar);
+            cluster.serve(&cluster.honest(), seconds(1), SOON);
+        }
+    });
 }

@@ -12,7 +12,7 @@ const VALIDATORS: usize = 19;
 const PROMPTLY: Duration = millis(700);
 
 /// Runs the scenario under each protocol that has relays, once they are in use.
-fn among_relays(models: &[FaultModel], scenario: impl Fn(&mut Cluster)) {
+pub fn among_relays(models: &[FaultModel], scenario: impl Fn(&mut Cluster)) {
     let protocols = switchyard_modules::all().into_iter();
     for protocol in protocols.filter(|protocol| protocol.steady_leader && models.contains(&protocol.model)) {
         let map = Some(Map::new(vec![vec![1, 20, 70], vec![20, 1, 60], vec![70, 60, 1]]));
@@ -68,6 +68,16 @@ fn relays_that_pass_things_on_late_or_to_some_delay_nobody_for_long() {
     withstand(Kind::FickleRelay);
 }
 
+#[test]
+fn relays_that_play_old_pieces_back_delay_nobody() {
+    withstand(Kind::Echo);
+}
+
+#[test]
+fn validators_that_ask_for_every_piece_and_blame_honest_relays_delay_nobody() {
+    withstand(Kind::Beg);
+}
+
 /// The cluster fails the test if an honest author is blamed for a forgery.
 #[test]
 fn relays_that_forge_are_convicted_and_delay_nobody_for_long() {
@@ -87,6 +97,34 @@ fn a_leader_that_sends_rival_parcels_or_keeps_batches_out_of_them_holds_nobody_u
     for kind in [Kind::Equivocate, Kind::WithholdFromFollowers, Kind::CensorAll] {
         among_relays(&[FaultModel::Byzantine], |cluster| {
             cluster.conspire(&[cluster.leader().unwrap()], &[kind]);
+            expect_prompt_service(cluster, &cluster.honest());
+        });
+    }
+}
+
+/// The cluster fails the test if a relay is blamed for passing such pieces on, or if two chains get seals.
+#[test]
+fn a_leader_whose_pieces_rebuild_differently_is_convicted_and_holds_nobody_up_for_long() {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        let liar = cluster.leader().unwrap();
+        cluster.conspire(&[liar], &[Kind::Misdeal]);
+        let honest = cluster.honest();
+        expect_prompt_service(cluster, &honest);
+        assert!(honest.iter().any(|&judge| cluster.status(judge).unwrap().peers[liar].offences > 0));
+    });
+}
+
+#[test]
+fn a_leader_that_withholds_pieces_or_sends_false_plans_does_not_slow_its_successor() {
+    for kind in [Kind::ShortDeal, Kind::FalsePlan] {
+        among_relays(&[FaultModel::Byzantine], |cluster| {
+            let leader = cluster.leader().unwrap();
+            let mut liars = cluster.others(&[leader]);
+            liars.sort_by_key(|machine| machine % SITES != leader % SITES);
+            let liars = [&[leader], &liars[..2], &liars[liars.len() - 3..]].concat();
+            cluster.conspire(&liars, &[kind, Kind::DeadRelay]);
+            cluster.serve(&cluster.honest(), seconds(3), SOON);
+            cluster.kill(leader);
             expect_prompt_service(cluster, &cluster.honest());
         });
     }

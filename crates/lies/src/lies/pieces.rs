@@ -1,0 +1,160 @@
+//! Lies about the pieces in which a leader deals out its proposals. Relays that alter them are in `relay.rs`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use switchyard_engine::Deal;
+use switchyard_engine::wire::{Circle, Label, Lane, Message, Piece, Plan, Shape};
+use switchyard_types::*;
+
+use super::{Lie, Metronome};
+use crate::pen::{Letter, Pen};
+
+const PIECES_KEPT: usize = 512;
+const ECHOES_PER_TICK: usize = 4;
+const PLAN_GAP: Duration = Duration::from_millis(100);
+
+fn hand_out<'a>(pen: &mut Pen, pieces: impl Iterator<Item = (ValidatorId, &'a Bytes)>) {
+    for (dealer, frame) in pieces {
+        pen.post(Duration::ZERO, Letter { to: vec![dealer], lane: Lane::Pieces, frame: frame.clone() });
+    }
+}
+
+/// Plays true pieces of any author and age back to everybody.
+#[derive(Default)]
+pub struct Echo(VecDeque<Message>);
+
+impl Lie for Echo {
+    fn watch(&mut self, pen: &Pen, from: ValidatorId, message: &Message) {
+        if !matches!(message, Message::Piece(_)) || !pen.cast.honest.contains(from) {
+            return;
+        }
+        // The oldest stay, so that they outlive their plan, their epoch and their author's process.
+        if self.0.len() == PIECES_KEPT {
+            self.0.remove(PIECES_KEPT / 2);
+        }
+        self.0.push_back(message.clone());
+    }
+
+    fn tick(&mut self, pen: &mut Pen) {
+        for _ in 0..ECHOES_PER_TICK.min(self.0.len()) {
+            let piece = &self.0[pen.dice.below(self.0.len())];
+            pen.send(&pen.honest(), piece);
+        }
+    }
+}
+
+/// Asks everybody for all the pieces of the newest parcel, and blames every honest relay for their loss.
+#[derive(Default)]
+pub struct Beg(Option<Label>);
+
+impl Lie for Beg {
+    fn watch(&mut self, _: &Pen, _: ValidatorId, message: &Message) {
+        if let Message::Piece(piece) = message {
+            self.0 = Some(piece.label);
+        }
+    }
+
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
+        if let Message::Heartbeat(heartbeat) = &mut message {
+            heartbeat.blamed = pen.cast.honest;
+        }
+        pen.send(to, &message);
+    }
+
+    fn tick(&mut self, pen: &mut Pen) {
+        if let Some(label) = self.0 {
+            pen.send(&pen.honest(), &Message::Lacking { label, held: Vec::new() });
+        }
+    }
+}
+
+/// Keeps the honest dealers' pieces back, so that everybody blames those dealers, and speaks of parcels that it has
+/// never dealt. It sends its proposals directly as well, and so keeps the lead.
+pub struct ShortDeal;
+
+impl Lie for ShortDeal {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
+        if let Message::Heartbeat(heartbeat) = &mut message {
+            heartbeat.dealt += pen.dice.pick(&[0, 0, 1]);
+        }
+        pen.send(to, &message);
+    }
+
+    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
+        let honest = pen.cast.honest;
+        hand_out(pen, deal.sends().filter(|(dealer, _)| !honest.contains(*dealer)));
+        deal.parcel.messages(deal.label.epoch).for_each(|message| pen.send(&pen.others(), &message));
+        true
+    }
+}
+
+/// Mixes the pieces of its parcel with those of a rival, or with noise, under one signature or two. What a validator
+/// rebuilds then depends on which pieces reach it first.
+pub struct Misdeal;
+
+impl Lie for Misdeal {
+    fn deal(&mut self, pen: &mut Pen, deal: &Deal) -> bool {
+        let mut rival = deal.parcel.clone();
+        let truth = &deal.parcel.note.proposals[0];
+        let time = Timestamp(truth.time.0 + 1);
+        rival.note.proposals[0] = Proposal::new(ProposalContent { time, ..(**truth).clone() });
+        let rivals = Piece::cut(&pen.network, &pen.key, deal.label, encode(&rival));
+        let shape = Shape::of(encode(&rival).len()).expect("it is as long as the truth");
+        let mix = |pair: (&Bytes, Bytes)| pen.dice.pick(&[pair.0.clone(), pair.1]);
+        let mut pieces: Vec<_> = deal.pieces.iter().zip(rivals).map(mix).collect();
+        if pen.dice.percent(70) {
+            let mut data: Vec<_> =
+                pieces.iter().map(|frame| frame.slice(frame.len() - shape.data_bytes..)).collect();
+            if pen.dice.percent(30) {
+                data[pen.dice.below(shape.pieces)] = vec![pen.dice.number() as u8; shape.data_bytes].into();
+            }
+            pieces = Piece::sign_all(&pen.network, &pen.key, deal.label, shape, data);
+        }
+        hand_out(pen, Deal { pieces, ..deal.clone() }.sends());
+        true
+    }
+}
+
+/// Gives each validator another plan, or none, in which liars relay all that they can. Some are for the rounds of
+/// its successors.
+#[derive(Default)]
+pub struct FalsePlan {
+    metronome: Metronome,
+    /// Its engine's newest.
+    truth: Option<Plan>,
+}
+
+impl Lie for FalsePlan {
+    fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], message: Message) {
+        if let Message::Plan(plan) = &message {
+            self.truth = Some((**plan).clone());
+        }
+        pen.send(to, &message);
+    }
+
+    fn tick(&mut self, pen: &mut Pen) {
+        if pen.leader != Some(pen.cast.me) || !self.metronome.beats(pen.now, PLAN_GAP) {
+            return;
+        }
+        let (start, number) = self.truth.as_ref().map_or((0, 0), |truth| (truth.start, truth.number));
+        // Those who are spared see no reason to withdraw a plan when their turn comes.
+        let spared = crate::Dice::new(pen.cast.plot).sample(pen.honest(), pen.cast.committee.liars_max());
+        for peer in pen.honest().into_iter().filter(|peer| !spared.contains(peer)) {
+            let mut relays = pen.liars();
+            let mut rest = pen.dice.sample(pen.honest(), usize::MAX);
+            relays.extend(rest.drain(..pen.cast.committee.size().div_ceil(2) - relays.len()));
+            let plan = Plan {
+                start,
+                epoch: pen.epoch.config.number,
+                number: number + pen.dice.pick(&[0, 1]),
+                dealt: pen.dice.pick(&[0, 0, u64::MAX]),
+                round: Round(pen.round.0.saturating_add(pen.dice.below(4) as u64)),
+                after: Sequence(0),
+                circles: vec![Circle { relays, rest }],
+            };
+            pen.send(&[peer], &Message::Plan(Box::new(plan)));
+        }
+    }
+}
