@@ -89,6 +89,7 @@ impl Client {
             }
             match checked.transpose().and(fetched.transpose()) {
                 Ok(page) => unchecked = page,
+                Err(pruned @ Error::Pruned { .. }) => return Err(pruned),
                 Err(error) if progress_at.elapsed() > self.timeout => return Err(error),
                 Err(_) => sleep(REOPEN_PAUSE).await,
             }

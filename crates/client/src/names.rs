@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
 use switchyard_api::{NamePart, NamesReply, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, name_part};
@@ -11,7 +12,7 @@ use switchyard_types::*;
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::{Setback, decode};
-use crate::{Client, Error};
+use crate::{Client, Confirmation, Error, now};
 
 const REQUESTS_AT_ONCE: usize = 4;
 const BULK_PARTS_MIN: usize = 100;
@@ -22,23 +23,63 @@ pub struct FirstUses {
     pub uses: Vec<Option<FirstUse>>,
     /// A validator that answered says that it has no receipts from before this block.
     pub oldest: Height,
+    /// The blocks before this one are of version 1.
+    upgrade: Height,
+}
+
+fn has_lapsed(used_at: Timestamp) -> bool {
+    now() > used_at + limits::VERSION_1_NAME_LIFETIME
+}
+
+impl Confirmation {
+    /// Whether this is a name's use in version 1 and over a week old. Under that version's rules, the name would
+    /// have been free for a new payment by now.
+    pub fn had_lapsed(&self) -> bool {
+        let (header, name) = (self.header(), &self.entry().submission.content.name);
+        name.is_some() && header.protocol.is_none() && has_lapsed(header.time)
+    }
 }
 
 impl FirstUses {
+    /// Whether the use is in a block of version 1.
+    pub fn is_old(&self, first: &FirstUse) -> bool {
+        first.height < self.upgrade
+    }
+
+    /// As [`Confirmation::had_lapsed`].
+    pub fn had_lapsed(&self, first: &FirstUse) -> bool {
+        self.is_old(first) && has_lapsed(first.time)
+    }
+
     fn extend(&mut self, more: Self) {
         self.uses.extend(more.uses);
-        self.oldest = self.oldest.max(more.oldest);
+        (self.oldest, self.upgrade) = (self.oldest.max(more.oldest), more.upgrade);
     }
 }
 
 impl Client {
     /// The first uses of any number of a name's parts, each the same from more validators than can lie.
     pub async fn first_uses(&self, label: &str, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
+        self.uses(&NamesRequest { name: label.into(), ..NamesRequest::default() }, parts).await
+    }
+
+    /// The same. But where version 1 let the name be used several times, a use by this `job` goes before a newer one.
+    pub async fn uses_by_job(
+        &self,
+        label: &str,
+        job: &[u8; 16],
+        parts: &[(Scope, u32)],
+    ) -> Result<FirstUses, Error> {
+        let job = Bytes::copy_from_slice(job);
+        self.uses(&NamesRequest { name: label.into(), job, parts: Vec::new() }, parts).await
+    }
+
+    async fn uses(&self, name: &NamesRequest, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
         let prefer = parts.first().and_then(|(scope, _)| self.validator_for(*scope));
         let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
         let client = if parts.len() >= BULK_PARTS_MIN { &self.for_bulk() } else { self };
         let pages: Vec<_> =
-            parts.chunks(READ_NAMES_MAX).map(|page| client.agreed_uses(label, page, plan)).collect();
+            parts.chunks(READ_NAMES_MAX).map(|page| client.agreed_uses(name, page, plan)).collect();
         let (mut all, mut pages) = (FirstUses::default(), stream::iter(pages).buffered(REQUESTS_AT_ONCE));
         while let Some(page) = pages.try_next().await? {
             all.extend(page);
@@ -47,11 +88,16 @@ impl Client {
     }
 
     /// Each part needs the word of as many validators as `plan` is wide.
-    async fn agreed_uses(&self, label: &str, parts: &[(Scope, u32)], plan: Plan) -> Result<FirstUses, Error> {
+    async fn agreed_uses(
+        &self,
+        name: &NamesRequest,
+        parts: &[(Scope, u32)],
+        plan: Plan,
+    ) -> Result<FirstUses, Error> {
         let mut all = FirstUses::default();
         while all.uses.len() < parts.len() {
             let parts = parts[all.uses.len()..].iter().map(name_part).collect();
-            let (request, mut answers) = (NamesRequest { name: label.into(), parts }, Vec::new());
+            let (request, mut answers) = (NamesRequest { parts, ..name.clone() }, Vec::new());
             let judge = |answer| {
                 answers.push(answer);
                 match agreed(&answers, plan.width) {
@@ -73,12 +119,16 @@ impl Client {
 /// As far as so many `witnesses` agree on each part. Honest answers differ while a job is running, so whole
 /// answers might never agree.
 fn agreed(answers: &[FirstUses], witnesses: usize) -> FirstUses {
-    let agreed = |place: usize| {
-        let words = answers.iter().filter_map(|answer| answer.uses.get(place));
-        words.clone().find(|word| words.clone().filter(|other| other == word).count() >= witnesses).cloned()
+    fn common<T: PartialEq>(words: impl Iterator<Item = T> + Clone, witnesses: usize) -> Option<T> {
+        words.clone().find(|word| words.clone().filter(|other| other == word).count() >= witnesses)
+    }
+    let Some(upgrade) = common(answers.iter().map(|answer| answer.upgrade), witnesses) else {
+        return FirstUses::default();
     };
+    let agreed =
+        |place| common(answers.iter().filter_map(|answer| answer.uses.get(place)), witnesses).cloned();
     let oldest = answers.iter().map(|answer| answer.oldest).min().unwrap_or_default();
-    FirstUses { uses: (0..).map_while(agreed).collect(), oldest }
+    FirstUses { uses: (0..).map_while(agreed).collect(), oldest, upgrade }
 }
 
 fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
@@ -97,7 +147,11 @@ async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setbac
         return Err(Setback::lie("it answers another question"));
     }
     let uses = reply.first_uses.iter().map(|first| (!first.is_empty()).then(|| decode(first)).transpose());
-    Ok(FirstUses { uses: uses.collect::<Result<_, _>>()?, oldest: Height(reply.oldest_height) })
+    Ok(FirstUses {
+        uses: uses.collect::<Result<_, _>>()?,
+        oldest: Height(reply.oldest_height),
+        upgrade: Height(reply.upgrade_height),
+    })
 }
 
 #[cfg(test)]
@@ -107,7 +161,11 @@ mod tests {
     fn answer(heights: &[Option<u64>], oldest: u64) -> FirstUses {
         let first =
             |height| FirstUse { height: Height(height), time: Timestamp(0), job: [0; 8], result: None };
-        FirstUses { uses: heights.iter().map(|height| height.map(first)).collect(), oldest: Height(oldest) }
+        FirstUses {
+            uses: heights.iter().map(|height| height.map(first)).collect(),
+            oldest: Height(oldest),
+            upgrade: Height(0),
+        }
     }
 
     #[test]

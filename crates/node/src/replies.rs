@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_types::{Committee, ValidatorId};
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
 /// The engine repeats its wish for a snapshot more often than this.
 const WISH_LIFETIME: Duration = Duration::from_secs(15);
@@ -11,20 +11,26 @@ const REPLIES_PER_PEER_MAX: usize = 24;
 const SHARED_BYTES_MAX: usize = 4 << 20;
 
 /// Open only while the validator is too far behind to vote, when its room for proposals stands empty, but for
-/// the one reply that mends its history.
+/// the replies that mend its history and its names.
 pub struct ReplyRoom {
     wished: Option<Instant>,
     replies: Vec<usize>,
     bytes: usize,
-    /// The peer that has been asked for history.
-    pub awaited: Option<ValidatorId>,
+    /// The few peers that have been asked for history or names.
+    pub awaited: ValidatorSet,
     /// What the download itself holds.
     pub download_bytes: usize,
 }
 
 impl ReplyRoom {
     pub fn new(committee: Committee) -> Self {
-        Self { wished: None, replies: vec![0; committee.size()], bytes: 0, awaited: None, download_bytes: 0 }
+        Self {
+            wished: None,
+            replies: vec![0; committee.size()],
+            bytes: 0,
+            awaited: ValidatorSet::default(),
+            download_bytes: 0,
+        }
     }
 
     pub fn open(&mut self) {
@@ -35,7 +41,7 @@ impl ReplyRoom {
         let replies = &mut self.replies[peer.index()];
         let fits = *replies == 0 || (*replies < REPLIES_PER_PEER_MAX && self.bytes < SHARED_BYTES_MAX);
         let is_open = self.wished.is_some_and(|wished| wished.elapsed() < WISH_LIFETIME);
-        let admitted = (fits && is_open) || (*replies == 0 && self.awaited == Some(peer));
+        let admitted = (fits && is_open) || (*replies == 0 && self.awaited.contains(peer));
         if admitted {
             *replies += 1;
             self.bytes += bytes;
@@ -61,7 +67,7 @@ mod tests {
     fn replies_need_a_wish_and_liars_leave_room_for_others() {
         let mut room = ReplyRoom::new(Committee::new(49));
         assert!(!room.enter(ValidatorId(0), 1));
-        room.awaited = Some(ValidatorId(0));
+        room.awaited.insert(ValidatorId(0));
         assert_eq!([1, 0, 0].map(|peer| room.enter(ValidatorId(peer), 1)), [false, true, false]);
         room.open();
         for liar in (0..16).map(ValidatorId) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use switchyard_ledger::Ledger;
 use switchyard_store::{History, StoreError, Upkeep};
-use switchyard_types::{Time, ValidatorId};
+use switchyard_types::{Time, ValidatorSet};
 
 use crate::Settings;
 use crate::archive::{Keeper, OldNames, Repair};
@@ -43,7 +43,7 @@ impl Chores {
         }
         self.upkeep.prepare_segment()?;
         self.keeper.step(&self.ledger)?;
-        self.old_names.step()?;
+        self.old_names.step(now, &self.ledger, &mut self.download.requests)?;
         if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
             if let Some(base) = self.catalog.add(snapshot, &self.settings)? {
@@ -75,12 +75,21 @@ impl Chores {
         {
             self.repair.take(now, &page, &mut self.download.requests)?;
         }
+        if let DownloadInput::Reply { peer, bytes } = &input
+            && self.old_names.awaited() == Some(*peer)
+            && let Ok(Reply::OldNames(reply)) = borsh::from_slice(bytes)
+        {
+            return self.old_names.fetch(now, Some(reply), &mut self.download.requests);
+        }
         self.download.take(now, input)
     }
 
-    /// The peer that has been asked for names or for history, whose reply is wanted even if no snapshot is.
-    pub fn awaited(&self) -> Option<ValidatorId> {
-        self.repair.awaited().or(self.mender.awaited())
+    /// The peers that have been asked for names or for history, whose replies are wanted even if no snapshot is.
+    pub fn awaited(&self) -> ValidatorSet {
+        [self.repair.awaited(), self.old_names.awaited(), self.mender.awaited()]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// What to send after [`Self::run`] or [`Self::download`].

@@ -22,6 +22,7 @@ mod sorted;
 mod writer;
 
 pub use activity::Activity;
+pub use archive::{NameError, OldUses};
 pub use chores::Chores;
 pub use download::DownloadInput;
 pub use executor::Executor;

@@ -92,7 +92,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     keeper.drop_doubted()?;
     tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
 
-    let old_names = OldNames::open(disks, genesis, history.clone(), settings.name_pages_per_run)?;
+    let old_names = OldNames::open(disks, genesis, history.clone(), &ledger, &settings)?;
     let listed = Arc::new(Mutex::new(listed));
     let catalog = Arc::new(Catalog { disk: disks.data.clone(), network: origins.network, listed });
     let taker = executor.trigger.taker(catalog.clone());
@@ -102,8 +102,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         founding: founding.map(Arc::new),
         ledger: ledger.clone(),
         archive: archive.clone(),
-        old_names: old_names.keeper.archive.clone(),
-        has_old_names: old_names.is_current.clone(),
+        old_names: old_names.library.clone(),
         activity: Activity::open(
             disks.data.clone(),
             origins.network,

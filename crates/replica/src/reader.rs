@@ -1,14 +1,13 @@
 //! Reads of the ledger and the history, from any thread.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
-use switchyard_ledger::{Ledger, NameRecord, ReadError as LedgerError, Shelf, Unreadable, name_key};
+use switchyard_ledger::{Ledger, NameRecord, ReadError as LedgerError, name_key};
 use switchyard_store::{History, ReadError};
 use switchyard_types::*;
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Library, NameError, OldUses};
 use crate::snapshot::Catalog;
 use crate::{Activity, FoundingFile};
 
@@ -23,8 +22,7 @@ pub struct Reader {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) history: History,
     pub(crate) archive: Arc<Archive>,
-    pub(crate) old_names: Arc<Archive>,
-    pub(crate) has_old_names: Arc<AtomicBool>,
+    pub(crate) old_names: Arc<Library>,
     pub(crate) activity: Arc<Activity>,
     pub(crate) catalog: Arc<Catalog>,
 }
@@ -61,37 +59,41 @@ impl Reader {
     }
 
     /// What the certified chain has made of a name, at any age. It waits for the disk, but holds no lock meanwhile.
-    pub fn first_use(&self, scope: Scope, label: &str, part: u32) -> Result<Option<FirstUse>, Unreadable> {
-        Ok(self.name_record(scope, label, part)?.map(|record| record.first))
+    pub fn first_use(&self, scope: Scope, label: &str, part: u32) -> Result<Option<FirstUse>, NameError> {
+        Ok(self.name_record(scope, label, part, |_| true)?.map(|record| record.first))
     }
 
-    /// The same, with what tells a rerun from a conflict.
+    /// The same, with what tells a rerun from a conflict. Version 1 let a name be used again after a week. Of
+    /// several uses, this is the newest that `is_wanted`, or else the newest.
     pub fn name_record(
         &self,
         scope: Scope,
         label: &str,
         part: u32,
-    ) -> Result<Option<NameRecord>, Unreadable> {
+        is_wanted: impl Fn(&NameRecord) -> bool,
+    ) -> Result<Option<NameRecord>, NameError> {
         let recall = self.ledger.read().recall(scope, label, part);
-        Ok(match recall.record()? {
-            Some(held) if held.first.result.is_some() => Some(held),
-            held => {
-                let is_same_use =
-                    |old: &NameRecord| held.as_ref().is_none_or(|held| held.first.height == old.first.height);
-                self.old_name(scope, label, part)?.filter(is_same_use).or(held)
-            }
-        })
+        let held = recall.record()?;
+        if held.as_ref().is_some_and(|held| held.first.result.is_some() && is_wanted(held)) {
+            return Ok(held);
+        }
+        let OldUses { sure, doubt } = self.old_uses(scope, label, part)?;
+        // Of two records of one use, the last has the result.
+        let best = held.into_iter().chain(sure).max_by_key(|record| (is_wanted(record), record.first.height));
+        match doubt {
+            Some(doubt) if !best.as_ref().is_some_and(is_wanted) => Err(doubt),
+            _ => Ok(best),
+        }
     }
 
-    /// A name's use in a version 1 block that this validator has held. The ledger may have forgotten it, so while
-    /// such blocks are still to be copied, a name that is not found is unreadable.
-    pub fn old_name(&self, scope: Scope, label: &str, part: u32) -> Result<Option<NameRecord>, Unreadable> {
-        let is_current = self.has_old_names.load(Ordering::Acquire);
-        let found = match self.old_names.pages() {
-            0 => None,
-            pages => self.old_names.find(&[name_key(scope, label, part)], pages)?.pop().map(|its| its.1),
-        };
-        if found.is_some() || is_current { Ok(found) } else { Err(Unreadable) }
+    /// A name's uses in version 1 blocks, which the ledger may have forgotten.
+    pub fn old_uses(&self, scope: Scope, label: &str, part: u32) -> Result<OldUses, NameError> {
+        self.old_names.uses(|| name_key(scope, label, part))
+    }
+
+    /// The first height of version 2 on a network that began in version 1, once it has got there. Otherwise 0.
+    pub fn upgrade_height(&self) -> Height {
+        self.old_names.upgrade_height()
     }
 
     /// The proof that the block at `height` is final. A downloaded snapshot's block has one too.

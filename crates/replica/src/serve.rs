@@ -46,6 +46,9 @@ impl Reader {
                 let ask = PageAsk { after: Point { epoch, sequence: after }, offset };
                 stored(Reply::History(Page::read(&self.history, ask)))
             }
+            Request::OldNames { upgrade, page } => {
+                stored(Reply::OldNames(self.old_names.serve(upgrade, page, meter)))
+            }
             Request::Names { number } => {
                 stored(Reply::Names { number, bytes: self.archive.serve(number, meter).as_ref().map(encode) })
             }

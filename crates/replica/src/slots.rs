@@ -79,7 +79,6 @@ impl Slots {
         self.file.get().map_or(Ok(()), |file| file.truncate(self.offset(number)))
     }
 
-    #[expect(dead_code)]
     /// How many slots the file has room for, sound or not.
     pub fn count(&self) -> Result<u64, StoreError> {
         let bytes = self.file.get().map_or(Ok(0), |file| file.size())?;

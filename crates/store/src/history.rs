@@ -61,12 +61,12 @@ impl History {
         self.0.view.lock().handoffs.clone()
     }
 
-    /// The hash of the last block up to `height` that ended an epoch, or zero. Chains that a recovery has parted
+    /// The hash of the last block up to `height` that ended an era, or zero. Chains that a recovery has parted
     /// differ in it from there on.
     pub fn lineage(&self, height: Height) -> Digest {
         let handoffs = &self.0.view.lock().handoffs;
-        let ended = &handoffs[..handoffs.partition_point(|handoff| handoff.header.height <= height)];
-        ended.last().map_or(Digest::ZERO, |handoff| handoff.header.hash())
+        let last = handoffs.iter().rfind(|handoff| handoff.header.height <= height && handoff.begins_era());
+        last.map_or(Digest::ZERO, |handoff| handoff.header.hash())
     }
 
     /// The commit that holds the block at `height`.

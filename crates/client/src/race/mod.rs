@@ -9,13 +9,15 @@
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
 //!    that wait on it do not wait out their patience.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
-//! 7. A refusal stands only when more validators sign it than can lie.
+//! 7. A refusal stands only when more validators sign it than can lie. A receipt outranks `used`, so
+//!    that stands only once the others have been asked too.
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment. A short message is cheap to ask for again, so a liar cannot delay it.
 
 mod attempt;
+mod last_call;
 mod tally;
 
 use std::sync::Arc;
@@ -105,13 +107,17 @@ impl Client {
                         match judge(answer) {
                             Verdict::Done(result) => return Ok(race.won_by(attempt, result)),
                             Verdict::Needs(more) => {
-                                race.tally.answers += 1;
+                                race.tally.answered.insert(attempt.validator);
                                 race.needed = more;
                                 race.widen(more);
                             }
                         }
                     }
-                    Err(setback) => race.absorb(attempt.validator, setback)?,
+                    Err(setback) => {
+                        if let Err(refusal) = race.absorb(attempt.validator, setback) {
+                            return race.last_call(refusal, deadline, judge).await;
+                        }
+                    }
                 },
                 () = sleep_until(wake_at) => {
                     let now = Instant::now();

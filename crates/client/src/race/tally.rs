@@ -1,7 +1,7 @@
 //! Counts the setbacks of one request, and says what they amount to.
 
 use switchyard_api::Cause;
-use switchyard_types::{Committee, ValidatorId};
+use switchyard_types::{Committee, ValidatorId, ValidatorSet};
 
 use super::Kind;
 use crate::Error;
@@ -16,8 +16,8 @@ pub(super) struct Tally {
     setbacks: Vec<(ValidatorId, Setback)>,
     /// A copy may have left this process.
     pub sent: bool,
-    /// Good answers that did not settle the matter alone.
-    pub answers: usize,
+    /// Those whose good answers did not settle the matter.
+    pub answered: ValidatorSet,
 }
 
 /// Whether every honest validator would give this refusal, and asking again would not help.
@@ -45,7 +45,7 @@ impl Tally {
             sole_source,
             setbacks: Vec::new(),
             sent: false,
-            answers: 0,
+            answered: ValidatorSet::default(),
         }
     }
 
@@ -87,6 +87,21 @@ impl Tally {
         self.saying(Cause::Behind).map(|(validator, _)| *validator)
     }
 
+    /// Names those that still hold what the others have pruned, though they are too few to be believed.
+    fn holders(&self) -> String {
+        let Some(first) = self.answered.iter().next() else { return String::new() };
+        let all: Vec<_> = self.answered.iter().map(|validator| validator.to_string()).collect();
+        let who = if all.len() == 1 {
+            format!("validator {first} holds")
+        } else {
+            format!("validators {} hold", all.join(", "))
+        };
+        format!(
+            ". Only {who} it, and it takes the word of {}. To take one's word alone, ask only it: --validator {first}",
+            self.witnesses
+        )
+    }
+
     /// `silent` is a validator whose answer is still outstanding.
     pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
         let describe =
@@ -98,7 +113,7 @@ impl Tally {
             .or(silent.map(|validator| format!("validator {validator} has not answered")))
             .or(self.setbacks.last().map(describe))
             .unwrap_or_else(|| "the validators' answers differ".into());
-        let heard = self.answers + self.refusers().count();
+        let heard = self.answered.len() + self.refusers().count();
         if heard > 0 {
             let witnesses = self.witnesses;
             detail += &format!("; {heard} answered, and it takes the word of {witnesses}");
@@ -111,7 +126,9 @@ impl Tally {
         let (behind, pruned) = (self.saying(Cause::Behind), self.saying(Cause::Pruned));
         let (behind, pruned): (Vec<_>, Vec<_>) = (behind.collect(), pruned.collect());
         match (behind.first(), pruned.first(), spoken) {
-            (_, Some(first), _) if pruned.len() > behind.len() => Error::Pruned { detail: describe(first) },
+            (_, Some(first), _) if pruned.len() > behind.len() => {
+                Error::Pruned { detail: describe(first) + &self.holders() }
+            }
             (Some(first), ..) => Error::Behind { detail: describe(first) },
             (.., Some((_, Setback::Lie { .. }))) => Error::Wrong { detail },
             _ => Error::Unavailable { detail },

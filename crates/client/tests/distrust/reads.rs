@@ -89,3 +89,19 @@ async fn liars_cannot_leave_a_movement_out() {
         assert_eq!(heights, [1, 2, 3]);
     }
 }
+
+#[tokio::test]
+async fn what_too_few_validators_still_hold_is_reported_with_their_numbers() {
+    let mut conducts = [Refuses(Cause::Pruned); VALIDATORS];
+    conducts[4] = Honest;
+    let client = three_blocks(&conducts).client;
+    let read = async |client: &Client| {
+        let balance = client.account(PAYER, Some(Height(2))).await.map(drop);
+        [balance, client.movements(Holder::Account(PAYER), Height(1)..=Height(3), |_| {}).await]
+    };
+    for result in read(&client).await {
+        let Err(Error::Pruned { detail }) = result else { panic!("{result:?}") };
+        assert!(detail.contains("Only validator 4 holds it"), "{detail}");
+    }
+    assert!(read(&client.only(ValidatorId(4))).await.iter().all(Result::is_ok));
+}

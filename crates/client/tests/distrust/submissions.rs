@@ -159,3 +159,17 @@ async fn a_client_that_is_full_sends_nothing_more_until_it_has_room() {
     net.set(6, Honest);
     net.client.submit(&payment, Some(ValidatorId(6))).await.unwrap();
 }
+
+#[tokio::test]
+async fn one_validators_receipt_outranks_all_the_others_word_that_it_is_pruned() {
+    for holder in 0..VALIDATORS {
+        let net = Fakes::start(&[]);
+        let first = net.client.submit(&net.payment(5, name(0)), None).await.unwrap();
+        (0..VALIDATORS)
+            .filter(|other| *other != holder)
+            .for_each(|other| net.set(other, Refuses(Cause::Used)));
+        assert_eq!(net.client.submit(&net.payment(5, name(0)), None).await.unwrap().id(), first.id());
+        net.set(holder, Down);
+        assert!(net.client.submit(&net.payment(5, name(0)), None).await.unwrap_err().is_refusal(Cause::Used));
+    }
+}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::*;
+use switchyard_replica::NameError;
 use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
@@ -30,12 +31,14 @@ pub async fn names(
     }
     let parts: Result<Vec<_>, _> = request.parts.into_iter().map(parse).collect();
     let parts = parts.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
+    let job = Some(&request.job[..]).filter(|job| !job.is_empty()).map(|job| job.try_into().map(job_mark));
+    let job = job.transpose().map_err(|_| context.refusal(Cause::Malformed, "a job has 16 bytes"))?;
     let _parts = caller.charge(count * PART_BYTES);
     let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
     let needed = context.fresh_height().await?;
     let read = move |context: &Context| {
         let (mut reply, mut bytes) = (NamesReply::default(), 0);
-        let mut uses = first_uses(context, &label, &parts, needed)?;
+        let mut uses = first_uses(context, &label, job, &parts, needed)?;
         while bytes < REPLY_NAMES_BYTES
             && let Some(first) = uses.next()
         {
@@ -43,7 +46,12 @@ pub async fn names(
             bytes += first.len();
             reply.first_uses.push(first);
         }
-        Ok(NamesReply { oldest_height: context.sources.reader.history().oldest().0, ..reply })
+        let reader = &context.sources.reader;
+        Ok(NamesReply {
+            oldest_height: reader.history().oldest().0,
+            upgrade_height: reader.upgrade_height().0,
+            ..reply
+        })
     };
     context.read(Source::Disk, read).await
 }
@@ -59,10 +67,11 @@ pub(super) fn member(number: u32) -> Result<Scope, &'static str> {
     number.try_into().map(ValidatorId).map(Scope::Member).map_err(|_| "there is no such member")
 }
 
-/// Those of `parts` in turn, in a chain that reaches `needed`.
+/// Those of `parts` in turn, in a chain that reaches `needed`. Of several uses, one with the `job` mark goes first.
 pub(super) fn first_uses(
     context: &Context,
     label: &str,
+    job: Option<[u8; 8]>,
     parts: &[(Scope, u32)],
     needed: Height,
 ) -> Result<impl Iterator<Item = Result<Option<FirstUse>, Refusal>>, Refusal> {
@@ -71,6 +80,13 @@ pub(super) fn first_uses(
     if height < needed {
         return Err(behind(height));
     }
-    let unreadable = |error| context.refusal(Cause::Busy, format!("{error} here: ask another validator"));
-    Ok(parts.iter().map(move |&(scope, part)| reader.first_use(scope, label, part).map_err(unreadable)))
+    let first_use = move |&(scope, part): &(Scope, u32)| {
+        let record =
+            reader.name_record(scope, label, part, |used| job.is_none_or(|job| used.first.job == job));
+        let cause =
+            |error| if matches!(error, NameError::Unconfirmed { .. }) { Cause::Pruned } else { Cause::Busy };
+        let record = record.map_err(|error| context.refusal(cause(error), error.to_string()))?;
+        Ok(record.map(|record| record.first))
+    };
+    Ok(parts.iter().map(first_use))
 }

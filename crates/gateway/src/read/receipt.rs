@@ -31,7 +31,8 @@ pub async fn receipt(
         context.read(Source::Disk, move |context| match &lookup {
             Lookup::Id(id) => locate_id(context, scope, *id, needed),
             Lookup::Name { label, part } => {
-                let first = first_uses(context, label, &[(scope, *part)], needed)?.next().transpose()?;
+                let first =
+                    first_uses(context, label, None, &[(scope, *part)], needed)?.next().transpose()?;
                 Ok(first.flatten().map(|first| first.height))
             }
         })

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use switchyard_api::{Cause, Refusal};
-use switchyard_ledger::Unreadable;
+use switchyard_ledger::NameRecord;
+use switchyard_replica::{NameError, OldUses};
 use switchyard_types::*;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -94,32 +95,41 @@ fn fate(
     Ok(duplicate.or(fate).or(by_name).map(|fate| (fate, height)))
 }
 
-/// A part can never be ordered once the ledger has forgotten the part before, so that is a conflict too.
-fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Result<Option<Fate>, Unreadable> {
+/// A part that follows one which the ledger holds is the ledger's to judge, whatever other jobs once had the name.
+/// It can never be ordered once the ledger has forgotten the part before, so that is a conflict too.
+fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Result<Option<Fate>, NameError> {
     let (reader, scope) = (&context.sources.reader, submission.content.scope());
-    if let Some(used) = reader.name_record(scope, &name.label, name.part)? {
+    let in_ledger = |part| {
+        let recall = reader.ledger().read().recall(scope, &name.label, part);
+        recall.record()
+    };
+    let before = name.part.checked_sub(1);
+    let previous = before.map(in_ledger).transpose()?.flatten();
+    if previous.as_ref().is_some_and(|previous| previous.first.job == job_mark(&name.job))
+        && in_ledger(name.part)?.is_none()
+    {
+        return Ok(None);
+    }
+    let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
+    if let Some(used) = reader.name_record(scope, &name.label, name.part, is_repeated)? {
         let first = used.first.height;
-        return Ok(Some(if used.is_repeated_by(submission) {
+        return Ok(Some(if is_repeated(&used) {
             Fate::Duplicate { first }
         } else {
             Fate::Conflict { first }
         }));
     }
-    let Some(before) = name.part.checked_sub(1) else { return Ok(None) };
-    let held = reader.ledger().read().recall(scope, &name.label, before);
-    Ok(match held.record()? {
-        Some(_) => None,
-        None => {
-            reader.old_name(scope, &name.label, before)?.map(|old| Fate::Conflict { first: old.first.height })
-        }
-    })
+    let Some(before) = before.filter(|_| previous.is_none()) else { return Ok(None) };
+    let forgotten = reader.first_use(scope, &name.label, before)?.filter(|_| in_ledger(before) == Ok(None));
+    Ok(forgotten.map(|old| Fate::Conflict { first: old.height }))
 }
 
 /// Whether it looks like junk, or rests on a name of version 1 that the ledger may have forgotten.
 pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
     let (reader, content) = (&context.sources.reader, &submission.content);
     let is_old = |name: &Name| {
-        reader.old_name(content.scope(), &name.label, 0) != Ok(None)
+        let may_be_old = |part| reader.old_uses(content.scope(), &name.label, part) != Ok(OldUses::default());
+        (name.part.saturating_sub(1)..=name.part).any(may_be_old)
             && fate_by_name(context, submission, name) != Ok(None)
     };
     let is_junk = reader.ledger().read().junk_fate(submission).is_some();

@@ -124,7 +124,7 @@ async fn a_read_of_names_is_bounded_in_its_question_and_in_its_answer() {
     let payment = validator.chain.pay_all(name("rent"), alternating);
     validator.submit(&payment).await.unwrap();
     let part = |part| NamePart { scope: Some(name_part::Scope::Account(1)), part };
-    let ask = |parts| NamesRequest { name: "rent".into(), parts };
+    let ask = |parts| NamesRequest { name: "rent".into(), parts, ..NamesRequest::default() };
 
     let request = ask((0..READ_NAMES_MAX as u32).map(|place| part(place % 2)).collect());
     let uses = validator.run(validator.api().get_names(request)).await.unwrap().into_inner().first_uses;

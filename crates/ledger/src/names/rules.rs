@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use switchyard_types::limits::ID_LATE_MAX;
+use switchyard_types::limits::{ID_LATE_MAX, VERSION_1_NAME_LIFETIME};
 use switchyard_types::*;
 
 use super::quota::day_of;
@@ -12,9 +12,7 @@ use crate::memo::{NameMemo, name_key};
 use crate::register::{Extent, Key, Stamp};
 use crate::state::{Outline, State};
 
-/// How long a name binds in a version 1 epoch,
-const V1_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
-/// and how many a member may hold there.
+/// How many names a member may hold in a version 1 epoch.
 const V1_NAMES_PER_MEMBER: u32 = 1_000_000;
 
 impl State {
@@ -35,7 +33,7 @@ impl State {
     pub fn name_in_force(&self, key: &Key, asker: &SubmissionId) -> Option<NameRecord> {
         let record = self.in_register(key, &self.names.extent()).or_else(|| self.book.find(key));
         let binds = |record: &NameRecord| {
-            self.version() > FormatVersion::V1 || asker.time() <= record.first.time + V1_LIFETIME
+            self.version() > FormatVersion::V1 || asker.time() <= record.first.time + VERSION_1_NAME_LIFETIME
         };
         record.filter(binds)
     }
@@ -88,7 +86,7 @@ impl State {
     /// Takes some names out of the register: in version 1 those that have lapsed, and later any, for the book.
     pub fn retire_names(&mut self, now: Timestamp) {
         let (held, is_v1) = (self.names.extent(), self.version() == FormatVersion::V1);
-        let lifetime = if is_v1 { V1_LIFETIME + ID_LATE_MAX } else { Duration::ZERO };
+        let lifetime = if is_v1 { VERSION_1_NAME_LIFETIME + ID_LATE_MAX } else { Duration::ZERO };
         for position in self.names.forget(now, lifetime) {
             let memo = NameMemo(*self.names.memo(position));
             Arc::make_mut(&mut self.names_held)[memo.member().index()] -= 1;

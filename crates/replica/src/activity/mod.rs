@@ -85,7 +85,7 @@ impl Activity {
         Ok(run.height_of(marks.next().transpose()?))
     }
 
-    /// A recovery that gives up any of the run's blocks ends an epoch at or before them.
+    /// A recovery that gives up any of the run's blocks ends an era at or before them.
     fn label(&self, run: Span) -> Label {
         Label { anchor: self.history.lineage(Height(run.end.0 - 1)), salt: run.first.0 }
     }

@@ -7,7 +7,7 @@
 
 mod filter;
 mod keeper;
-mod old_names;
+mod old;
 mod repair;
 mod run;
 
@@ -17,7 +17,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use keeper::Keeper;
-pub(crate) use old_names::OldNames;
+pub(crate) use old::{Library, OldNames, OldNamesReply};
+pub use old::{NameError, OldUses};
 use parking_lot::{Mutex, RwLock};
 pub(crate) use repair::Repair;
 use run::{Entry, Run, entry, page_of};

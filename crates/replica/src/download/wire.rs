@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::*;
 
+use crate::archive::OldNamesReply;
 use crate::mend::Page;
 use crate::snapshot::TipProof;
 
@@ -29,4 +30,5 @@ pub(crate) enum Reply {
         number: u64,
         bytes: Option<Vec<u8>>,
     },
+    OldNames(OldNamesReply),
 }

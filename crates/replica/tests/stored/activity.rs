@@ -89,7 +89,6 @@ fn the_index_of_a_chain_that_was_given_up_hides_no_block() {
     let (old, process) = Machine::at_tip(&given_up, SETTINGS);
     index(&process);
     let (machine, _) = Machine::at_tip(&chain, SETTINGS);
-    // A recovery ends an epoch where the chains part. These do so a little later.
     let parted = chain.epochs.handoffs()[0].header.height;
     let later = old.files(FILES).into_iter().filter(|name| name[..20].parse::<Height>().unwrap() > parted);
     assert!(later.map(|name| machine.restore(&old, &name)).count() > 2);

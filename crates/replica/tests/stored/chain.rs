@@ -41,6 +41,10 @@ pub struct Chain {
     /// How many named payments each batch has beside its others.
     names_per_batch: usize,
     names_used: u32,
+    /// That of each named payment.
+    amount: u64,
+    /// For the next batch.
+    waiting: Option<Submission>,
 }
 
 impl Chain {
@@ -79,6 +83,8 @@ impl Chain {
             time,
             names_per_batch: 0,
             names_used: 0,
+            amount: 1,
+            waiting: None,
         };
         chain.note_states();
         (0..commits).for_each(|_| chain.grow());
@@ -92,11 +98,44 @@ impl Chain {
         chain
     }
 
-    /// Goes on in another way than its seed would, with other names.
+    /// Begins an era, as a recovery would, and goes on in another way than its seed would, with other names.
     pub fn parted_from(mut chain: Self, commits: usize) -> Self {
         chain.random = ChaCha8Rng::seed_from_u64(u64::MAX);
         chain.names_used += 1_000_000;
+        let (member, key) = (ValidatorId(3), SecretKey::from_seed(&[3; 32]));
+        let order = MemberOrder::rekey_validator(chain.epochs.network(), member, &key);
+        chain.begin_era(TestKey::Operator(member), Action::Member { member, order });
         (0..commits).for_each(|_| chain.grow());
+        chain
+    }
+
+    fn begin_era(&mut self, key: TestKey, action: Action) {
+        let content = Content { id: SubmissionId::new(self.time, &[0; 10]), name: None, action };
+        let submission = Submission::sign(self.epochs.network(), &self.test.key(key), content);
+        let era = self.epochs.current().config.era;
+        for _ in 0..100 {
+            self.waiting = Some(submission.clone());
+            self.grow();
+            if self.epochs.current().config.era != era {
+                return;
+            }
+        }
+        panic!("the era does not end");
+    }
+
+    /// Version 1 uses names `0` and up in each of two weeks, for other amounts. A week later it upgrades.
+    pub fn with_lapsed_names(seed: u64, commits_a_week: usize, names_per_batch: usize) -> Self {
+        let mut chain = Self { names_per_batch, ..Self::in_version_1(seed, 0) };
+        for _ in 0..2 {
+            (0..commits_a_week).for_each(|_| chain.grow());
+            (chain.time, chain.names_used) = (chain.time + Duration::from_secs(8 * 24 * 3600), 0);
+            chain.amount += 1;
+        }
+        chain.names_per_batch = 0;
+        (0..10).for_each(|_| chain.grow());
+        let (validator, version) = (ValidatorId(0), FormatVersion::V2);
+        chain.begin_era(TestKey::Validator(validator), Action::Upgrade { validator, version });
+        (0..60).for_each(|_| chain.grow());
         chain
     }
 
@@ -181,6 +220,7 @@ impl Chain {
         let mut submissions: Vec<_> =
             (0..self.random.random_range(1..4)).map(|_| self.submission()).collect();
         submissions.extend((0..self.names_per_batch).map(|_| self.named_payment()));
+        submissions.extend(self.waiting.take());
         Batch::of(&submissions).unwrap()
     }
 
@@ -189,7 +229,8 @@ impl Chain {
         let is_rerun = self.random.random_ratio(1, 10);
         let number = if is_rerun { self.random.random_range(..=self.names_used) } else { self.names_used };
         let [from, to] = [number, number / PAYERS].map(|account| AccountId(account % PAYERS));
-        let action = Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }]);
+        let action =
+            Action::Transfers(vec![Transfer { from, to, amount: self.amount, reference: String::new() }]);
         let name = Some(Name { label: number.to_string(), part: 0, job: [0; 16] });
         let content = Content { id: SubmissionId::new(self.time, &self.random.random()), name, action };
         Submission::sign(self.epochs.network(), &self.test.key(TestKey::Account(from)), content)

@@ -9,5 +9,6 @@ mod history;
 mod machine;
 mod mending;
 mod names;
+mod old_names;
 mod restarts;
 mod snapshots;

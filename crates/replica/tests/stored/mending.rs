@@ -162,7 +162,7 @@ fn damage_anywhere_in_an_old_segment_or_a_patch_is_found_unasked_and_mended() {
 fn pages_are_asked_for_back_to_back_within_the_rate() {
     let machine = jumper(0, Settings { segment_bytes: 1 << 20, ..SETTINGS });
     let mut process = machine.start().unwrap();
-    while process.replica.chores.awaited().is_none() {
+    while process.replica.chores.awaited().is_empty() {
         process.do_chores().unwrap();
     }
     let (chores, mut now) = (&mut process.replica.chores, process.now);

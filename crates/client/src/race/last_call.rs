@@ -1,0 +1,52 @@
+//! Looks for a receipt among all validators, before a refusal that may only mean that some have pruned it.
+
+use switchyard_api::Cause;
+use switchyard_types::{ValidatorId, ValidatorSet};
+use tokio::time::{Instant, timeout_at};
+
+use super::{Race, Verdict};
+use crate::Error;
+use crate::setback::Setback;
+
+/// An old block is read from disk, which takes longer than the usual answer.
+const PATIENCES: u32 = 4;
+
+impl<T: Send + 'static, A, F> Race<'_, T, A>
+where
+    A: FnMut(ValidatorId) -> F,
+    F: Future<Output = Result<T, Setback>> + Send + 'static,
+{
+    /// Version 1 let a name be used several times. On a network that began in it, a `conflict` may come from
+    /// validators that have lost the one use that had these contents.
+    fn may_be_outranked(&self, refusal: &Error) -> bool {
+        let has_old_names = self.client.network().genesis.version == 1;
+        self.client.only.is_none()
+            && (refusal.is_refusal(Cause::Used) || has_old_names && refusal.is_refusal(Cause::Conflict))
+    }
+
+    pub(super) async fn last_call<U>(
+        mut self,
+        refusal: Error,
+        deadline: Instant,
+        mut judge: impl FnMut(T) -> Verdict<U>,
+    ) -> Result<U, Error> {
+        if !self.may_be_outranked(&refusal) {
+            return Err(refusal);
+        }
+        let heard = self.tally.refusers().chain(self.tally.answered.iter());
+        let (now, passed): (_, ValidatorSet) =
+            (Instant::now(), heard.chain(self.running.validators()).collect());
+        for validator in self.client.network().committee().validators().filter(|one| !passed.contains(*one)) {
+            self.launch(validator, now);
+        }
+        let end = deadline.min(now + self.health.patience() * PATIENCES);
+        while !self.running.is_empty()
+            && let Ok((_, answer)) = timeout_at(end, self.running.next()).await
+        {
+            if let Ok(Verdict::Done(receipt)) = answer.map(&mut judge) {
+                return Ok(receipt);
+            }
+        }
+        Err(refusal)
+    }
+}

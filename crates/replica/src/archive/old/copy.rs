@@ -1,0 +1,78 @@
+//! Copies names from the validator's own history into its own edition.
+
+use std::ops::Range;
+
+use switchyard_ledger::{NamePage, NameRecord, Shelf};
+use switchyard_store::{History, ReadError, StoreError};
+use switchyard_types::*;
+
+use super::edition::{Edition, Source};
+
+pub(super) struct Pass {
+    commits: Box<dyn Iterator<Item = Result<Commit, ReadError>> + Send>,
+    page: NamePage,
+    held: Range<Height>,
+    is_flawed: bool,
+}
+
+impl Pass {
+    /// Over the blocks that are `held` and not yet covered, if there are any.
+    pub fn begin(own: &Edition, history: &History, held: Range<Height>) -> Option<Self> {
+        let goes_on = own.source.is_some() && own.covered.contains(&held.start);
+        // Blocks may also be held on the far side of a gap.
+        let from = if goes_on { own.covered.end } else { Height(1) };
+        (from < held.end).then(|| {
+            tracing::info!(%from, end = %held.end, "copying the names of version 1 from the history");
+            let commits = Box::new(history.commits_with_names(from..held.end));
+            Self { commits, page: own.keeper.next_page(), held, is_flawed: false }
+        })
+    }
+
+    /// True once it has ended.
+    pub fn step(&mut self, own: &mut Edition, history: &History, commits: usize) -> Result<bool, StoreError> {
+        for _ in 0..commits {
+            match self.commits.next() {
+                None => return self.finish(own, history).map(|()| true),
+                Some(Ok(commit)) => self.copy(own, &commit)?,
+                Some(Err(error)) => {
+                    tracing::warn!(%error, "some names of version 1 cannot be copied from the history");
+                    self.is_flawed = true;
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// A name that had lapsed may have been used again, and every use is kept.
+    fn copy(&mut self, Edition { keeper, .. }: &mut Edition, commit: &Commit) -> Result<(), StoreError> {
+        for block in
+            commit.steps.iter().flat_map(Step::blocks).filter(|block| block.header.height < self.held.end)
+        {
+            for (key, record) in block.entries.iter().filter_map(|entry| NameRecord::of(entry, &block.header))
+            {
+                let known = keeper.archive.find(&[key], u64::MAX).unwrap_or_default();
+                while !known.contains(&(key, record.clone())) && !self.page.add(&key, &record) {
+                    keeper.append(std::slice::from_ref(&self.page))?;
+                    self.page = keeper.next_page();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(&self, own: &mut Edition, history: &History) -> Result<(), StoreError> {
+        if self.page.keys().next().is_some() {
+            own.keeper.append(std::slice::from_ref(&self.page))?;
+        }
+        let (held, before) = (&self.held, own.covered.clone());
+        let was_pruned_meanwhile = history.oldest() > held.start;
+        if !self.is_flawed && !was_pruned_meanwhile {
+            let joins = !before.is_empty() && before.end >= held.start;
+            own.covered =
+                if joins { before.start.min(held.start)..before.end.max(held.end) } else { held.clone() };
+        }
+        let newest = Height(held.end.0 - 1);
+        own.source = Some(Source { newest: (newest, history.lineage(newest)), witnesses: Vec::new() });
+        own.save()
+    }
+}

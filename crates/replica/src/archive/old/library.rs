@@ -1,0 +1,126 @@
+//! The editions as other threads see them: for the gateway's look-ups, and for peers.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use switchyard_ledger::{NameKey, NameRecord, Shelf, Unreadable};
+use switchyard_store::Meter;
+use switchyard_types::*;
+
+use super::Upgrade;
+use super::edition::{Edition, Imprint, sure_from};
+use super::fetch::{EDITIONS_PER_PEER_MAX, Offer, OldNamesReply};
+use crate::archive::Archive;
+
+/// Why this validator cannot tell what has become of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
+    #[error("this validator does not have the names from before the upgrade yet")]
+    Lacking,
+    #[error(
+        "the name may have been used in block {height}, before the upgrade, but too few validators have a record \
+         of that{}",
+        .witness.map(|witness| format!(": ask validator {witness} alone")).unwrap_or_default()
+    )]
+    Unconfirmed { height: Height, witness: Option<ValidatorId> },
+}
+
+/// A name's uses in version 1 blocks.
+#[derive(Default, PartialEq, Eq)]
+pub struct OldUses {
+    pub sure: Vec<NameRecord>,
+    /// It names a further use, which rests on the word of no more validators than can lie.
+    pub doubt: Option<NameError>,
+}
+
+struct Volume {
+    archive: Arc<Archive>,
+    imprint: Imprint,
+    is_sure: bool,
+    witnesses: ValidatorSet,
+}
+
+#[derive(Default)]
+struct Shown {
+    /// The sure ones first, and among equals those that reach furthest.
+    volumes: Vec<Volume>,
+    upgrade: Option<Upgrade>,
+    sure_from: Height,
+    /// No peer that answers has more.
+    is_complete: bool,
+}
+
+pub(crate) struct Library {
+    witnesses: usize,
+    shown: RwLock<Arc<Shown>>,
+}
+
+impl Library {
+    pub(super) fn new(witnesses: usize, is_complete: bool) -> Self {
+        Self { witnesses, shown: RwLock::new(Arc::new(Shown { is_complete, ..Shown::default() })) }
+    }
+
+    pub(super) fn show(&self, editions: &[Edition], upgrade: Upgrade, is_complete: bool) {
+        let volume = |edition: &Edition| Volume {
+            archive: edition.keeper.archive.clone(),
+            imprint: edition.imprint(&upgrade),
+            is_sure: edition.is_sure,
+            witnesses: edition.source.iter().flat_map(|source| source.witnesses.clone()).collect(),
+        };
+        let mut volumes: Vec<_> = editions.iter().map(volume).filter(|its| its.imprint.pages > 0).collect();
+        volumes.sort_by_key(|volume| (!volume.is_sure, volume.imprint.from));
+        let sure_from = sure_from(editions, &upgrade);
+        *self.shown.write() = Arc::new(Shown { volumes, upgrade: Some(upgrade), sure_from, is_complete });
+    }
+
+    pub fn upgrade_height(&self) -> Height {
+        self.shown.read().upgrade.map_or(Height(0), |upgrade| upgrade.end)
+    }
+
+    /// `key` is worked out only on a network that has such names.
+    pub fn uses(&self, key: impl Fn() -> NameKey) -> Result<OldUses, NameError> {
+        let (shown, mut found, mut uses) = (self.shown.read().clone(), Vec::new(), OldUses::default());
+        if !shown.is_complete {
+            return Err(NameError::Lacking);
+        }
+        for volume in &shown.volumes {
+            found.extend(
+                volume.archive.find(&[key()], u64::MAX)?.into_iter().map(|(_, record)| (record, volume)),
+            );
+        }
+        for (record, volume) in &found {
+            let holders = found.iter().filter(|(other, _)| other == record);
+            let witnesses: ValidatorSet = holders.flat_map(|(_, holder)| holder.witnesses.iter()).collect();
+            let height = record.first.height;
+            if uses.sure.iter().any(|sure| sure.first.height == height) {
+                continue;
+            } else if volume.is_sure || witnesses.len() >= self.witnesses {
+                uses.sure.push(record.clone());
+            } else if height < shown.sure_from {
+                uses.doubt = Some(NameError::Unconfirmed { height, witness: witnesses.iter().next() });
+            }
+        }
+        Ok(uses)
+    }
+
+    /// The editions, or a `page` of one, for a peer whose version 1 ended with the block that has the hash `upgrade`.
+    pub fn serve(&self, upgrade: Digest, page: Option<(Digest, u64)>, meter: &Meter) -> OldNamesReply {
+        let shown = self.shown.read().clone();
+        let offer = |volume: &Volume| Offer { imprint: volume.imprint, is_vouched_for: volume.is_sure };
+        let reply = match page {
+            None => Some(OldNamesReply::Offers(
+                shown.volumes.iter().take(EDITIONS_PER_PEER_MAX).map(offer).collect(),
+            )),
+            Some((digest, number)) => {
+                let volume = shown.volumes.iter().find(|volume| volume.imprint.digest == digest);
+                let page = volume.and_then(|volume| volume.archive.serve(number, meter));
+                page.map(|page| OldNamesReply::Page { digest, number, page })
+            }
+        };
+        reply
+            .filter(|_| shown.upgrade.is_some_and(|own| own.hash == upgrade))
+            .unwrap_or(OldNamesReply::NotNow)
+    }
+}

@@ -1,0 +1,214 @@
+//! Names that version 1 forgot. No validator takes one for unused while any other knows better.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use switchyard_engine::wire::{Message, Request};
+use switchyard_replica::*;
+use switchyard_store::Disk;
+use switchyard_types::*;
+
+use crate::chain::Chain;
+use crate::machine::*;
+
+const PAGE_BYTES: u64 = 64 << 10;
+/// The first bytes of a reply that has a page of an edition.
+const REPLY_PAGE: [u8; 2] = [7, 1];
+
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_lapsed_names(5, 20, 40));
+/// Every use of a name in version 1.
+static USES: LazyLock<Vec<(Submission, Height)>> = LazyLock::new(|| {
+    let old = CHAIN.blocks().into_iter().filter(|block| block.header.protocol.is_none());
+    let uses = |Block { header, entries }| {
+        entries.into_iter().map(move |entry: Entry| (entry.submission, header.height))
+    };
+    old.flat_map(uses).filter(|(submission, _)| submission.content.name.is_some()).collect()
+});
+/// It copied the names, and has pruned their blocks since.
+static WHOLE: LazyLock<Machine> = LazyLock::new(|| {
+    let (mut machine, _) = Machine::at_tip(&CHAIN, SETTINGS);
+    machine.settings = PRUNING;
+    assert!(machine.start().unwrap().history().oldest() > USES.last().unwrap().1);
+    machine
+});
+
+/// It has the state, but none of the names.
+fn ignorant() -> Machine<'static> {
+    let machine = WHOLE.backup();
+    machine
+        .files("")
+        .iter()
+        .filter(|name| name.contains("old-names"))
+        .for_each(|name| machine.data.remove(name).unwrap());
+    machine
+}
+
+fn reader_of(machine: &Machine) -> Option<Reader> {
+    Some(machine.backup().start().unwrap().replica.reader)
+}
+
+/// Lets validators 1 to 3 answer, unless they are silent. Each reply passes through `spoil`.
+fn talk(
+    process: &mut Process,
+    seconds: u64,
+    peers: &[Option<Reader>; 3],
+    spoil: impl Fn(ValidatorId, &mut Vec<u8>),
+) {
+    let end = process.now + Duration::from_secs(seconds);
+    while process.now < end && !process.replica.chores.must_reopen() {
+        process.do_chores().unwrap();
+        for (peer, frame) in process.replica.chores.take_frames() {
+            if let Ok(Message::Request(request @ Request::OldNames { .. })) = Message::decode(&frame)
+                && let Some(reader) = &peers[peer.index() - 1]
+                && let Ok(Message::Stored(mut bytes)) = Message::decode(&reader.serve(&request).frames[0])
+            {
+                spoil(peer, &mut bytes);
+                assert!(process.replica.chores.awaited().contains(peer));
+                process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes }).unwrap();
+            }
+        }
+    }
+}
+
+fn honestly(_: ValidatorId, _: &mut Vec<u8>) {}
+
+/// How many of the uses it finds, and how many it refuses to judge. It may take none for unused.
+#[track_caller]
+fn knowledge(process: &Process) -> (usize, usize) {
+    let mut refused = 0;
+    for (submission, height) in USES.iter() {
+        let (scope, label) = (submission.content.scope(), &submission.content.name.as_ref().unwrap().label);
+        match process.replica.reader.name_record(scope, label, 0, |used| used.is_repeated_by(submission)) {
+            Ok(used) => assert_eq!(used.map(|used| used.first.height), Some(*height), "{label}"),
+            Err(_) => refused += 1,
+        }
+    }
+    (USES.len() - refused, refused)
+}
+
+fn new_name(process: &Process) -> Result<Option<FirstUse>, NameError> {
+    process.replica.reader.first_use(Scope::Account(AccountId(0)), "new", 0)
+}
+
+#[test]
+fn every_use_of_a_name_outlasts_its_block() {
+    let process = WHOLE.backup().start().unwrap();
+    let uses_of_1 = USES.iter().filter(|(its, _)| its.content.name.as_ref().unwrap().label == "1");
+    assert!(USES.len() > 2_000 && uses_of_1.count() == 2);
+    assert_eq!((knowledge(&process), new_name(&process)), ((USES.len(), 0), Ok(None)));
+}
+
+#[test]
+fn a_validator_that_lacks_them_refuses_every_name_until_its_peers_have_sent_them() {
+    let machine = ignorant();
+    let mut process = machine.start().unwrap();
+    talk(&mut process, 30, &[None, None, None], honestly);
+    assert_eq!((knowledge(&process), new_name(&process)), ((0, USES.len()), Err(NameError::Lacking)));
+    talk(&mut process, 30, &[reader_of(&WHOLE), None, reader_of(&WHOLE)], honestly);
+    assert_eq!((knowledge(&process), new_name(&process)), ((USES.len(), 0), Ok(None)));
+
+    machine.crash(None);
+    assert_eq!(knowledge(&machine.start().unwrap()), (USES.len(), 0));
+    let mut heir = ignorant().start().unwrap();
+    talk(&mut heir, 5, &[reader_of(&machine), reader_of(&machine), None], honestly);
+    assert_eq!(knowledge(&heir), (USES.len(), 0));
+}
+
+#[test]
+fn one_peers_word_refuses_a_name_but_does_not_report_it_as_used() {
+    let (machine, nothing) = (ignorant(), reader_of(&ignorant()));
+    let mut process = machine.start().unwrap();
+    talk(&mut process, 30, &[nothing.clone(), nothing.clone(), None], honestly);
+    assert_eq!(new_name(&process), Err(NameError::Lacking), "the silent one may be the last that knows");
+    talk(&mut process, 30, &[nothing.clone(), nothing.clone(), reader_of(&WHOLE)], honestly);
+    assert_eq!((knowledge(&process), new_name(&process)), ((0, USES.len()), Ok(None)));
+
+    // What is only passed on gains no weight.
+    let mut heir = ignorant().start().unwrap();
+    talk(
+        &mut heir,
+        30,
+        &[Some(process.replica.reader.clone()), Some(process.replica.reader), None],
+        honestly,
+    );
+    assert_eq!((knowledge(&heir), new_name(&heir)), ((0, USES.len()), Ok(None)));
+}
+
+#[test]
+fn where_no_validator_has_them_names_go_on() {
+    let (mut process, nothing) = (ignorant().start().unwrap(), reader_of(&ignorant()));
+    talk(&mut process, 1, &[nothing.clone(), nothing.clone(), nothing], honestly);
+    assert_eq!(new_name(&process), Ok(None));
+}
+
+#[test]
+fn a_forged_page_is_not_kept() {
+    for offset in [45, 75, 90, 1_000] {
+        let machine = ignorant();
+        let mut process = machine.start().unwrap();
+        talk(&mut process, 5, &[(); 3].map(|()| reader_of(&WHOLE)), |peer, reply| {
+            if peer == ValidatorId(1) && reply.starts_with(&REPLY_PAGE) {
+                reply[offset] ^= 1;
+            }
+        });
+        assert_eq!(knowledge(&process), (USES.len(), 0));
+        assert_eq!(machine.files("old-names-from-1-0"), [""; 0]);
+    }
+}
+
+#[test]
+fn damage_removes_no_name_that_can_be_read_and_the_rest_are_fetched() {
+    let places = [("old-names-covered", 520), ("old-names-covered", 1_030), ("old-names", PAGE_BYTES + 900)];
+    for (harm, (file, offset)) in HARMS.into_iter().flat_map(|harm| places.map(|place| (harm, place))) {
+        let (machine, nothing) = (WHOLE.backup(), reader_of(&ignorant()));
+        harm(&machine, file, offset);
+        let mut process = machine.start().unwrap();
+        knowledge(&process);
+        talk(&mut process, 1, &[None, None, None], honestly);
+
+        let mut alone = machine.backup().start().unwrap();
+        talk(&mut alone, 1, &[nothing.clone(), nothing.clone(), nothing], honestly);
+        let (last, _) = USES.last().unwrap();
+        let label = &last.content.name.as_ref().unwrap().label;
+        assert!(alone.replica.reader.first_use(last.content.scope(), label, 0).unwrap().is_some());
+
+        let mut process = machine.start().unwrap();
+        talk(&mut process, 5, &[(); 3].map(|()| reader_of(&WHOLE)), honestly);
+        assert_eq!(knowledge(&process), (USES.len(), 0), "{file} at {offset}");
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_fetch_loses_no_name() {
+    let peers = [(); 3].map(|()| reader_of(&WHOLE));
+    let machine = ignorant();
+    for seed in 0..60 {
+        let mut process = machine.start().unwrap();
+        machine.data.fail_after(Some(seed));
+        while process.do_chores().is_ok() && new_name(&process).is_err() {
+            for (peer, frame) in process.replica.chores.take_frames() {
+                let Ok(Message::Request(request)) = Message::decode(&frame) else { unreachable!() };
+                let reply = Message::decode(&peers[0].as_ref().unwrap().serve(&request).frames[0]);
+                let Ok(Message::Stored(bytes)) = reply else { unreachable!() };
+                _ = process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes });
+            }
+        }
+        machine.crash(Some(seed));
+    }
+    let mut process = machine.start().unwrap();
+    talk(&mut process, 5, &peers, honestly);
+    assert_eq!(knowledge(&process), (USES.len(), 0));
+}
+
+#[test]
+fn names_from_a_chain_that_was_given_up_are_dropped() {
+    let given_up = Chain::with_lapsed_names(5, 25, 40);
+    let (backup, _) = Machine::at_tip(&given_up, SETTINGS);
+    let (machine, _) = Machine::at_tip(&CHAIN, SETTINGS);
+    backup
+        .files("")
+        .iter()
+        .filter(|name| name.contains("old-names"))
+        .for_each(|name| machine.restore(&backup, name));
+    assert_eq!(knowledge(&machine.start().unwrap()), (USES.len(), 0));
+}
