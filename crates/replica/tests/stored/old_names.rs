@@ -16,13 +16,14 @@ const PAGE_BYTES: u64 = 64 << 10;
 const REPLY_PAGE: [u8; 2] = [7, 1];
 
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::with_lapsed_names(5, 20, 40));
-/// Every use of a name in version 1.
+/// Every use of a name that had lapsed by the upgrade.
 static USES: LazyLock<Vec<(Submission, Height)>> = LazyLock::new(|| {
     let old = CHAIN.blocks().into_iter().filter(|block| block.header.protocol.is_none());
+    let is_numbered = |its: &Submission| its.content.name.as_ref().is_some_and(|name| name.label.len() < 8);
     let uses = |Block { header, entries }| {
         entries.into_iter().map(move |entry: Entry| (entry.submission, header.height))
     };
-    old.flat_map(uses).filter(|(submission, _)| submission.content.name.is_some()).collect()
+    old.flat_map(uses).filter(|(submission, _)| is_numbered(submission)).collect()
 });
 /// It copied the names, and has pruned their blocks since.
 static WHOLE: LazyLock<Machine> = LazyLock::new(|| {
@@ -54,9 +55,18 @@ fn talk(
     peers: &[Option<Reader>; 3],
     spoil: impl Fn(ValidatorId, &mut Vec<u8>),
 ) {
+    try_talk(process, seconds, peers, spoil).unwrap();
+}
+
+fn try_talk(
+    process: &mut Process,
+    seconds: u64,
+    peers: &[Option<Reader>; 3],
+    spoil: impl Fn(ValidatorId, &mut Vec<u8>),
+) -> Result<(), StoreError> {
     let end = process.now + Duration::from_secs(seconds);
     while process.now < end && !process.replica.chores.must_reopen() {
-        process.do_chores().unwrap();
+        process.do_chores()?;
         for (peer, frame) in process.replica.chores.take_frames() {
             if let Ok(Message::Request(request @ Request::OldNames { .. })) = Message::decode(&frame)
                 && let Some(reader) = &peers[peer.index() - 1]
@@ -64,10 +74,11 @@ fn talk(
             {
                 spoil(peer, &mut bytes);
                 assert!(process.replica.chores.awaited().contains(peer));
-                process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes }).unwrap();
+                process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes })?;
             }
         }
     }
+    Ok(())
 }
 
 fn honestly(_: ValidatorId, _: &mut Vec<u8>) {}
@@ -146,7 +157,7 @@ fn a_forged_page_is_not_kept() {
     for offset in [45, 75, 90, 1_000] {
         let machine = ignorant();
         let mut process = machine.start().unwrap();
-        talk(&mut process, 5, &[(); 3].map(|()| reader_of(&WHOLE)), |peer, reply| {
+        talk(&mut process, 10, &[(); 3].map(|()| reader_of(&WHOLE)), |peer, reply| {
             if peer == ValidatorId(1) && reply.starts_with(&REPLY_PAGE) {
                 reply[offset] ^= 1;
             }
@@ -181,23 +192,20 @@ fn damage_removes_no_name_that_can_be_read_and_the_rest_are_fetched() {
 #[test]
 fn a_crash_at_any_step_of_a_fetch_loses_no_name() {
     let peers = [(); 3].map(|()| reader_of(&WHOLE));
-    let machine = ignorant();
-    for seed in 0..60 {
+    let original = ignorant();
+    for changes in 0.. {
+        let machine = original.backup();
         let mut process = machine.start().unwrap();
-        machine.data.fail_after(Some(seed));
-        while process.do_chores().is_ok() && new_name(&process).is_err() {
-            for (peer, frame) in process.replica.chores.take_frames() {
-                let Ok(Message::Request(request)) = Message::decode(&frame) else { unreachable!() };
-                let reply = Message::decode(&peers[0].as_ref().unwrap().serve(&request).frames[0]);
-                let Ok(Message::Stored(bytes)) = reply else { unreachable!() };
-                _ = process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes });
-            }
+        machine.data.fail_after(Some(changes));
+        let was_finished = try_talk(&mut process, 1, &peers, honestly).is_ok();
+        machine.crash(Some(changes));
+        let mut process = machine.start().unwrap();
+        talk(&mut process, 1, &peers, honestly);
+        assert_eq!(knowledge(&process), (USES.len(), 0), "after {changes} changes");
+        if was_finished {
+            return assert!(changes > 10);
         }
-        machine.crash(Some(seed));
     }
-    let mut process = machine.start().unwrap();
-    talk(&mut process, 5, &peers, honestly);
-    assert_eq!(knowledge(&process), (USES.len(), 0));
 }
 
 #[test]

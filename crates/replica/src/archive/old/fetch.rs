@@ -21,6 +21,10 @@ pub(super) const EDITIONS_PER_PEER_MAX: usize = 3;
 /// It doubles with each round of the peers, and with each attempt at a page.
 const PATIENCE_MIN: Duration = Duration::from_millis(500);
 const DOUBLINGS_MAX: u32 = 4;
+/// A visit may last this long, and more for each name that version 1 included. That allows about two pages a second.
+/// It doubles with each round too, so a slow line gets through, and a liar that drips holds up the rest for little.
+const VISIT_MIN: Duration = Duration::from_secs(5);
+const VISIT_MICROS_PER_NAME: u64 = 600;
 /// A silent minority holds up named payments for this long, and for at least two rounds.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 
@@ -54,6 +58,7 @@ pub(super) struct Fetcher {
 
 #[derive(Default)]
 struct Visit {
+    began: Option<Time>,
     /// When the open request is given up.
     due: Option<Time>,
     attempts: u32,
@@ -103,11 +108,13 @@ impl Fetcher {
         requests: &mut Requests,
     ) -> Result<(), StoreError> {
         let began = *self.began.get_or_insert(now);
-        if self.visit.due.take_if(|due| now >= *due).is_some() {
-            self.visit.attempts += 1;
-            if self.visit.draft.is_none() || self.visit.attempts > DOUBLINGS_MAX {
-                self.end_visit(false)?;
-            }
+        let allowed = VISIT_MIN + Duration::from_micros(upgrade.names.saturating_mul(VISIT_MICROS_PER_NAME));
+        let is_overlong = |began| now - began > allowed * (1 << self.rounds.min(DOUBLINGS_MAX));
+        let is_late = self.visit.due.take_if(|due| now >= *due).is_some();
+        self.visit.attempts += u32::from(is_late);
+        let is_silent = is_late && (self.visit.draft.is_none() || self.visit.attempts > DOUBLINGS_MAX);
+        if is_silent || self.visit.began.is_some_and(is_overlong) {
+            self.end_visit(false)?;
         }
         if self.peers.is_empty() {
             // Validators that have all lost their disks cannot speak for one that has not.
@@ -124,7 +131,8 @@ impl Fetcher {
         if let Some(&peer) =
             self.peers.front().filter(|_| self.visit.due.is_none() && now >= self.rests_until)
         {
-            let Visit { due, attempts, offers, draft } = &mut self.visit;
+            let Visit { began, due, attempts, offers, draft } = &mut self.visit;
+            began.get_or_insert(now);
             *due = Some(now + patience(self.rounds + *attempts));
             let page = offers.last().zip(draft.as_ref());
             let page = page.map(|(offer, (draft, _))| (offer.imprint.digest, draft.keeper.archive.pages()));
