@@ -1,0 +1,54 @@
+"""A network that members have really founded, read through its short genesis."""
+
+import json
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from networks import command, free_ports
+
+from switchyard import Client, Genesis, Network, SecretKey, Transfer
+
+ACCOUNTS_EACH = 700
+
+
+def test_a_short_genesis_serves_every_call(tmp_path: Path) -> None:
+    def run(line: str) -> str:
+        return subprocess.check_output(command(*line.split()), cwd=tmp_path, text=True).strip()
+
+    port, members, account_key = free_ports(6), ("alder", "birch"), run("keygen --out account.key")
+    (tmp_path / "accounts.csv").write_text("key,balance\n" + f"{account_key},10\n" * ACCOUNTS_EACH)
+    for number, name in enumerate(members):
+        keys = " ".join(
+            f"--{role}-key {run(f'keygen --out {name}-{role}.key')}" for role in ("validator", "operator")
+        )
+        place = f"--address 127.0.0.1:{port + 3 * number} --accounts accounts.csv"
+        run(f"genesis add --net draft --network-name example --name {name} {keys} {place}")
+    for name in members:
+        run(f"genesis sign --net draft --key {name}-operator.key")
+    with ExitStack() as nodes:
+        for name in members:
+            run(f"init --net draft --dir {name} --key {name}-validator.key")
+            node = nodes.enter_context(
+                subprocess.Popen(command("node", "--config", tmp_path / name / "config.toml"))
+            )
+            nodes.callback(node.kill)
+        folder = tmp_path / "alder/client"
+        network = Network.load(folder)
+        assert network.genesis.is_short
+        assert network.genesis.network_id == Genesis.load(tmp_path / "draft/genesis.json").network_id
+        with Client(network) as client:
+            opening = client.account(ACCOUNTS_EACH)
+            assert (opening.member, opening.balance) == (1, 10)
+            transfers = [Transfer(0, ACCOUNTS_EACH - 1, 1), Transfer(0, ACCOUNTS_EACH, 2)]
+            height = client.submit(client.sign(SecretKey.load(tmp_path / "account.key"), transfers)).height
+            assert client.latest_account(ACCOUNTS_EACH).balance == 12
+            for member, transfer in enumerate(transfers):
+                assert [credit.transfer for credit in client.credits(1, height, member=member)] == [transfer]
+
+        fields = json.loads((folder / "genesis.json").read_text())
+        fields["omitted"]["by_member"] = [ACCOUNTS_EACH + 1, ACCOUNTS_EACH - 1]
+        (folder / "genesis.json").write_text(json.dumps(fields))
+        with Client(Network.load(folder)) as misled, pytest.raises(ValueError, match="by_member"):
+            next(misled.credits(1, height, member=1))
