@@ -20,7 +20,6 @@ Stance = bytes | str | None
 """A receipt, the cause of a refusal, or silence."""
 
 FIRST_USE_HEIGHT = 12
-FIRST_USE = uint(FIRST_USE_HEIGHT, 8) + bytes(16) + b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
 
 
 def validator_key(genesis: Genesis, validator: int) -> SecretKey:
@@ -45,8 +44,13 @@ class Fake(rpc.ValidatorServicer):
 
     def Witness(self, request: Any, context: Any) -> api.Testimony:
         reply: api.NamesReply | api.ReceiptReply | api.Refusal
-        if self._stance is not None and api.Question.FromString(request.question).HasField("get_names"):
-            reply = api.NamesReply(first_uses=[FIRST_USE])
+        question = api.Question.FromString(request.question)
+        if self._stance is not None and question.HasField("get_names"):
+            mark = digest("job memo", question.get_names.job)[:8]
+            result = b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
+            first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
+            upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0
+            reply = api.NamesReply(first_uses=[first_use], upgrade_height=upgrade_height)
         elif isinstance(self._stance, bytes):
             reply = api.ReceiptReply(receipt=self._stance)
         else:

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -17,12 +18,15 @@ from switchyard import (
     AlreadyFinal,
     AsyncClient,
     Client,
+    Genesis,
     Name,
     Network,
     Refused,
     Transfer,
     Unanswered,
+    UsedBeforeUpgrade,
     check_receipt,
+    new_id,
 )
 from switchyard.encoding import decode
 from switchyard.race import CLOSED
@@ -111,6 +115,31 @@ def test_a_name_whose_block_nobody_has_gets_its_first_result(last: Stance) -> No
     with hearing("used", "used", "used", last) as client, pytest.raises(AlreadyFinal) as final:
         client.submit(client.sign(KEY, [Transfer(0, 1, 1)], "rent"))
     assert (final.value.height, final.value.outcomes) == (FIRST_USE_HEIGHT, ("settled",))
+
+
+@pytest.mark.parametrize("days", [6, 8])
+def test_a_name_from_version_1_is_found_and_is_no_success_after_a_week(
+    days: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    old = check_receipt(genesis, bytes.fromhex(vectors("1/receipts")["good"][2]["receipt"]))
+    monkeypatch.setattr(time, "time_ns", lambda: (old.time_us + days * 86_400 * 10**6) * 1000)
+    rerun = replace(old.submission, content=replace(old.submission.content, id=new_id()))
+    with (
+        fakes(genesis, ["conflict", "conflict", "conflict", old.receipt]) as network,
+        Client(network, 0) as client,
+    ):
+        # The fakes serve no handoffs.
+        check_receipt(client._client._proved.epochs, old.receipt)
+        assert client.submit(old.submission) == old
+        if days < 7:
+            assert client.submit(rerun) == old
+        else:
+            with pytest.raises(UsedBeforeUpgrade) as refusal:
+                client.submit(rerun)
+            assert (refusal.value.height, refusal.value.outcomes) == (old.height, old.outcomes)
+    with fakes(genesis, ["used"] * 4) as network, Client(network) as client, pytest.raises(UsedBeforeUpgrade):
+        client.submit(rerun)
 
 
 def changed(receipt: bytes, part: bytes) -> bytes:

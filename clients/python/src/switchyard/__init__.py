@@ -6,7 +6,7 @@ from .credits import Credit
 from .crypto import SecretKey
 from .encoding import ProofError
 from .epochs import Epochs
-from .errors import AlreadyFinal, GivenUp, Refused, Unanswered
+from .errors import AlreadyFinal, GivenUp, Refused, Unanswered, UsedBeforeUpgrade
 from .genesis import Account, Genesis
 from .network import Network
 from .receipt import Confirmation, check_receipt, check_receipt_file
@@ -31,6 +31,7 @@ __all__ = [
     "Submission",
     "Transfer",
     "Unanswered",
+    "UsedBeforeUpgrade",
     "check_receipt",
     "check_receipt_file",
     "new_id",

@@ -9,14 +9,22 @@ from .accounts import read_account
 from .credits import Credit, Feed
 from .crypto import SecretKey
 from .encoding import account_number, whole
-from .errors import Refused
+from .errors import AlreadyFinal, Refused, UsedBeforeUpgrade
 from .follow import block_hash
 from .genesis import Account
 from .network import Network
 from .proved import Proved
 from .race import Race, in_tasks
 from .receipt import Confirmation
-from .results import ALL_EPOCHS, confirmation_of, first_use, signed_receipt, witnesses_needed
+from .results import (
+    ALL_EPOCHS,
+    confirmation_of,
+    first_use,
+    has_lapsed,
+    rerun_without_receipt,
+    signed_receipt,
+    witnesses_needed,
+)
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
 from .submitter import Submitter
 from .v1 import validator_pb2 as api
@@ -62,11 +70,18 @@ class AsyncClient:
         content = submission.content
         self._submitter = self._submitter or Submitter(self._connect(content.payer()))
         try:
-            return await self._submitter.submit(submission)
+            first = await self._submitter.submit(submission)
         except Refused as refusal:
             if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
-                raise await first_use(self._reader(), payer, content.name.label, content.name.part) from None
+                raise await rerun_without_receipt(self._reader(), payer, content.name, content.id) from None
             raise
+        if (
+            first.epoch.era is None
+            and first.submission.content.id != content.id
+            and has_lapsed(first.time_us)
+        ):
+            raise UsedBeforeUpgrade(first.height, first.outcomes)
+        return first
 
     async def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
         """The receipt of a submission whose first transfer debits `payer`."""
@@ -90,7 +105,8 @@ class AsyncClient:
             return confirmation_of(await Race(reads, ask, witnesses_needed).run())
         except Refused as refusal:
             if refusal.cause == "pruned" and isinstance(id_or_name, str):
-                raise await first_use(reads, payer, id_or_name, part) from None
+                first, _ = await first_use(reads, payer, id_or_name, part)
+                raise AlreadyFinal(first.height, first.outcomes) from None
             raise
 
     async def account(self, number: int) -> Account:

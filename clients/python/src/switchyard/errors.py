@@ -19,6 +19,18 @@ class AlreadyFinal(Exception):
         super().__init__(f"it is final since block {height}, and nothing was done again")
 
 
+class UsedBeforeUpgrade(Refused):
+    """Nothing was paid now. The name had the same contents over a week ago, under release 0.3.0.
+
+    That release would have taken this for a new payment, so the first result is no sign of success.
+    """
+
+    def __init__(self, height: int, outcomes: tuple[str, ...] | None) -> None:
+        self.height, self.outcomes = height, outcomes
+        detail = f"nothing was paid now, since block {height} has this name from before the upgrade"
+        super().__init__("used_before_upgrade", f"{detail}. If you mean a new payment, give it a new name")
+
+
 class Unanswered(Exception):
     """The time ran out. A submission may still settle: submit it again to find out."""
 

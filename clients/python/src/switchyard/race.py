@@ -192,7 +192,8 @@ class Race(Generic[T]):
 
     def _tallied(self) -> Tally:
         if self._tally is None:
-            self._tally = Tally(len(self._validators.all), self._validators.witnesses)
+            validators = self._validators
+            self._tally = Tally(len(validators.all), validators.witnesses, validators.has_old_names)
         return self._tally
 
     def _pause(self, now: float) -> None:

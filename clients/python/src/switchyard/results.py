@@ -1,20 +1,24 @@
 """Gets a submission's first result: its receipt if any validator has it, or else the witnesses' word."""
 
+import time
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, Self
+from uuid import UUID
 
+from .crypto import digest
 from .encoding import Reader, decode, require
 from .epochs import BeforeCheckpoint
-from .errors import AlreadyFinal
+from .errors import AlreadyFinal, Refused, UsedBeforeUpgrade
 from .link import Link
 from .race import agreed, needs_agreement
 from .receipt import Confirmation, Receipt, Sealed, read_outcome
-from .submission import TRANSFERS_MAX, Content
+from .submission import TRANSFERS_MAX, Content, Name
 from .v1 import validator_pb2 as api
 from .validators import Validators
 
 # The client fetches handoffs when it lacks them, so it wants none in a receipt.
 ALL_EPOCHS = 2**64 - 1
+VERSION_1_NAME_LIFETIME_US = 7 * 86_400 * 1_000_000
 
 
 class Vouched(NamedTuple):
@@ -54,22 +58,48 @@ def confirmation_of(answers: list[Answer]) -> Confirmation:
     return last if isinstance(last, Confirmation) else last.confirmation
 
 
-async def first_use(reads: Validators, payer: int, label: str, part: int) -> AlreadyFinal:
-    """For a name that is known to be final."""
-    request = api.NamesRequest(name=label, parts=[api.NamePart(account=payer, part=part)])
+def has_lapsed(used_at_us: int) -> bool:
+    """Whether version 1 would have let a name from that time pay again."""
+    return time.time_ns() // 1000 > used_at_us + VERSION_1_NAME_LIFETIME_US
 
-    async def attempt(link: Link, _: bool) -> tuple[int, tuple[str, ...] | None]:
+
+class FirstUse(NamedTuple):
+    height: int
+    time_us: int
+    job_mark: bytes
+    id: UUID | None
+    outcomes: tuple[str, ...] | None
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        use = reader.uint(8), reader.uint(8), reader.take(8)
+        if not reader.flag():
+            return cls(*use, None, None)
+        first_id, _index = UUID(bytes=reader.take(16)), reader.uint(4)
+        runs = reader.listed(lambda run: (read_outcome(run), run.uint(2)))
+        require(sum(count for _, count in runs) <= TRANSFERS_MAX, "there are too many outcomes")
+        return cls(*use, first_id, tuple(outcome for outcome, count in runs for _ in range(count)))
+
+
+async def first_use(
+    reads: Validators, payer: int, label: str, part: int, job: bytes = b""
+) -> tuple[FirstUse, bool]:
+    """That of a name which is known to be final, and whether it is in a block of version 1."""
+    request = api.NamesRequest(name=label, parts=[api.NamePart(account=payer, part=part)], job=job)
+
+    async def attempt(link: Link, _: bool) -> tuple[FirstUse, bool]:
         reply = await link.ask("GetNames", request, api.NamesReply, signed=True)
-        return decode(b"".join(reply.first_uses), _read_first_use)
+        first = decode(b"".join(reply.first_uses), FirstUse.read)
+        return first, first.height < reply.upgrade_height
 
-    return AlreadyFinal(*await agreed(reads, attempt))
+    return await agreed(reads, attempt)
 
 
-def _read_first_use(reader: Reader) -> tuple[int, tuple[str, ...] | None]:
-    height, _time, _job = reader.uint(8), reader.uint(8), reader.take(8)
-    if not reader.flag():
-        return height, None
-    _id, _index = reader.take(16), reader.uint(4)
-    runs = reader.listed(lambda run: (read_outcome(run), run.uint(2)))
-    require(sum(count for _, count in runs) <= TRANSFERS_MAX, "there are too many outcomes")
-    return height, tuple(outcome for outcome, count in runs for _ in range(count))
+async def rerun_without_receipt(reads: Validators, payer: int, name: Name, rerun_id: UUID) -> Exception:
+    """What a rerun comes to when the witnesses have called its name `used`."""
+    first, is_old = await first_use(reads, payer, name.label, name.part, name.job)
+    if first.job_mark != digest("job memo", name.job)[:8]:
+        return Refused("conflict", f"the name is in block {first.height} with other contents")
+    if is_old and has_lapsed(first.time_us) and first.id != rerun_id:
+        return UsedBeforeUpgrade(first.height, first.outcomes)
+    return AlreadyFinal(first.height, first.outcomes)

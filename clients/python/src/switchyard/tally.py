@@ -3,14 +3,16 @@
 from math import inf
 
 from .errors import Refused, Unanswered
-from .setback import FINAL_CAUSES, LACKING_CAUSES, Word
+from .setback import LACKING_CAUSES, Word
 
 # Once a name is known to be final, this is how long the other validators have to bring its receipt.
 RECEIPT_WAIT_SECONDS = 3.0
 
 
 class Tally:
-    def __init__(self, validators: int, witnesses: int) -> None:
+    def __init__(self, validators: int, witnesses: int, has_old_names: bool) -> None:
+        # Version 1 let a name be used several times. A validator may have lost the use with these contents.
+        self._outranked = LACKING_CAUSES | {"conflict"} if has_old_names else LACKING_CAUSES
         self._validators, self._witnesses = validators, witnesses
         self.last_words: dict[int, Word | None] = {}
         """Signed refusals that asking again would not change. None stands for a good answer."""
@@ -26,13 +28,13 @@ class Tally:
             return 1
         self.last_words[validator] = word
         agreeing = len(self._saying(word.cause)) if word else 0
-        if word and word.cause in FINAL_CAUSES and agreeing >= self._witnesses:
+        if word and word.cause not in self._outranked and agreeing >= self._witnesses:
             raise Refused(word.cause, word.detail)
         if lacking := self._lacking():
             # A receipt outranks refusals, and any one validator may still hold what the others have pruned.
             if len(self.last_words) == self._validators:
                 raise Refused(lacking.cause, lacking.detail)
-            if lacking.cause == "used":
+            if lacking.cause != "pruned":
                 self.ends_at = min(self.ends_at, now + RECEIPT_WAIT_SECONDS)
             return self._validators - len(self.last_words)
         # The first refusal may be a lone liar's.
@@ -40,7 +42,7 @@ class Tally:
 
     def give_up(self, timeout_seconds: float, silent: int | None) -> Exception:
         if lacking := self._lacking():
-            return Refused(lacking.cause, "no validator that answers holds its block any more")
+            return Refused(lacking.cause, f"{lacking.detail}; no validator that answers has more")
         otherwise = "the validators' answers differ" if silent is None else f"validator {silent} is silent"
         return Unanswered(f"no answer within {timeout_seconds} s; {self._last_setback or otherwise}")
 
@@ -48,5 +50,9 @@ class Tally:
         return [word for word in self.last_words.values() if word and word.cause == cause]
 
     def _lacking(self) -> Word | None:
-        agreed = (words[0] for words in map(self._saying, LACKING_CAUSES) if len(words) >= self._witnesses)
+        agreed = (
+            words[0]
+            for words in map(self._saying, sorted(self._outranked, reverse=True))
+            if len(words) >= self._witnesses
+        )
         return next(agreed, None)
