@@ -13,7 +13,9 @@ import pytest
 from networks import OPENING_BALANCE, Cluster, pay
 
 from switchyard import AsyncClient, Client, Network, Transfer, check_receipt
+from switchyard.encoding import decode
 from switchyard.network import split_address
+from switchyard.receipt import Receipt
 
 
 @pytest.mark.parametrize("harm", [signal.SIGSTOP, signal.SIGKILL])
@@ -104,6 +106,18 @@ async def slow_line(
             servers.callback(server.close)
             addresses.append(f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
         yield replace(network, addresses=tuple(addresses)), lambda: carried
+
+
+def test_on_a_slow_line_a_queue_of_payments_is_sent_once(network: Network) -> None:
+    async def scenario() -> None:
+        async with slow_line(network, 62_500) as (far, carried), AsyncClient(far) as client:
+            submissions = [pay(client, network, Transfer(5, 5, 1, "x" * 35)) for _ in range(600)]
+            confirmations = await asyncio.gather(*map(client.submit, submissions))
+            assert all(confirmations)
+            inclusions = [decode(paid.receipt, Receipt.read).inclusion.encoding for paid in confirmations]
+            assert carried() < 1.25 * sum(map(len, [*inclusions, *(one.encode() for one in submissions)]))
+
+    asyncio.run(scenario())
 
 
 def test_on_a_slow_line_nothing_times_out_or_comes_twice(network: Network, client: Client) -> None:

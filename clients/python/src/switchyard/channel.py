@@ -87,6 +87,7 @@ class Call(Generic[R]):
             if reply is None:
                 await self._stream.recv_trailing_metadata()
                 raise Unreachable("it ended the call")
+        self._channel.note_progress()
         return reply
 
     async def finish(self) -> None:
@@ -110,8 +111,6 @@ class Call(Generic[R]):
             part: bytes = await self._read(size)
         finally:
             self._channel.arriving -= is_body
-        if is_body:
-            self._channel.note_progress()
         return part
 
     @contextmanager

@@ -15,9 +15,8 @@ from .setback import SETBACKS, Hearsay, Unreachable, Word
 from .submission import Submission
 from .v1 import validator_pb2 as api
 
-REQUEST_BYTES_MAX = 256 << 10
-# What Protocol Buffers add to a submission, at most.
-FIELD_BYTES_MAX = 4
+# A message is closed once it passes this, so that on a slow line the first answers soon show progress.
+REQUEST_BYTES_AMPLE = 16 << 10
 FINALITIES_KEPT = 256
 SWEEP_ENTRIES_MIN = 1024
 
@@ -91,14 +90,12 @@ class Stream:
         number = 0
         while await self._has_queued.wait():
             submissions: list[bytes] = []
-            room = REQUEST_BYTES_MAX
-            while self._queued and (
-                not submissions or len(self._queued[0].encoded) + FIELD_BYTES_MAX <= room
-            ):
+            room = REQUEST_BYTES_AMPLE
+            while self._queued and room > 0:
                 ticket = self._queued.popleft()
                 if not ticket.answer.done():
                     submissions.append(ticket.encoded)
-                    room -= len(ticket.encoded) + FIELD_BYTES_MAX
+                    room -= len(ticket.encoded)
                     self._sent[number] = ticket
                     number += 1
             if not self._queued:
