@@ -68,6 +68,9 @@ pub struct Counters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EngineStatus {
     pub phase: Phase,
+    /// Enough peers have been heard to show that no recovery gave up its chain while it was down.
+    #[serde(default)]
+    pub chain_confirmed: bool,
     pub height: Height,
     pub epoch: EpochNumber,
     pub protocol: String,

@@ -1,7 +1,7 @@
 //! What the gateway's threads share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use switchyard_api::{Cause, Refusal};
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
@@ -21,6 +21,8 @@ pub struct Context {
     pub sources: Sources,
     pub network: NetworkId,
     pub view: View,
+    /// Set once peers have shown that the chain on this disk still stands.
+    pub confirmed: AtomicBool,
     /// Covers each submission from its arrival until its answer is sent.
     pub allowance: Arc<Allowance>,
     pub room: Arc<Room>,
@@ -38,6 +40,7 @@ impl Context {
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
+            confirmed: AtomicBool::new(false),
             allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),

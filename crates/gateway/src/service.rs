@@ -43,18 +43,22 @@ impl Validator for Service {
     }
 
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
+        self.0.require_confirmed().await?;
         reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
+        self.0.require_confirmed().await?;
         reply(read::block(&self.0, request.into_inner()).await)
     }
 
     async fn get_receipt(&self, request: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
+        self.0.require_confirmed().await?;
         reply(read::receipt(&self.0, &caller(&request), request.into_inner()).await)
     }
 
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
+        self.0.require_confirmed().await?;
         reply(read::names(&self.0, &caller(&request), request.into_inner()).await)
     }
 
@@ -63,6 +67,7 @@ impl Validator for Service {
     }
 
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
+        self.0.require_confirmed().await?;
         reply(read::height_at(&self.0, request.into_inner()).await)
     }
 
@@ -75,6 +80,7 @@ impl Validator for Service {
     }
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
+        self.0.require_confirmed().await?;
         reply(read::follow::blocks(&self.0, caller(&request), request.into_inner()))
     }
 
@@ -83,10 +89,12 @@ impl Validator for Service {
     }
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
+        self.0.require_confirmed().await?;
         reply(read::movements_digest(&self.0, request.into_inner()).await)
     }
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
+        self.0.require_confirmed().await?;
         reply(read::movements(&self.0, caller(&request), request.into_inner()))
     }
 }

@@ -120,6 +120,22 @@ fn a_survivor_halts_however_the_epochs_of_the_two_chains_compare() {
 }
 
 #[test]
+fn a_survivor_that_hears_no_peer_calls_nothing_settled() {
+    let mut doomed = Doomed::start();
+    doomed.pay(500);
+    doomed.run("balance 1 --validator 0").done();
+    // A later seal takes that payment's certificate to the disk.
+    let height = doomed.pay(1)["height"].clone();
+    doomed.recover(&[1, 2, 3]);
+    doomed.net.processes.kill_all();
+    doomed.net.processes.start(ValidatorId(0)).unwrap();
+    doomed.net.folder.await_status(|status| number(&status["height"]) + 1 >= number(&height));
+    for read in ["receipt --from 0 --name n500", "balance 1 --height 2", "block 2"] {
+        doomed.run(&format!("{read} --validator 0 --timeout 3")).fails(3, "know that its chain stands");
+    }
+}
+
+#[test]
 fn a_second_recovery_from_the_same_backups_gives_up_the_first() {
     let mut doomed = Doomed::start();
     doomed.recover(&ALL);

@@ -79,11 +79,22 @@ impl Core {
     /// been heard that one of them took part in any recovery.
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
         let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
-        let heard = self.peers.others().filter(|&peer| self.peers[peer].position != Position::default());
-        if wary && heard.count() <= epoch.committee().size() - epoch.quorum() {
+        if wary && self.heard().count() <= epoch.committee().size() - epoch.quorum() {
             return Some(ValidatorSet::default());
         }
         self.lineages.guides(epoch.committee(), wary)
+    }
+
+    /// The peers that have said where they are, and are not known to be on another chain.
+    fn heard(&self) -> impl Iterator<Item = ValidatorId> {
+        self.peers.others().filter(|&peer| self.peers[peer].position != Position::default())
+    }
+
+    /// Whether so many validators share its chain that one of them would have taken part in any later recovery.
+    pub(super) fn is_chain_confirmed(&self) -> bool {
+        let epoch = self.chain.epochs.current();
+        let sharing = self.heard().filter(|&peer| !self.lineages.has_later_recovery(peer));
+        self.may_sign() || 1 + sharing.count() > epoch.committee().size() - epoch.quorum()
     }
 
     /// Stops this validator from voting if `certificate` shows that its disk has lost a seal. Peers forget marks

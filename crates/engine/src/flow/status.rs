@@ -27,6 +27,7 @@ impl Core {
             (self.chain.tip.height, env!("CARGO_PKG_VERSION").into(), self.protocol_names());
         EngineStatus {
             phase: self.phase(),
+            chain_confirmed: self.is_chain_confirmed(),
             height: self.chain.tip.height,
             epoch: epoch.config.number,
             protocol: epoch.config.protocol.clone(),

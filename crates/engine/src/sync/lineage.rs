@@ -58,6 +58,10 @@ impl Lineages {
         self.disowning.len() > committee.liars_max()
     }
 
+    pub fn has_later_recovery(&self, peer: ValidatorId) -> bool {
+        self.recovered.contains(peer)
+    }
+
     /// The only peers that a laggard may follow, if a recovery lies ahead: the others might lead it onto the chain
     /// that was given up. While it is `wary`, one peer's word for a recovery is enough.
     pub fn guides(&self, committee: Committee, wary: bool) -> Option<ValidatorSet> {

@@ -15,7 +15,7 @@ pub async fn status(context: &Context) -> Result<StatusReply, Refusal> {
     let own = context.buffered_bytes().map(|(owner, bytes)| (owner.to_owned(), bytes));
     let terms = engine.buffered_bytes.iter().cloned().chain(buffers).chain(own);
     let buffers: HashMap<_, _> = terms.map(|(owner, bytes)| (owner, bytes as u64)).collect();
-    let Health { hung, problems, warnings } = (context.sources.health)();
+    let Health { hung, problems, warnings, .. } = (context.sources.health)();
     Ok(StatusReply {
         validator: context.config.me.0.into(),
         network: Bytes::copy_from_slice(&context.network.0),

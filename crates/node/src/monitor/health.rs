@@ -32,7 +32,8 @@ impl Monitor {
         }
         let mut warnings = surroundings.warnings();
         warnings.extend(snapshot.iter().flat_map(|snapshot| snapshot.warnings()));
-        Health { hung: fault(snapshot).is_some(), problems, warnings }
+        let unconfirmed = snapshot.is_none_or(|snapshot| !snapshot.engine.chain_confirmed);
+        Health { hung: fault(snapshot).is_some(), unconfirmed, problems, warnings }
     }
 }
 

@@ -143,6 +143,7 @@ mod tests {
             },
             start: Digest::ZERO,
             phase: Phase::Voting,
+            chain_confirmed: true,
             height: Height(9),
             epoch: EpochNumber(1),
             protocol: "raft".into(),
