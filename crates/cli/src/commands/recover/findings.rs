@@ -54,12 +54,11 @@ impl Findings {
         self.views.iter().filter(|view| condition(view)).map(|view| view.validator).collect()
     }
 
-    /// How far the validator has come, unless the highest certificate has overtaken that. A seal of an earlier
-    /// round which that certificate's chain lacks can never be certified.
+    /// How far the validator has come, unless the highest certificate has overtaken that.
     fn frontier_of(&self, view: &View) -> Option<Frontier> {
         let EngineStatus { height, epoch, frontier, .. } = view.engine;
-        let is_beyond = |slot: Slot| frontier.round >= slot.round && frontier.sequence > slot.sequence;
-        let is_sealed_ahead = epoch == self.signers.epoch && self.slot.is_some_and(is_beyond);
+        let is_sealed_ahead =
+            epoch == self.signers.epoch && self.slot.is_some_and(|slot| extends(frontier, slot));
         (height == self.certified.height || is_sealed_ahead).then_some(frontier)
     }
 
@@ -202,9 +201,44 @@ impl Findings {
     }
 }
 
+/// Whether a laggard's seal lies beyond a certificate that it lacks. One of an earlier round is on a fork that lost.
+fn extends(seal: Frontier, certified: Slot) -> bool {
+    seal.round >= certified.round && seal.sequence > certified.sequence
+}
+
 fn list(validators: &[ValidatorId]) -> String {
     match validators {
         [] => "none".into(),
         _ => validators.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::status::sample_status;
+
+    /// Validator 0 has proved block 9 in round 2. Validator 1 holds only block 8, and has sealed block 10.
+    fn base_with_a_laggards_seal_in(round: u64) -> Height {
+        let keys = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+        let genesis = keys.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
+        let view = |validator, certified, round, sealed| {
+            let mut engine = EngineStatus { height: Height(certified), ..sample_status() };
+            let (round, sequence, height) = (Round(round), Sequence(sealed), Height(sealed));
+            engine.frontier = Frontier { round, sequence, height, ..engine.frontier };
+            View { validator: ValidatorId(validator), node: Default::default(), engine }
+        };
+        let findings = Findings {
+            certified: Header { height: Height(9), ..genesis.header() },
+            slot: Some(Slot { kind: SEAL, round: Round(2), sequence: Sequence(9) }),
+            signers: EpochChain::new(&genesis).signers(EpochNumber(1)).unwrap(),
+            views: vec![view(0, 9, 0, 9), view(1, 8, round, 10)],
+        };
+        findings.draft(Timestamp(0), false).base.height
+    }
+
+    #[test]
+    fn a_decision_keeps_a_higher_seal_behind_an_older_certificate_unless_its_fork_has_lost() {
+        assert_eq!([1, 2, 3].map(base_with_a_laggards_seal_in), [9, 10, 10].map(Height));
     }
 }

@@ -129,40 +129,45 @@ fn cause_of_stall(committee: Committee, view: &EngineStatus) -> String {
 }
 
 #[cfg(test)]
+pub fn sample_status() -> EngineStatus {
+    EngineStatus {
+        frontier: Frontier {
+            round: Round(0),
+            sequence: Sequence(0),
+            proposal: Digest::ZERO,
+            height: Height(0),
+            block: Digest::ZERO,
+        },
+        start: Digest::ZERO,
+        phase: Phase::Voting,
+        chain_confirmed: true,
+        height: Height(9),
+        epoch: EpochNumber(1),
+        protocol: "raft".into(),
+        model: FaultModel::Crash,
+        leader: Some(ValidatorId(0)),
+        panel: None,
+        round: Round(1),
+        pending_switch: None,
+        motions: 0,
+        quorum: 25,
+        voters: 30,
+        network_height: Height(9),
+        waiting_us: 0,
+        network_time: Timestamp(0),
+        buffered_bytes: Vec::new(),
+        peers: Vec::new(),
+        evidence: Vec::new(),
+        counters: Default::default(),
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 
     fn diagnose(change: impl FnOnce(&mut EngineStatus)) -> Diagnosis {
-        let mut view = EngineStatus {
-            frontier: Frontier {
-                round: Round(0),
-                sequence: Sequence(0),
-                proposal: Digest::ZERO,
-                height: Height(0),
-                block: Digest::ZERO,
-            },
-            start: Digest::ZERO,
-            phase: Phase::Voting,
-            chain_confirmed: true,
-            height: Height(9),
-            epoch: EpochNumber(1),
-            protocol: "raft".into(),
-            model: FaultModel::Crash,
-            leader: Some(ValidatorId(0)),
-            panel: None,
-            round: Round(1),
-            pending_switch: None,
-            motions: 0,
-            quorum: 25,
-            voters: 30,
-            network_height: Height(9),
-            waiting_us: 0,
-            network_time: Timestamp(0),
-            buffered_bytes: Vec::new(),
-            peers: Vec::new(),
-            evidence: Vec::new(),
-            counters: Default::default(),
-        };
+        let mut view = sample_status();
         change(&mut view);
         Diagnosis::of(ValidatorId(0), Committee::new(49), &view, false)
     }

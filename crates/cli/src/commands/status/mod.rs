@@ -10,6 +10,8 @@ use switchyard_engine::{Counters, PeerStatus, Phase, VOUCH_ADVICE};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 
+#[cfg(test)]
+pub use self::diagnosis::sample_status;
 use self::diagnosis::{Diagnosis, State};
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
