@@ -25,6 +25,27 @@
 //! The rounds voted and timed out in, and the lock, are in the checkpoint. Who leads matters only to
 //! liveness: validators that disagree on it lose a round.
 //!
+//! # Liveness
+//!
+//! On a summons of the [`backstop`], a validator times out in every round before the turn's first (3). The holder leads
+//! that round whatever the bench says, and up to 15 more while each has a quorum. The backstop brings all honest
+//! validators to an honest holder's turn, and none of them times out there for a whole wait. That holder certifies the
+//! overdue work:
+//!
+//! - *Its first round opens.* Each honest timeout comes with its lock, so the holder's own lock covers every honest
+//!   claim, and those timeouts are a quorum. A lock's voters hold its proposal until they have to make room, and an old
+//!   quorum becomes a lock only where its proposal is held. So the holder can fetch what it must extend.
+//! - *Each of its proposals is certified.* It goes to each validator directly, with the quorum or the timeouts that
+//!   rule 2 asks for. The first is empty if an honest validator lacks room, and an empty proposal always finds room.
+//!   Every honest validator votes (1, 2) and seals (4). The first certificate frees the room of all rival forks.
+//! - *The work is certified.* The core gives the holder every owed batch, and orders batches by fair turns. The next
+//!   proposals hold them.
+//!
+//! That takes eight message delays and a fetch, which the wait covers. Nothing here depends on the bench, doubts or a
+//! round's timeout. At 49 validators the holder's turn begins within 17 waits and delays.
+//!
+//! [`backstop`]: switchyard_protocol::backstop
+//!
 //! # Departures from the papers
 //!
 //! - Votes go to everyone, so a leader cannot hide its predecessor's quorum, and a silent leader costs only

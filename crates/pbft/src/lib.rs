@@ -8,9 +8,9 @@
 //! 2. **Follow quorums.** A proposal with a prepare quorum in your view may replace a tip that is not beyond
 //!    it. One from a later view takes you into that view. A certificate proves such a quorum.
 //!    You may prepare the new tip too, which adds a signer to a quorum and makes no new one.
-//! 3. **Commit.** Commit a proposal only on its prepare quorum in your view, and raise your lock first.
-//! 4. **Leave together.** A complaint names a view to go to, and binds nobody. Leave your view only for one
-//!    that more validators than can lie have asked to reach or pass.
+//! 3. **Commit.** Commit a proposal only on its prepare quorum in your view and once you hold it. Raise your lock first.
+//! 4. **Leave together.** A complaint names one of the next n views, and binds nobody. Leave your view only for one
+//!    that more validators than can lie have asked to reach or pass, or for a turn of the [`backstop`].
 //! 5. **Claim.** On leaving, sign your lock for the new leader, and hand over its quorum.
 //! 6. **Start from the highest lock.** A new view's first tip is the subject of a prepare quorum at least as
 //!    high as every claim in a quorum of claims for exactly that view.
@@ -28,6 +28,25 @@
 //!
 //! The view, tip and lock are in the checkpoint, so a restart changes none of this. Rule 4 is for liveness:
 //! whoever leaves a view holds the complaints that make everyone else leave it too.
+//!
+//! # Liveness
+//!
+//! The [`backstop`] brings all honest validators into the view of an honest holder, and keeps them there for a whole
+//! wait. That holder certifies the overdue work:
+//!
+//! - *The view starts.* Each honest validator sends its claim (5). It holds its lock's proposal (3), and so does every
+//!   honest signer of that quorum until it has to make room. So the holder can fetch every honest lock. It starts from
+//!   the highest that it has got, and leaves out any higher claim. The honest claims alone are a quorum.
+//! - *Its first proposal is certified.* The holder sends it to each validator directly, and serves its ancestors. It
+//!   is empty if an honest validator lacks room, and an empty proposal always finds room. Every honest validator
+//!   prepares and seals it (1, 3), and they are a quorum. That certificate frees the room of all rival forks.
+//! - *The work is certified.* The core gives the holder every owed batch, and orders batches by fair turns. The next
+//!   proposals hold them, and are certified in the same way.
+//!
+//! That takes eight message delays and a fetch, which the wait covers. Nothing here depends on merits, the schedule,
+//! suspicions or this module's own timeouts. At 49 validators the holder's turn begins within 17 waits and delays.
+//!
+//! [`backstop`]: switchyard_protocol::backstop
 //!
 //! # Departures from the paper
 //!

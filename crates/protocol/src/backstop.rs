@@ -1,4 +1,4 @@
-//! The backstop: what a Byzantine module does once work is [overdue](Host::overdue). Ranks, benches, panels and short
+//! The backstop: what a Byzantine module does once work is long [overdue](Host::overdue). Ranks, benches, panels and short
 //! timeouts only make a network quicker. The promise of progress rests on these rules alone.
 //!
 //! Every millionth round opens a *turn*, whose *holder* follows from the turn's number and from nothing else. A
@@ -8,11 +8,13 @@
 //!
 //! 1. **Demand the next turn** while work is overdue, if your last turn began a whole wait ago, or if its holder
 //!    leads and is absent or convicted. Nothing but a later turn starts that wait again. A demand binds nobody.
-//! 2. **Enter a turn** that more validators than can lie have demanded or passed. Those demands are its *summons*.
+//! 2. **Enter a turn** that more validators than can lie have demanded. Those demands are its *summons*.
 //!    Repeat it to whoever has not entered, until the turn has a certificate.
 //! 3. **Leave the holder alone.** While work is overdue, blame a holder for nothing but rule 1.
 //! 4. **Turns outlive the epoch.** While work is overdue in a new epoch, demand your last turn again for the rest of its wait.
-//! 5. **The wait doubles** only after more turns in a row than there can be liars.
+//! 5. **Agree again.** A restart forgets the turns of earlier epochs, so honest demands may differ. If yours has gone
+//!    unanswered for a wait, demand the furthest turn that more validators than can lie have demanded or passed.
+//! 6. **The wait doubles** only after more turns in a row than there can be liars.
 //!
 //! # What they give
 //!
@@ -29,8 +31,11 @@
 //!
 //! Any f + 1 turns in a row have f + 1 different holders. So one of T + 1 to T + f + 1 is honest, and begins within
 //! f + 1 waits and delays. Each module shows that such a holder certifies the work within its wait.
+//!
+//! A validator that has forgotten T demands another turn. A demand counts only for the turn that it names, so that lets
+//! liars move the rotation once, and never step by step past the honest holders. Whoever enters a turn remembers it
+//! in place of T, and the argument starts again from there.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -67,15 +72,22 @@ pub struct Backstop {
     me: ValidatorId,
     committee: Committee,
     origin: ProposalId,
-    /// Each validator's furthest demand.
+    /// The newest demand that each validator has sent itself.
     demands: Vec<Option<Verified<Vote>>>,
     /// The last turn that each validator has entered in this epoch, by its own word.
     entered: Vec<u64>,
     /// Of the last turn that had one, until that turn has a certificate.
     summons: Vec<Verified<Vote>>,
     resend_summons_at: Time,
-    /// The turn that this validator last wanted, and when to ask for it again.
-    wanted: (u64, Time),
+    /// Present while this validator wants a turn.
+    wish: Option<Wish>,
+}
+
+#[derive(Clone, Copy)]
+struct Wish {
+    turn: u64,
+    since: Time,
+    resend_at: Time,
 }
 
 /// The number of the last turn that opens at or before `round`. Turn 0 has no holder.
@@ -107,18 +119,16 @@ fn demanded(demand: &Vote) -> u64 {
 impl Backstop {
     /// Takes its summons out of the `saved` votes of a checkpoint.
     pub fn new(start: &Start, saved: &mut Vec<Verified<Vote>>) -> Self {
-        let mut backstop = Self {
+        Self {
             me: start.me,
             committee: start.committee,
             origin: start.origin,
             demands: vec![None; start.committee.size()],
             entered: vec![0; start.committee.size()],
-            summons: Vec::new(),
+            summons: saved.extract_if(.., |vote| vote.statement.slot.kind == DEMAND).collect(),
             resend_summons_at: start.now,
-            wanted: (0, start.now),
-        };
-        backstop.count(saved.extract_if(.., |vote| vote.statement.slot.kind == DEMAND).collect());
-        backstop
+            wish: None,
+        }
     }
 
     /// It belongs in the module's checkpoint.
@@ -138,13 +148,21 @@ impl Backstop {
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
         let Body { entered, .. } = note.read()?;
-        let is_demand = |vote: &Verified<Vote>| vote.statement == self.demand(demanded(vote));
-        require(note.votes.iter().all(is_demand), "the backstop's votes are demands")?;
-        self.entered[sender.index()] = entered;
-        if note.votes.iter().any(|vote| vote.signer != sender) && entered <= self.entered[self.me.index()] {
+        let turn = note.votes.first().map_or(0, |first| demanded(first));
+        require(note.votes.iter().all(|vote| vote.statement == self.demand(turn)), "demands name one turn")?;
+        let signers: ValidatorSet = note.votes.iter().map(|vote| vote.signer).collect();
+        let is_summons = signers.len() == note.votes.len() && signers.len() == self.committee.liars_max() + 1;
+        match &note.votes[..] {
+            [] => {}
+            [own] if own.signer == sender => self.count(own.clone()),
+            _ if !is_summons => return Err(Misbehaviour::Malformed),
+            _ if turn > self.entered[self.me.index()] => self.summons = note.votes,
+            _ => {}
+        }
+        if is_summons && turn <= self.entered[self.me.index()] {
             host.send(Recipient::One(sender), self.note(Vec::new()), Release::Now);
         }
-        self.count(note.votes);
+        self.entered[sender.index()] = entered;
         Ok(())
     }
 
@@ -175,9 +193,9 @@ impl Backstop {
         self.enter(now, turn_of(round), reputation, host);
         match host.overdue() {
             Some(wait) => self.make_demand(now, wait, reputation.rotation, host),
-            None => reputation.rotation.failures = 0,
+            None => (reputation.rotation.failures, self.wish) = (0, None),
         }
-        let summoned = self.summons.last().map(|weakest| demanded(weakest))?;
+        let summoned = demanded(self.summons.first()?);
         self.enter(now, summoned, reputation, host);
         if summoned <= turn_of(certified) || summoned < turn_of(round) {
             self.summons.clear();
@@ -190,33 +208,42 @@ impl Backstop {
         Some(opening(summoned)).filter(|opening| *opening > round)
     }
 
-    /// Rules 1, 4 and 5.
+    /// Rules 1, 4, 5 and 6.
     fn make_demand(&mut self, now: Time, wait: Duration, rotation: Rotation, host: &mut dyn Host) {
         let doublings = rotation.failures.saturating_sub(1) / (self.committee.liars_max() as u32 + 1);
         let wait = wait * (1 << doublings.min(DOUBLINGS_MAX));
-        let wanted = rotation.turn + u64::from(rotation.began.is_none_or(|began| now - began >= wait));
-        if wanted <= self.entered[self.me.index()] || (wanted == self.wanted.0 && now < self.wanted.1) {
+        let turn = rotation.turn + u64::from(rotation.began.is_none_or(|began| now - began >= wait));
+        if turn <= self.entered[self.me.index()] {
             return;
         }
-        self.wanted = (wanted, now + resend_interval(host));
+        let wish =
+            self.wish.filter(|wish| wish.turn == turn).unwrap_or(Wish { turn, since: now, resend_at: now });
+        if now < wish.resend_at {
+            return;
+        }
+        self.wish = Some(Wish { resend_at: now + resend_interval(host), ..wish });
+        let turn = if now - wish.since < wait { turn } else { turn.max(self.furthest_sure_demand()) };
         // After a restart, the core signs no demand below the furthest that it has signed.
-        let demand = (wanted..).find_map(|turn| host.sign(self.demand(turn))).expect("a further one is new");
+        let demand = (turn..).find_map(|turn| host.sign(self.demand(turn))).expect("a further one is new");
         host.send(Recipient::Others, self.note(vec![demand.clone()]), Release::Now);
-        self.count(vec![demand]);
+        self.count(demand);
+    }
+
+    fn furthest_sure_demand(&self) -> u64 {
+        let mut turns: Vec<_> = self.demands.iter().flatten().map(|demand| demanded(demand)).collect();
+        turns.sort_unstable();
+        turns.into_iter().nth_back(self.committee.liars_max()).unwrap_or(0)
     }
 
     /// Rule 2.
-    fn count(&mut self, demands: Vec<Verified<Vote>>) {
-        for demand in demands {
-            let furthest = &mut self.demands[demand.signer.index()];
-            if furthest.as_ref().is_none_or(|known| demanded(known) < demanded(&demand)) {
-                *furthest = Some(demand);
-            }
-        }
-        let is_ahead = |demand: &&Verified<Vote>| demanded(demand) > self.entered[self.me.index()];
-        let mut ahead: Vec<_> = self.demands.iter().flatten().filter(is_ahead).collect();
-        ahead.sort_by_key(|demand| Reverse(demanded(demand)));
-        if let Some(summons) = ahead.get(..=self.committee.liars_max()) {
+    fn count(&mut self, demand: Verified<Vote>) {
+        let (signer, statement) = (demand.signer, demand.statement);
+        self.demands[signer.index()] = Some(demand);
+        let alike: Vec<_> =
+            self.demands.iter().flatten().filter(|other| other.statement == statement).collect();
+        if let Some(summons) = alike.get(..=self.committee.liars_max())
+            && turn_of(statement.slot.round) > self.entered[self.me.index()]
+        {
             self.summons = summons.iter().copied().cloned().collect();
         }
     }
@@ -229,7 +256,8 @@ impl Backstop {
         host.send(Recipient::Others, self.note(Vec::new()), Release::WhenDurable);
         // Most will have said by then that they need no summons.
         self.resend_summons_at = now + host.round_trip();
-        if turn > reputation.rotation.turn {
+        // An epoch's end can leave validators one turn apart, and that must give no holder a second wait.
+        if ![turn, turn + 1].contains(&reputation.rotation.turn) {
             let failures = reputation.rotation.failures + 1;
             reputation.rotation = Rotation { turn, began: Some(now), failures };
             if !self.summons.is_empty() {

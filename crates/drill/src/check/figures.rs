@@ -30,6 +30,8 @@ pub struct Figures {
     pub longest_gap_ms: f64,
     /// The most that one validator counted, under protocols that keep their leader.
     pub view_changes: u64,
+    /// The most that one validator counted, under any protocol.
+    pub backstop_turns: u64,
     /// Rounds of a rotating protocol that added nothing to the chain.
     pub rounds_lost: u64,
     /// The most that one validator counted. They show that relays and narrow panels were really used.
@@ -89,6 +91,7 @@ impl Figures {
             steady_p99_ms: quantile(&steady, 0.99),
             longest_gap_ms: milliseconds(gaps.max().unwrap_or_default()),
             view_changes: case.honest.iter().map(view_changes).max().unwrap_or(0),
+            backstop_turns: most(|metrics| metrics.backstop_turns),
             rounds_lost: rounds_lost(case),
             quorums_relayed: most(|metrics| metrics.quorums_relayed),
             narrow_quorums: most(|metrics| metrics.narrow_quorums),
@@ -251,7 +254,8 @@ impl fmt::Display for Figures {
         )?;
         writeln!(
             f,
-            "leaders      {view_changes} view changes, {rounds_lost} rounds lost; accused: {:?}",
+            "leaders      {view_changes} view changes, {rounds_lost} rounds lost, {} turns of the backstop; accused: {:?}",
+            self.backstop_turns,
             Vec::from_iter(accused.iter().map(|id| id.0))
         )?;
         writeln!(

@@ -48,6 +48,12 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
         findings
             .require(Promise::Progress, changes <= limit, || format!("there were {changes} view changes"));
     }
+    if case.record.setup.liars.is_empty() {
+        let turns = figures.backstop_turns;
+        findings.require(Promise::Progress, turns == 0, || {
+            format!("with no liar, the backstop took {turns} turns")
+        });
+    }
     if let Some(overload) = &figures.overload {
         let clean = overload.busy > 0 && overload.unanswered == 0;
         findings.require(Promise::Progress, clean, || {

@@ -79,3 +79,19 @@ fn a_new_anchor_frees_all_that_its_rivals_held() {
     assert_eq!((tree.pinned_bytes(), tree.proposal_bytes()), (0, 0));
     assert!(!pool.is_pinned(rival.batches[0].id));
 }
+
+#[test]
+fn the_forks_of_failed_rounds_make_way_but_the_lock_stays() {
+    let (mut tree, mut pool) = new_tree();
+    let parent = child(&origin(), 0, Vec::new());
+    let lock = child(&parent.anchor(), 0, Vec::new());
+    tree.lock = Some(lock.id());
+    let forks = (1..40_000).map(|round| child(&origin(), round, Vec::new()));
+    for proposal in [parent.clone(), lock.clone()].into_iter().chain(forks) {
+        tree.insert(NOW, proposal.clone(), &mut pool);
+        tree.shed(std::iter::empty(), &mut pool);
+        assert_eq!(tree.advance(NOW, &mut pool, false).0, [proposal]);
+    }
+    assert!(tree.abandoned.len() > 20_000);
+    assert!(tree.is_ready(parent.id()) && tree.is_ready(lock.id()));
+}

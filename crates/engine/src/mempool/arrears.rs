@@ -70,3 +70,37 @@ impl Arrears {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    /// When work is first overdue within a minute, if each of one origin's batches is owed for `each` in turn.
+    fn first_overdue(each: Duration, backlog_bytes: usize, disk_wait: Duration) -> Option<Duration> {
+        let mut arrears = Arrears::new(Committee::new(49));
+        (0..1200).map(|tick| TICK * tick).find(|&since| {
+            let work = Work::Block(since.div_duration_f64(each) as u64);
+            let owed = Owed { work, origin: Some(ValidatorId(1)), backlog_bytes };
+            arrears.check(Time(0) + since, ms(100), disk_wait, vec![owed]);
+            arrears.overdue.is_some()
+        })
+    }
+
+    #[test]
+    fn a_batch_is_overdue_after_its_grace_and_two_waits() {
+        assert_eq!(first_overdue(ms(60_000), 0, ms(0)), Some(ms(600 + 2400 + 50)));
+    }
+
+    #[test]
+    fn a_leader_gains_nothing_by_certifying_each_batch_just_before_that() {
+        assert!(first_overdue(ms(2900), 0, ms(0)).is_some_and(|since| since < ms(4000)));
+    }
+
+    #[test]
+    fn batches_that_are_certified_within_their_grace_are_never_overdue() {
+        assert_eq!(first_overdue(ms(600), 0, ms(0)), None);
+        assert_eq!(first_overdue(ms(3500), 128 << 10, ms(0)), None, "under overload");
+        assert_eq!(first_overdue(ms(3000), 0, ms(700)), None, "on slow disks");
+    }
+}

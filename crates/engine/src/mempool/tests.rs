@@ -284,3 +284,11 @@ fn copies_of_a_proposed_batch_do_not_keep_it_out_of_its_origins_queue() {
     let [.., true_origin] = [LIAR, OTHER, ORIGIN].map(|source| hold(&mut mempool, source, batch.clone()));
     assert!(mempool.pool.is_queued(true_origin));
 }
+
+#[test]
+fn an_origins_first_report_is_reported_first_whatever_order_its_batches_came_in() {
+    let mut mempool = mempool();
+    let batches: Vec<_> = (0..20).map(|number| hold(&mut mempool, ORIGIN, batch(number, 100))).collect();
+    batches.iter().for_each(|batch| hear(&mut mempool, &[ORIGIN, OTHER], *batch, true));
+    assert_eq!(mempool.report(&outlook(Time(0)), &idle(), Height(0))[0].batch, batches[19]);
+}

@@ -113,6 +113,11 @@ impl World {
         self.epoch.check_quorum(Quorum { statement, signatures }).unwrap()
     }
 
+    /// A vote that a validator has signed behind its module's back.
+    pub fn vote_of(&self, signer: usize, statement: Statement) -> Verified<Vote> {
+        self.epoch.sign(ValidatorId(signer as u16), &self.cores[signer].key, statement)
+    }
+
     /// `id` and its ancestors, newest first.
     pub fn ancestry(&self, id: ProposalId) -> impl Iterator<Item = &Proposal> {
         std::iter::successors(self.proposals.get(&id), |proposal| self.proposals.get(&proposal.parent))

@@ -45,6 +45,9 @@
 //!
 //! # Liveness
 //!
+//! PBFT's argument stands as it is. A turn of the backstop is a view, so it opens wide (7), and its holder names no
+//! panel while work is overdue. The rest of this section only makes the network quicker.
+//!
 //! A few members that fail together stall a narrow view. Validators then ask for a new view under the *same*
 //! leader, which opens wide and so needs no more than PBFT does. The network stays wide for a time that grows with
 //! each relapse and outlasts the epoch, and validators complain of a leader that narrows too soon.

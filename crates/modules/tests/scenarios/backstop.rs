@@ -1,0 +1,184 @@
+//! Seven validators, whose turns go to 2, 4, 6, 1 and so on.
+
+use std::time::Duration;
+
+use switchyard_protocol::backstop::{DEMAND, ROUNDS_PER_TURN, holder_of, turn_of};
+use switchyard_protocol::*;
+
+use crate::network::Network;
+use crate::world::Packet;
+
+const WAIT: Option<Duration> = Some(Duration::from_secs(1));
+
+fn on_byzantine_protocols(scenario: impl Fn(Network)) {
+    for protocol in switchyard_modules::all().into_iter().filter(|its| its.model == FaultModel::Byzantine) {
+        println!("{}", protocol.name);
+        scenario(Network::new(protocol, 7));
+    }
+}
+
+/// Has work become overdue, while no proposal arrives.
+fn stall(network: &mut Network) {
+    network.lose(Packet::is_proposal);
+    network.world.overdue = WAIT;
+    network.submit(1);
+}
+
+fn turns(network: &Network) -> Vec<u64> {
+    (0..7).map(|index| turn_of(network.status(index).round)).collect()
+}
+
+fn has_demands(packet: &Packet) -> bool {
+    packet.note().is_some_and(|note| note.votes.iter().any(|vote| vote.statement.slot.kind == DEMAND))
+}
+
+#[test]
+fn any_run_of_turns_comes_to_each_validator_once() {
+    for committee in (1..=256).map(Committee::new) {
+        let rounds = (5..).take(committee.size()).map(|turn| Round(turn * ROUNDS_PER_TURN));
+        let holders: ValidatorSet = rounds.filter_map(|round| holder_of(committee, round, 1)).collect();
+        assert_eq!(holders.len(), committee.size());
+    }
+}
+
+#[test]
+fn each_holder_gets_one_whole_wait_whatever_else_speaks_against_it() {
+    on_byzantine_protocols(|mut network| {
+        stall(&mut network);
+        for (turn, holder) in [(1, 2), (2, 4)] {
+            network.suspect(holder, 0..7);
+            network.run(950);
+            assert_eq!(network.status(0).round, Round(turn * ROUNDS_PER_TURN));
+            assert_eq!(network.leader(0), Some(holder));
+            network.run(50);
+        }
+        network.heal();
+        network.run(500);
+        assert_eq!(network.proposers(), [6]);
+        assert_eq!(network.status(0).change, Some((Round(3 * ROUNDS_PER_TURN), Reason::Overdue)));
+    });
+}
+
+#[test]
+fn the_wait_doubles_only_after_more_turns_than_there_can_be_liars() {
+    on_byzantine_protocols(|mut network| {
+        stall(&mut network);
+        let each_second = [(); 5].map(|()| {
+            network.run(1000);
+            turns(&network)[0]
+        });
+        assert_eq!(each_second, [2, 3, 4, 4, 5]);
+    });
+}
+
+#[test]
+fn an_absent_holder_is_passed_over_at_once() {
+    on_byzantine_protocols(|mut network| {
+        stall(&mut network);
+        for index in 0..7 {
+            network.step(index, Event::Suspect(ValidatorId(2), Reason::Absent)).unwrap();
+        }
+        network.settle();
+        assert_eq!(turns(&network), [2; 7]);
+    });
+}
+
+#[test]
+fn a_turn_and_its_wait_outlive_the_epoch() {
+    on_byzantine_protocols(|mut network| {
+        stall(&mut network);
+        network.run(1500);
+        let mut network = network.next_epoch();
+        stall(&mut network);
+        assert_eq!(turns(&network), [2; 7]);
+        network.run(500);
+        assert_eq!(turns(&network), [3; 7]);
+    });
+}
+
+/// Five validators restart in an epoch that has had no turn, while two remember turn 5.
+#[test]
+fn a_demand_counts_only_for_the_turn_that_it_names() {
+    on_byzantine_protocols(|mut network| {
+        stall(&mut network);
+        network.run(6500);
+        let mut network = network.next_epoch();
+        (2..7).for_each(|index| network.restart(index));
+        network.lose(|packet| packet.from > 2);
+        network.world.overdue = WAIT;
+        network.submit(0);
+        assert_eq!(turns(&network), [0; 7]);
+        network.run(1300);
+        assert_eq!(
+            turns(&network),
+            [0; 7],
+            "two demands for a far turn and one for the first are no summons"
+        );
+        network.heal();
+        network.run(200);
+        assert_eq!(network.proposers().last(), Some(&2));
+    });
+}
+
+/// With two silent, no three validators remember the same turn.
+#[test]
+fn validators_that_remember_different_turns_agree_again() {
+    on_byzantine_protocols(|mut network| {
+        stall(&mut network);
+        network.run(500);
+        network.lose(|packet| packet.is_proposal() || packet.to < 2);
+        network.run(2000);
+        let mut network = network.next_epoch();
+        network.restart(2);
+        network.lose(|packet| packet.is_proposal() || packet.from > 4);
+        network.world.overdue = WAIT;
+        network.run(900);
+        assert_eq!(turns(&network)[..5], [0; 5]);
+        network.run(500);
+        assert_eq!(turns(&network)[..5], [2; 5]);
+    });
+}
+
+#[test]
+fn one_validator_that_has_a_summons_brings_all_along_even_after_a_restart() {
+    on_byzantine_protocols(|mut network| {
+        network.lose(|packet| has_demands(packet) && (packet.to != 5 || packet.from > 1));
+        network.world.overdue = WAIT;
+        network.submit(0);
+        network.world.overdue = None;
+        network.restart(5);
+        let mut expected = [0; 7];
+        expected[5] = 1;
+        let entered = (0..7).map(|index| turn_of(network.status(index).round.next()));
+        assert_eq!(entered.collect::<Vec<_>>(), expected);
+        network.heal();
+        network.run(500);
+        assert_eq!(network.proposers().last(), Some(&2));
+        let sent = network.sent.len();
+        network.run(2000);
+        assert_eq!(network.sent.len(), sent, "all is quiet again");
+    });
+}
+
+/// The voters of a proposal that nobody has locked may forget it.
+#[test]
+fn a_hidden_quorum_whose_proposal_is_lost_holds_no_leader_up() {
+    on_byzantine_protocols(|mut network| {
+        let lost = Place { round: Round(0), sequence: Sequence(1), id: Digest([9; 32]) };
+        let is_hotstuff = network.world.epoch.config.protocol == "hotstuff";
+        let lost = Place { round: Round(is_hotstuff.into()), ..lost };
+        let quorums = vec![network.world.quorum_for(lost.vote(1))];
+        stall(&mut network);
+        let next = Round(2 * ROUNDS_PER_TURN);
+        let slot = Slot { kind: 3, round: next, sequence: Sequence(0) };
+        let claim = Claim::Lock { round: lost.round, sequence: lost.sequence };
+        let votes = vec![network.world.vote_of(0, Statement { slot, subject: lost.id, claim })];
+        // A nudge of HotStuff's, or a claim of PBFT's.
+        let note = if is_hotstuff { Note::of(&(1_u8, next)) } else { Note { votes, ..Note::of(&3_u8) } };
+        network.step(4, Event::Note(ValidatorId(0), Note { quorums, ..note })).unwrap();
+        network.run(950);
+        network.lose(|packet| packet.is_proposal() && packet.from != 4);
+        network.run(100);
+        assert_eq!(network.proposers(), [4]);
+    });
+}

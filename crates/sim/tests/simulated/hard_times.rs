@@ -1,0 +1,64 @@
+//! Networks with no liar never need the backstop, however hard a time they have.
+
+use std::time::Duration;
+
+use switchyard_sim::Weather;
+
+use crate::fixture::*;
+
+/// Calls `each_step` every 100 ms for 20 s. Everybody must then be served, and no turn must have been demanded.
+fn endure(job_max: Duration, each_step: impl Fn(&mut Cluster)) {
+    for protocol in ["panel", "hotstuff"] {
+        let map = Some(Map::new(vec![vec![80]]));
+        let mut cluster = Cluster::start(Setup { seed: seed(), map, job_max, ..lean(protocol, 7) }, None);
+        let everyone = cluster.everyone();
+        cluster.expect_voting(&everyone, seconds(30));
+        for _ in 0..200 {
+            each_step(&mut cluster);
+            cluster.run_for(millis(100));
+        }
+        cluster.serve(&everyone, Duration::ZERO, seconds(30));
+        for machine in everyone {
+            assert_eq!(cluster.status(machine).unwrap().counters.backstop_turns, 0, "{protocol}\n{cluster}");
+        }
+    }
+}
+
+fn all_pay(cluster: &mut Cluster) {
+    cluster.everyone().into_iter().for_each(|machine| drop(cluster.pay(machine)));
+}
+
+#[test]
+fn overload_does_not_reach_the_backstop() {
+    endure(millis(300), |cluster| {
+        for machine in cluster
+            .everyone()
+            .into_iter()
+            .filter(|machine| cluster.takes_submissions(*machine))
+            .collect::<Vec<_>>()
+        {
+            let payment = cluster.payment(2000);
+            cluster.submit(machine, &payment);
+        }
+    });
+}
+
+#[test]
+fn loss_does_not_reach_the_backstop() {
+    endure(millis(2), |cluster| {
+        cluster.set_weather(Weather { packet_loss_percent: 10, ..Weather::default() });
+        all_pay(cluster);
+    });
+}
+
+#[test]
+fn slow_disks_do_not_reach_the_backstop() {
+    for slow in [7, 3] {
+        endure(millis(2), |cluster| {
+            if (cluster.now() - Time(0)).as_millis() % 800 < 100 {
+                (0..slow).for_each(|machine| cluster.hang_disk(machine, millis(780)));
+            }
+            all_pay(cluster);
+        });
+    }
+}
