@@ -4,7 +4,7 @@ use switchyard_client::{Client, Error};
 use switchyard_types::*;
 
 use crate::failure::Failure;
-use crate::user::receipts::Summary;
+use crate::user::receipts::{Run, Summary};
 
 /// The number of the motion that `order` submits, and the motion without its approvals.
 pub fn motion_of(order: &MemberOrder) -> Option<(u64, Vec<u8>)> {
@@ -29,7 +29,7 @@ pub async fn find(client: &Client, order: &MemberOrder) -> Result<Option<Summary
     else {
         return Ok(None);
     };
-    Ok(Some(Summary::of(client.receipt(content.scope(), &Lookup::Id(content.id)).await?).of_run(true)))
+    Ok(Some(Summary::of(client.receipt(content.scope(), &Lookup::Id(content.id)).await?).of_run(Run::Repeat)))
 }
 
 /// The first block after which no motion of this `number` can be carried. Headers count the motions so far.

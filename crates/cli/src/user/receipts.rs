@@ -30,6 +30,26 @@ impl Document for ReceiptFile {
     const VERSION: u32 = 1;
 }
 
+/// The error of a [`Run::RepeatOrNew`], and what it means.
+pub const LAPSED: &str = "used_before_upgrade";
+pub const LAPSED_ADVICE: &str = "the name was used for the same contents over a week ago, under release 0.3.0, and \
+    what is shown is that run's result. If you mean a new payment, give it a new name";
+
+/// How a run of a command stands to the submission that it reports.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Run {
+    First,
+    Repeat,
+    /// Release 0.3.0 would have freed the name by now, so the user may well mean a new payment.
+    RepeatOrNew,
+}
+
+impl Run {
+    pub fn repeat(had_lapsed: bool) -> Self {
+        if had_lapsed { Self::RepeatOrNew } else { Self::Repeat }
+    }
+}
+
 /// What a checked receipt says.
 pub struct Summary {
     pub text: String,
@@ -111,10 +131,15 @@ impl Summary {
     }
 
     /// For a command that pays or orders: says whether it was an earlier run that did this.
-    pub fn of_run(mut self, is_repeat: bool) -> Self {
-        self.json["repeat"] = is_repeat.into();
-        if is_repeat {
+    pub fn of_run(mut self, run: Run) -> Self {
+        self.json["repeat"] = (run != Run::First).into();
+        if run != Run::First {
             self.text += "This is the result of an earlier run under this name. Nothing was done again.\n";
+        }
+        if run == Run::RepeatOrNew {
+            let message = format!("nothing was done now: {LAPSED_ADVICE}");
+            self.text = format!("{LAPSED}: {message}\n{}", self.text);
+            (self.json["error"], self.json["message"], self.success) = (LAPSED.into(), message.into(), false);
         }
         self
     }

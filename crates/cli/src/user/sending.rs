@@ -1,10 +1,10 @@
 //! Seeing one submission through, or finding what an earlier run under its name did.
 
-use switchyard_client::{Cause, Client, Error};
+use switchyard_client::{Cause, Client, Error, FirstUses};
 use switchyard_types::*;
 
 use crate::failure::Failure;
-use crate::user::receipts::Summary;
+use crate::user::receipts::{Run, Summary};
 use crate::user::values::show_time;
 
 pub async fn send(
@@ -33,8 +33,12 @@ pub async fn send_signed(
     let content = &submission.content;
     match (client.submit(&submission, Some(validator)).await, &content.name) {
         (Ok(confirmation), _) => {
-            let is_repeat = confirmation.id() != content.id;
-            Ok(Summary::of(confirmation).of_run(is_repeat))
+            let run = if confirmation.id() == content.id {
+                Run::First
+            } else {
+                Run::repeat(confirmation.had_lapsed())
+            };
+            Ok(Summary::of(confirmation).of_run(run))
         }
         (Err(error @ Error::Refused { cause: Cause::Used | Cause::Conflict, .. }), Some(name)) => {
             let unread = |error: Error| match error.is_refusal(Cause::Used) {
@@ -43,25 +47,22 @@ pub async fn send_signed(
                 }
                 false => error.into(),
             };
-            match first_use(client, name, scope).await {
-                Ok(Some(first)) => first_result(client, name, &content.action, first).await,
-                _ => Err(unread(error)),
-            }
+            let found = uses_of(client, name, scope).await.unwrap_or_default();
+            first_result(client, name, &content.action, found).await?.ok_or_else(|| unread(error))
         }
         (Err(error @ Error::Unknown { .. }), _) => Err(unknown(error, content)),
         (Err(error), _) => Err(Failure::from(error).with("id", content.id.to_string())),
     }
 }
 
-async fn first_use(client: &Client, name: &Name, scope: Scope) -> Result<Option<FirstUse>, Error> {
-    Ok(client.first_uses(&name.label, &[(scope, 0)]).await?.uses.remove(0))
+async fn uses_of(client: &Client, name: &Name, scope: Scope) -> Result<FirstUses, Error> {
+    client.uses_by_job(&name.label, &name.job, &[(scope, 0)]).await
 }
 
 /// What became of `action` under `label`, if the name has been used. It sends nothing.
 pub async fn earlier_run(client: &Client, label: &str, action: &Action) -> Result<Option<Summary>, Failure> {
     let name = Name::of_job(label, action);
-    let Some(first) = first_use(client, &name, scope_of(action)).await? else { return Ok(None) };
-    first_result(client, &name, action, first).await.map(Some)
+    first_result(client, &name, action, uses_of(client, &name, scope_of(action)).await?).await
 }
 
 /// The first receipt if a validator still holds it, and otherwise the result that is kept with the name.
@@ -69,25 +70,27 @@ async fn first_result(
     client: &Client,
     name: &Name,
     action: &Action,
-    first: FirstUse,
-) -> Result<Summary, Failure> {
+    found: FirstUses,
+) -> Result<Option<Summary>, Failure> {
+    let Some(Some(first)) = found.uses.first() else { return Ok(None) };
     if first.job != job_mark(&name.job) {
-        return Err(conflict(&name.label, &first));
+        return Err(conflict(&name.label, first, &found));
     }
     let lookup = Lookup::Name { label: name.label.clone(), part: 0 };
-    let summary = match client.receipt(scope_of(action), &lookup).await {
-        Ok(receipt) if receipt.entry().submission.content.action == *action => Summary::of(receipt),
-        Ok(receipt) if receipt.height() == first.height => return Err(conflict(&name.label, &first)),
-        _ => Summary::recalled(&name.label, first, Some(action))?,
+    let receipt = client.receipt(scope_of(action), &lookup).await.ok();
+    let summary = match receipt.filter(|receipt| receipt.height() == first.height) {
+        Some(receipt) if receipt.entry().submission.content.action == *action => Summary::of(receipt),
+        Some(_) => return Err(conflict(&name.label, first, &found)),
+        None => Summary::recalled(&name.label, first.clone(), Some(action))?,
     };
-    Ok(summary.of_run(true))
+    Ok(Some(summary.of_run(Run::repeat(found.had_lapsed(first)))))
 }
 
-/// For a name whose `first` use had other contents.
-pub fn conflict(label: &str, first: &FirstUse) -> Failure {
-    let advice = match first.result {
-        Some(_) => "A rerun needs the very same contents, and a new payment needs a new name",
-        None => {
+/// For a name whose `first` use, one of those `found`, had other contents.
+pub fn conflict(label: &str, first: &FirstUse, found: &FirstUses) -> Failure {
+    let advice = match found.is_old(first) {
+        false => "A rerun needs the very same contents, and a new payment needs a new name",
+        true => {
             "That was under release 0.3.0, which let a name be used again after a week. So these contents may have \
              settled under it too: check a statement before you pay them under a new name"
         }

@@ -70,8 +70,9 @@ fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
     assert_keeps_its_receipts(folder);
     folder.run("transfer --from 2 --to 3 --amount 1 --receipt new").done();
     folder.run("verify --genesis genesis.json new").done();
-    let first = folder.run("transfer --from 2 --to 3 --amount 1 --name first").done();
-    assert_eq!(first["height"], 1, "an old name has paid again");
+    let first = folder.run("transfer --from 2 --to 3 --amount 1 --name first");
+    first.fails(1, "over a week ago");
+    assert_eq!(first.json["height"], 1, "an old name has paid again");
 
     processes.kill_all();
     std::fs::remove_dir_all(processes.folder(ValidatorId(1)).join("data")).unwrap();
@@ -111,14 +112,17 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     };
     let before = balances(&net.folder);
     let check = |folder: &Folder, options: &str| {
-        let first = folder.run(&format!("transfer --from 2 --to 3 --amount 1 --name first {options}")).done();
-        assert_eq!((&first["height"], &first["repeat"]), (&1.into(), &true.into()));
+        let first = folder.run(&format!("transfer --from 2 --to 3 --amount 1 --name first {options}"));
+        first.fails(1, "over a week ago");
+        assert_eq!((&first.json["height"], &first.json["repeat"]), (&1.into(), &true.into()));
         folder
             .run(&format!("transfer --from 2 --to 3 --amount 2 --name first {options}"))
-            .fails(1, "other contents");
+            .fails(1, "check a statement");
+        let wages = folder.run(&format!("submit wages.csv --name wages {options}"));
+        wages.fails(1, "30 of 30 is paid");
         assert_eq!(
-            number(&folder.run(&format!("submit wages.csv --name wages {options}")).done()["repeats"]),
-            2
+            (number(&wages.json["repeats"]), &wages.json["error"]),
+            (2, &"used_before_upgrade".into())
         );
         folder.run(&format!("submit changed.csv --name wages {options}")).fails(1, "other contents");
         assert_eq!(balances(folder), before);

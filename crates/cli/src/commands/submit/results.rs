@@ -9,6 +9,7 @@ use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::Destination;
 use crate::user::job::{Job, Results, Verdict};
+use crate::user::receipts::{LAPSED, LAPSED_ADVICE};
 use crate::user::table::{Table, Untrusted};
 use crate::user::values;
 
@@ -123,7 +124,7 @@ fn trouble(label: &str, totals: &Totals, stopped_by: Option<Error>) -> Option<(&
 }
 
 pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<Destination>) -> Report {
-    let Results { verdicts, stopped_by } = results;
+    let Results { verdicts, stopped_by, had_lapsed } = results;
     let totals = Totals::of(job.transfers(), &verdicts);
     let Totals { settled, refused, used, unknown, not_sent, total, repeats, .. } = totals;
     let mut json = json!({
@@ -132,9 +133,13 @@ pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<
         "settled": settled.lines, "refused": refused.lines, "unknown": unknown.lines, "not_sent": not_sent.lines,
         "repeats": repeats, "used": used.lines,
     });
+    let lapsed =
+        || (LAPSED, Exit::Refused, format!("those earlier lines were not paid now: {LAPSED_ADVICE}"));
     let mut message = totals.describe();
     let mut exit = if settled.lines == verdicts.len() { Exit::Done } else { Exit::Refused };
-    if let Some((code, status, advice)) = trouble(job.label(), &totals, stopped_by) {
+    if let Some((code, status, advice)) =
+        trouble(job.label(), &totals, stopped_by).or_else(|| had_lapsed.then(lapsed))
+    {
         (message, exit) = (format!("{message}; {advice}"), status);
         (json["error"], json["message"]) = (json!(code), json!(message));
     }
@@ -180,4 +185,28 @@ fn table(job: &Job, lines: &[Line]) -> String {
         ));
     }
     table.into_text()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_whose_result_is_unknown_is_not_counted_as_unpaid() {
+        let pay =
+            |amount| Transfer { from: AccountId(1), to: AccountId(2), amount, reference: String::new() };
+        let totals = Totals::of(&[100, 20, 3].map(pay), &[Verdict::Used, Verdict::Unknown, Verdict::NotSent]);
+        assert!(totals.describe().contains("between 0 and 120 of 123 is paid"), "{}", totals.describe());
+    }
+
+    #[test]
+    fn results_that_validators_have_forgotten_do_not_replace_those_that_were_known() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (known, forgotten) = ("2,1,2,5,,settled,7,0,x,a\n", "2,1,2,5,,used,,,,a\n");
+        for (older, is_replaced) in [(known, false), (forgotten, true)] {
+            std::fs::write(&file, older).unwrap();
+            assert_eq!(save(Destination::reserve(file.path()).unwrap(), forgotten, 1).is_ok(), is_replaced);
+            assert_eq!(std::fs::read_to_string(&file).unwrap(), older);
+        }
+    }
 }

@@ -15,6 +15,8 @@ pub struct Earlier {
     pub(super) verdicts: HashMap<usize, Vec<Verdict>>,
     /// Lines in blocks before this are not sent again, since no validator could prove their receipts.
     provable_from: Height,
+    /// Some are from so long ago that release 0.3.0 would have paid them anew.
+    pub had_lapsed: bool,
 }
 
 impl Earlier {
@@ -35,7 +37,7 @@ impl Job {
     pub async fn check_name(&self) -> Result<Earlier, Failure> {
         let parts_of = |payer| (0..self.parts_of(payer).len()).map(move |part| self.part(payer, part));
         let parts: Vec<_> = (0..self.payers.len()).flat_map(parts_of).collect();
-        let found = self.client.first_uses(&self.name.label, &parts).await?;
+        let found = self.client.uses_by_job(&self.name.label, &self.name.job, &parts).await?;
         let checkpoint =
             self.client.network().checkpoint.as_ref().map(|epochs| epochs.current().first_height);
         let provable_from = found.oldest.max(checkpoint.unwrap_or_default());
@@ -48,10 +50,11 @@ impl Job {
             let verdicts: Vec<_> = verdicts.flatten().collect();
             if !verdicts.is_empty() {
                 earlier.verdicts.insert(payer, verdicts);
+                earlier.had_lapsed |= own[0].as_ref().is_some_and(|first| found.had_lapsed(first));
             }
         }
         match found.uses.iter().flatten().find(|first| first.job != job_mark(&self.name.job)) {
-            Some(other) if earlier.is_empty() => Err(conflict(&self.name.label, other)),
+            Some(other) if earlier.is_empty() => Err(conflict(&self.name.label, other, &found)),
             _ => Ok(earlier),
         }
     }
@@ -71,7 +74,8 @@ impl Job {
     pub(super) async fn recall_next(&self, paid: &mut Paid) -> Result<(), Error> {
         let part = paid.next_part();
         let lines = self.parts_of(paid.payer).nth(part).expect("it was just sent").len();
-        let found = self.client.first_uses(&self.name.label, &[self.part(paid.payer, part)]).await;
+        let found =
+            self.client.uses_by_job(&self.name.label, &self.name.job, &[self.part(paid.payer, part)]).await;
         let verdicts = found.ok().and_then(|found| self.verdicts_of(found.uses[0].as_ref()?, lines));
         let detail = "a part is final from an earlier run, but its result could not be read".into();
         paid.verdicts.extend(verdicts.ok_or(Error::Unknown { last: Some(Cause::Used), detail })?);

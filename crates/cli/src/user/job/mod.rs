@@ -100,6 +100,8 @@ pub struct Results {
     pub verdicts: Vec<Verdict>,
     /// Why the job stopped short, if it did.
     pub stopped_by: Option<Error>,
+    /// As in [`Earlier`].
+    pub had_lapsed: bool,
 }
 
 impl Paid {
@@ -181,8 +183,11 @@ impl Job {
             stream::iter((0..self.payers.len()).step_by(PAYERS_SIGNED_TOGETHER)).map(sign).buffered(threads);
         let mut signed =
             pin!(groups.flat_map(|group| stream::iter(group.expect("signing cannot fail"))).fuse());
-        let mut results =
-            Results { verdicts: vec![Verdict::NotSent; self.transfers.len()], stopped_by: None };
+        let mut results = Results {
+            verdicts: vec![Verdict::NotSent; self.transfers.len()],
+            stopped_by: None,
+            had_lapsed: earlier.had_lapsed,
+        };
         for (payer, verdicts) in &earlier.verdicts {
             self.payers[*payer]
                 .iter()
