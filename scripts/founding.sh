@@ -211,7 +211,7 @@ for member in alder birch cedar; do start "$member"; done
 await '.state == "stalled" and ([.validators[] | select(.answered).height] | length == 4 and min == max)'
 
 step "The members decide to go on. One of them cannot do that alone"
-client birch recover propose decision.json
+client birch recover propose decision.json --accept-loss
 for member in alder cedar damson; do
   cp birch/decision.json "$member/decision.json"
   client "$member" recover show decision.json >/dev/null
