@@ -55,7 +55,7 @@ pub struct Load {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Layout {
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=256))]
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=switchyard_types::limits::VALIDATORS_MAX as i64))]
     pub validators: u16,
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(2..))]
     pub accounts: u32,

@@ -1,15 +1,17 @@
 //! The cap on buffered messages, as one sum with a term for each owner. A term that peers can fill is split
 //! evenly between them, so a liar fills only its own share.
 
-use switchyard_types::Committee;
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::link::{HANDSHAKE_BYTES_MAX, HELD_BYTES_MAX, Lane};
+use switchyard_types::link::{HELD_BYTES_MAX, Lane, handshake_bytes_max};
+use switchyard_types::{Committee, Signature, ValidatorId};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
-/// The cap that a new configuration gets. It keeps each peer's share about what it is among 49.
+/// The cap unless one is configured. Up to 1 GiB it keeps each peer's share about what it is among 49. Beyond that
+/// it is little more than the least, so that the largest network fits machines of 4 GiB.
 pub fn usual_cap_bytes(committee: Committee) -> usize {
-    CAP_BYTES_DEFAULT.max(committee.size() * (4 << 20))
+    let roomy = (committee.size() * (4 << 20)).clamp(CAP_BYTES_DEFAULT, 1 << 30);
+    roomy.max((needed_bytes(committee) / 16 * 17).next_multiple_of(1 << 20))
 }
 
 /// The most that a leader's window of uncertified batches widens to.
@@ -39,21 +41,51 @@ pub const CLIENT_BYTES_MAX: usize = 24 << 20;
 /// Clients' connections have this, and one part in so many of what the cap has beyond the least that will do.
 const CONNECTIONS_BYTES_MIN: usize = 4 << 20;
 const SPARE_PARTS: usize = 6;
-/// Each peer's votes, reports and messages for the next epoch.
-pub const PEER_STATE_BYTES_MAX: usize = 192 << 10;
+/// Each peer's votes, reports, blame and messages for the next epoch.
+pub const PEER_STATE_BYTES_MAX: usize = 224 << 10;
+/// Each peer's requests that wait to be served.
+pub const REQUESTS_BYTES_PER_PEER_MAX: usize = 24 << 10;
+/// What each peer has this validator keep about each validator: a distance, a place in a plan that may be a circle
+/// of its own, and a signature in the quorum behind a claim.
+const PAIR_BYTES: usize = size_of::<Option<u16>>() + 80 + SIGNATURE_BYTES;
+/// Checked quorums that are remembered, and certificates that are recent or wait to be committed.
+pub const KNOWN_QUORUMS_MAX: usize = 128;
+pub const RECENT_CERTIFICATES_MAX: usize = 256;
+pub const WAITING_CERTIFICATES_MAX: usize = 256;
+const QUORUMS_MAX: usize = KNOWN_QUORUMS_MAX + RECENT_CERTIFICATES_MAX + WAITING_CERTIFICATES_MAX;
+const SIGNATURE_BYTES: usize = size_of::<(ValidatorId, Signature)>();
 
 const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PROPOSALS_BYTES_MAX
     + PIECES_BYTES_MAX
     + PIECES_EARLY_BYTES_MAX
     + SERVING_BYTES_MAX
-    + HANDSHAKE_BYTES_MAX
     + HELD_BYTES_MAX
     + CLIENT_BYTES_MAX;
-const INBOUND_BYTES_PER_PEER: usize = Lane::Votes.frame_bytes_max() + Lane::Bulk.frame_bytes_max();
-const FIXED_BYTES_PER_PEER: usize = PEER_STATE_BYTES_MAX + INBOUND_BYTES_PER_PEER;
-const ELASTIC_BYTES_PER_PEER_MIN: usize = 3 * BATCH_BYTES_MAX;
 const ELASTIC_BYTES_PER_PEER_MAX: usize = 16 << 20;
+
+fn inbound_bytes_per_peer(committee: Committee) -> usize {
+    Lane::Votes.frame_bytes_among(committee) + Lane::Bulk.frame_bytes_among(committee)
+}
+
+/// All but the connections' term and the elastic ones, which grow with the cap.
+fn fixed_bytes(committee: Committee) -> usize {
+    let per_peer = PEER_STATE_BYTES_MAX
+        + REQUESTS_BYTES_PER_PEER_MAX
+        + inbound_bytes_per_peer(committee)
+        + committee.size() * PAIR_BYTES
+        + QUORUMS_MAX * SIGNATURE_BYTES;
+    SHARED_BYTES + handshake_bytes_max(committee) + committee.size() * per_peer
+}
+
+/// Half is for frames that wait to be sent, and holds the largest beside the eighth that is kept for votes.
+fn elastic_bytes_per_peer_min(committee: Committee) -> usize {
+    (3 * BATCH_BYTES_MAX).max(Lane::Bulk.frame_bytes_among(committee) * 7 / 3)
+}
+
+fn needed_bytes(committee: Committee) -> usize {
+    fixed_bytes(committee) + CONNECTIONS_BYTES_MIN + committee.size() * elastic_bytes_per_peer_min(committee)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
@@ -81,8 +113,7 @@ pub struct CapTooSmall {
 impl Budget {
     pub fn new(cap_bytes: usize, committee: Committee) -> Result<Self, CapTooSmall> {
         let validators = committee.size();
-        let fixed_bytes = SHARED_BYTES + validators * FIXED_BYTES_PER_PEER;
-        let needed_bytes = fixed_bytes + CONNECTIONS_BYTES_MIN + validators * ELASTIC_BYTES_PER_PEER_MIN;
+        let (fixed_bytes, needed_bytes) = (fixed_bytes(committee), needed_bytes(committee));
         if cap_bytes < needed_bytes {
             return Err(CapTooSmall { cap_bytes, validators, needed_bytes });
         }
@@ -92,7 +123,7 @@ impl Budget {
         Ok(Self {
             cap_bytes,
             connections_bytes,
-            inbound_bytes_per_peer: INBOUND_BYTES_PER_PEER,
+            inbound_bytes_per_peer: inbound_bytes_per_peer(committee),
             outbound_bytes_per_peer: elastic_bytes / 2,
             pool_bytes_per_peer: elastic_bytes / 2,
         })
@@ -119,13 +150,15 @@ mod tests {
 
     #[test]
     fn the_terms_add_up_to_no_more_than_the_cap() {
-        for validators in [1, 4, 49, 199] {
-            let cap_bytes = usual_cap_bytes(Committee::new(validators));
-            let budget = Budget::new(cap_bytes, Committee::new(validators)).unwrap();
+        for committee in (1..=VALIDATORS_MAX).map(Committee::new) {
+            let cap_bytes = usual_cap_bytes(committee);
+            let budget = Budget::new(cap_bytes, committee).unwrap();
             let elastic_bytes = budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
-            assert!(elastic_bytes >= ELASTIC_BYTES_PER_PEER_MIN);
-            let peers_bytes = validators * (FIXED_BYTES_PER_PEER + elastic_bytes);
-            assert!(SHARED_BYTES + budget.connections_bytes + peers_bytes <= cap_bytes);
+            assert!(elastic_bytes >= 3 * BATCH_BYTES_MAX);
+            assert!(budget.outbound_bytes_per_peer / 8 * 7 >= Lane::Bulk.frame_bytes_among(committee));
+            let peers_bytes = committee.size() * elastic_bytes;
+            assert!(fixed_bytes(committee) + budget.connections_bytes + peers_bytes <= cap_bytes);
+            assert!(cap_bytes <= 5 << 29, "{committee:?} leaves too little of 4 GiB for the ledger");
         }
     }
 
@@ -136,7 +169,7 @@ mod tests {
                 budget.inbound_bytes_per_peer + budget.outbound_bytes_per_peer + budget.pool_bytes_per_peer;
             budget.connections_bytes + validators * each
         };
-        for validators in [1, 4, 49, 199] {
+        for validators in [1, 4, 49, 199, VALIDATORS_MAX] {
             let committee = Committee::new(validators);
             let needed_bytes = Budget::new(0, committee).unwrap_err().needed_bytes;
             let least = Budget::new(needed_bytes, committee).unwrap();

@@ -5,7 +5,6 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use switchyard_client::{Credentials, FileError, Network, Placement, create_folder, key_file, write_file};
-use switchyard_engine::budget::usual_cap_bytes;
 use switchyard_node::{ApiTls, Config, NodeError, TestSettings, Wan};
 use switchyard_types::*;
 
@@ -44,11 +43,6 @@ pub enum WriteError {
 
 pub fn validator_folder(net: &Path, validator: ValidatorId) -> PathBuf {
     net.join(format!("validator-{validator}"))
-}
-
-/// The default cap, raised for networks that it would cramp.
-pub fn buffer_cap_mib_for(committee: Committee) -> u32 {
-    (usual_cap_bytes(committee) >> 20) as u32
 }
 
 impl Spec {
@@ -99,7 +93,7 @@ impl Spec {
         let host = &self.hosts[validator.index()];
         let peers = network.validators.iter().map(|addresses| addresses.peer.clone()).collect();
         let mut config = Config::new(validator, shared(Network::GENESIS_FILE), peers, host.listen());
-        config.buffer_cap_mib = self.buffer_cap_mib.unwrap_or(buffer_cap_mib_for(network.committee()));
+        config.buffer_cap_mib = self.buffer_cap_mib;
         let sharing = self.hosts.iter().filter(|other| other.name == host.name).count();
         let spare_cores = NonZeroUsize::new(crate::cores() / sharing).unwrap_or(NonZeroUsize::MIN);
         let fitting = if sharing > 1 { config.verifiers.min(spare_cores) } else { config.verifiers };

@@ -29,8 +29,8 @@ pub struct Saved {
 pub struct Timeout {
     pub round: Round,
     pub claim: Round,
-    /// Whom the signer finds unfit to lead. The set fills the statement's subject.
-    pub unfit: ValidatorSet,
+    /// Whom the signer finds unfit to lead, as the statement's subject.
+    pub unfit: Digest,
 }
 
 impl Timeout {
@@ -40,13 +40,22 @@ impl Timeout {
                 slot: Slot { kind: TIMEOUT, round, .. },
                 claim: Claim::Lock { round: claim, .. },
                 subject,
-            } => Some(Self { round, claim, unfit: borsh::from_slice(&subject.0).ok()? }),
+            } => Some(Self { round, claim, unfit: subject }),
             _ => None,
         }
     }
+
+    pub fn named(&self, committee: Committee) -> ValidatorSet {
+        ValidatorSet::of_group(named_group(committee, self.round), self.unfit.0)
+    }
 }
 
-/// The subject of a timeout that names `unfit`.
-pub fn naming(unfit: ValidatorSet) -> Digest {
-    Digest(encode(&unfit).try_into().expect("a set of validators is as long as a digest"))
+/// The subject of a timeout for `round` that names `unfit`.
+pub fn naming(committee: Committee, round: Round, unfit: ValidatorSet) -> Digest {
+    Digest(unfit.group(named_group(committee, round)))
+}
+
+/// A subject has room for one group of validators, so the groups of a large network take turns.
+fn named_group(committee: Committee, round: Round) -> usize {
+    (round.0 % committee.groups() as u64) as usize
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use switchyard_protocol::*;
 
-use crate::notes::{Body, Timeout};
+use crate::notes::{Body, Timeout, naming};
 use crate::replica::Replica;
 use crate::{rota, rules};
 
@@ -133,8 +133,10 @@ impl Replica {
         if self.timed_out() >= self.round {
             return;
         }
-        let (lock, unfit) = (self.locked(), self.unfit(host));
-        let Some(vote) = host.sign(rules::timeout(round, lock, unfit)) else { return };
+        let (lock, unfit) = (self.locked(), naming(self.committee, round, self.unfit(host)));
+        let Some(vote) = host.sign(rules::timeout(round, lock, unfit)) else {
+            return;
+        };
         self.timeouts.record(Timeout { round, claim: lock.round, unfit }, vote.clone());
         self.timeout = Some(vote);
         self.send_timeout(host);

@@ -19,6 +19,9 @@ const PAROLE_PROPOSALS: u64 = 256;
 /// A holder's first proposals may have no room for batches, and it may have many to order.
 const HOLDER_ROUNDS: u64 = 16;
 
+/// So many fit a memo.
+const SEATS_MAX: usize = 200;
+
 /// Why a validator sits out, from the least to the most pressing reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Reason {
@@ -127,5 +130,19 @@ pub fn holder_of(committee: Committee, parent: Round, round: Round) -> Option<Va
 
 /// The size of the bench. More than can lie stay off it.
 pub fn seats(committee: Committee) -> usize {
-    committee.size() / 2
+    (committee.size() / 2).min(SEATS_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use switchyard_types::limits::{MEMO_BYTES_MAX, VALIDATORS_MAX};
+
+    use super::*;
+
+    #[test]
+    fn the_fullest_bench_of_the_largest_network_fits_a_memo() {
+        let seated = (ValidatorId(0), Reason::Remote { wait_ms: 1 });
+        let bench = vec![seated; seats(Committee::new(VALIDATORS_MAX))];
+        assert!(encode(&Memo { next: 0, bench, remote_ms: Some(1) }).len() <= MEMO_BYTES_MAX);
+    }
 }

@@ -2,7 +2,7 @@
 
 use switchyard_protocol::*;
 
-use crate::notes::{self, TIMEOUT, Timeout};
+use crate::notes::{TIMEOUT, Timeout};
 
 /// Rule 1.
 pub fn may_vote_in(round: Round, voted: Round, timed_out: Round) -> bool {
@@ -32,10 +32,10 @@ pub fn extends(proposal: &Proposal, parent: Place, floor: Round) -> bool {
 }
 
 /// Rule 3.
-pub fn timeout(round: Round, lock: Place, unfit: ValidatorSet) -> Statement {
+pub fn timeout(round: Round, lock: Place, unfit: Digest) -> Statement {
     Statement {
         slot: Slot { kind: TIMEOUT, round, sequence: Sequence(0) },
-        subject: notes::naming(unfit),
+        subject: unfit,
         claim: Claim::Lock { round: lock.round, sequence: lock.sequence },
     }
 }

@@ -9,7 +9,7 @@ use crate::notes::Timeout;
 /// Those whom so many of `timeouts` name that an honest signer is among them.
 pub fn found_unfit(committee: Committee, timeouts: &[Verified<Vote>]) -> ValidatorSet {
     let named: Vec<_> =
-        timeouts.iter().filter_map(|vote| Some((vote.signer, Timeout::of(vote)?.unfit))).collect();
+        timeouts.iter().filter_map(|vote| Some((vote.signer, Timeout::of(vote)?.named(committee)))).collect();
     let witnesses = |validator| -> ValidatorSet {
         named.iter().filter(|(_, unfit)| unfit.contains(validator)).map(|(signer, _)| *signer).collect()
     };

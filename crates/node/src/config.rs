@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use switchyard_client::{Placement, write_file};
-use switchyard_engine::budget::CAP_BYTES_DEFAULT;
-use switchyard_types::{Genesis, PublicKey, ValidatorId};
+use switchyard_engine::budget::usual_cap_bytes;
+use switchyard_types::{Committee, Genesis, PublicKey, ValidatorId};
 
 use crate::NodeError;
 
@@ -29,8 +29,8 @@ pub struct Config {
     pub pid: PathBuf,
     /// Every validator's `host:port` in the order of the genesis, this one's included.
     pub peers: Vec<String>,
-    #[serde(default = "buffer_cap_mib_default")]
-    pub buffer_cap_mib: u32,
+    /// Without it, the cap suits the number of validators.
+    pub buffer_cap_mib: Option<u32>,
     /// Threads that check clients' signatures in peers' batches.
     #[serde(default = "verifiers_default")]
     pub verifiers: NonZeroUsize,
@@ -86,10 +86,6 @@ pub struct TestSettings {
     pub wan: Option<PathBuf>,
 }
 
-fn buffer_cap_mib_default() -> u32 {
-    (CAP_BYTES_DEFAULT >> 20) as u32
-}
-
 fn verifiers_default() -> NonZeroUsize {
     NonZeroUsize::new(3).expect("3 is not zero")
 }
@@ -106,7 +102,7 @@ impl Config {
             data: "data".into(),
             pid: "pid".into(),
             peers,
-            buffer_cap_mib: buffer_cap_mib_default(),
+            buffer_cap_mib: None,
             verifiers: verifiers_default(),
             proposal_interval_ms: 0,
             prune_after_seconds: None,
@@ -130,8 +126,8 @@ impl Config {
         Ok(write_file(path, text, Placement::New)?)
     }
 
-    pub fn buffer_cap_bytes(&self) -> usize {
-        (self.buffer_cap_mib as usize) << 20
+    pub fn buffer_cap_bytes(&self, committee: Committee) -> usize {
+        self.buffer_cap_mib.map_or_else(|| usual_cap_bytes(committee), |mib| (mib as usize) << 20)
     }
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Result<(), NodeError> {

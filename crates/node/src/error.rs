@@ -28,7 +28,7 @@ pub enum NodeError {
     PeerAddress { address: String },
     #[error("the [test] settings are for test networks, and this genesis is not one")]
     NotTestNetwork,
-    #[error("{0}: set `buffer_cap_mib` to at least {mib}", mib = .0.needed_bytes.div_ceil(1 << 20))]
+    #[error("{0}: set `buffer_cap_mib` to at least {mib}, or leave it out", mib = .0.needed_bytes.div_ceil(1 << 20))]
     Cap(#[from] CapTooSmall),
     #[error("another validator process is using {}: stop it first", path.display())]
     InUse { path: PathBuf },

@@ -152,7 +152,7 @@ impl Monitor {
             me: config.validator,
             genesis: genesis.clone(),
             network: genesis.id(),
-            buffer_cap_bytes: config.buffer_cap_bytes(),
+            buffer_cap_bytes: config.buffer_cap_bytes(genesis.committee()),
             stages: Family::new_with_constructor(fine),
             turns: Histogram::new(exponential_buckets(1e-5, 2.0, 18)),
             allocations: Family::default(),

@@ -78,7 +78,7 @@ impl Validator {
         Ok(Self {
             vouched,
             key_seed,
-            budget: Budget::new(config.buffer_cap_bytes(), genesis.committee())?,
+            budget: Budget::new(config.buffer_cap_bytes(genesis.committee()), genesis.committee())?,
             wan: wan.map(folder::read_wan).transpose()?,
             live: Arc::new(Live::new(&config)?),
             genesis: Arc::new(genesis),

@@ -18,6 +18,7 @@ mod unreliable;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use switchyard_types::Committee;
 use switchyard_types::link::Lane;
 
 use self::inflow::{Held, Inflow};
@@ -73,7 +74,7 @@ pub(crate) struct Flow {
 }
 
 impl Flow {
-    pub fn new(now: Instant, datagram_bytes: usize) -> Self {
+    pub fn new(now: Instant, datagram_bytes: usize, committee: Committee) -> Self {
         let body_bytes_max = datagram_bytes - ENVELOPE_BYTES;
         Self {
             began: now,
@@ -83,7 +84,7 @@ impl Flow {
             splits: 0,
             joiner: Joiner::default(),
             outflows: Reliable::ALL.map(|lane| Outflow::new(now, lane, payload_bytes_max(body_bytes_max))),
-            inflows: Reliable::ALL.map(Inflow::new),
+            inflows: Reliable::ALL.map(|lane| Inflow::new(lane, lane.lane().frame_bytes_among(committee))),
             sent: 0,
             confirmed: Receipt::default(),
             reached: now,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mio::{Interest, Registry, Token};
 use socket2::SockRef;
 use switchyard_types::link::Lane;
-use switchyard_types::{PublicKey, ValidatorId};
+use switchyard_types::{Committee, PublicKey, ValidatorId};
 use tokio::sync::oneshot;
 
 use crate::envelope::{self, ENVELOPE_BYTES, Opener, Sealer};
@@ -21,6 +21,7 @@ use crate::{Counters, Link, LinkError};
 /// A connection for each class, and then the UDP socket.
 pub(crate) const SOCKETS: usize = 3;
 /// How long a peer may go without hearing from this validator, and how long the link outlasts the peer's silence.
+/// Each time here is for one group of validators, so that rarer heartbeats still make keepalives needless.
 const LINK_KEEPALIVE: Duration = Duration::from_secs(1);
 const LINK_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// The same for one connection, while datagrams or the other connection show that the peer is there.
@@ -58,7 +59,13 @@ pub(crate) struct OpenLink {
 }
 
 impl OpenLink {
-    pub fn new(now: Instant, link: Link, [me, peer]: [End; 2], path: Path) -> Result<Self, LinkError> {
+    pub fn new(
+        now: Instant,
+        link: Link,
+        [me, peer]: [End; 2],
+        path: Path,
+        committee: Committee,
+    ) -> Result<Self, LinkError> {
         let Link { key, votes, bulk, lease, .. } = link;
         let at = |address: SocketAddr, (_, port): End| {
             Ok(SocketAddr::new(address.ip().to_canonical(), port.ok_or(io::ErrorKind::AddrNotAvailable)?))
@@ -74,10 +81,13 @@ impl OpenLink {
                 .ok(),
             sealer: Sealer::new(&envelope::secret(&votes.tls, me.0)?),
             opener: Opener::new(&envelope::secret(&votes.tls, peer.0)?),
-            streams: [Stream::new(now, votes, Lane::Votes, path), Stream::new(now, bulk, Lane::Bulk, path)],
+            streams: [(votes, Lane::Votes), (bulk, Lane::Bulk)].map(|(connection, lane)| {
+                Stream::new(now, connection, lane.frame_bytes_among(committee), path)
+            }),
             flow: Flow::new(
                 now,
                 path.packet_bytes(datagram_bytes).clamp(DATAGRAM_BYTES_MIN, DATAGRAM_BYTES_MAX),
+                committee,
             ),
             datagram_heard: now,
             _lease: lease,
@@ -197,17 +207,20 @@ impl OpenLink {
     }
 
     /// A peer that lost power or is cut off sends no reset, so only time tells. Any byte from it keeps the link up.
-    pub fn inspect(&mut self, now: Instant) -> Result<(), LinkError> {
+    pub fn inspect(&mut self, now: Instant, committee: Committee) -> Result<(), LinkError> {
+        let groups = committee.groups() as u32;
         let [votes, bulk] = &mut self.streams;
         let silences = [votes.inspect(now)?, bulk.inspect(now)?];
         let is_unread = self.udp.as_ref().is_some_and(|udp| udp.readable);
         let silence = silences[0].min(silences[1]).min(now - self.datagram_heard);
-        if silence > LINK_SILENCE_MAX && !is_unread || silences[0].max(silences[1]) > CONNECTION_SILENCE_MAX {
+        if silence > LINK_SILENCE_MAX * groups && !is_unread
+            || silences[0].max(silences[1]) > CONNECTION_SILENCE_MAX * groups
+        {
             return Err(LinkError::Silent);
         }
-        let is_unheard = now >= votes.spoke.max(self.flow.reached) + LINK_KEEPALIVE;
+        let is_unheard = now >= votes.spoke.max(self.flow.reached) + LINK_KEEPALIVE * groups;
         for (stream, must_speak) in [(votes, is_unheard), (bulk, false)] {
-            if must_speak || now >= stream.spoke + CONNECTION_KEEPALIVE {
+            if must_speak || now >= stream.spoke + CONNECTION_KEEPALIVE * groups {
                 stream.push(now, Message::Frame(Bytes::new()));
             }
         }

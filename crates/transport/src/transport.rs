@@ -173,7 +173,7 @@ impl Transport {
     /// Queues `frame` for each recipient whose link is up and whose share has room.
     pub fn send(&mut self, to: Recipient, lane: Lane, frame: &Bytes) {
         assert!(
-            frame.len() <= lane.frame_bytes_max(),
+            frame.len() <= lane.frame_bytes_among(self.links.committee),
             "{} bytes do not fit a frame of {lane:?}",
             frame.len()
         );
@@ -255,7 +255,7 @@ impl Transport {
         self.links.report_lost(deliver);
         let path = self.wan.as_ref().map_or_else(Path::default, |wan| wan.path(self.me, peer));
         let ends = [(self.me, Some(self.port)), (peer, self.connector.port(peer))];
-        let watched = OpenLink::new(self.woke, link, ends, path)
+        let watched = OpenLink::new(self.woke, link, ends, path, self.links.committee)
             .and_then(|mut link| Ok(link.watch(self.poll.registry(), peer).map(|()| link)?));
         match watched {
             Ok(link) => self.links.open[peer.index()] = Some(link),
@@ -284,7 +284,7 @@ impl Transport {
         self.links.counters.segments_mended += mended;
         self.links.counters.segments_resent += resent;
         let checked = self.connector.check_key(peer, link.key).map_err(LinkError::Refused);
-        match checked.and_then(|()| link.inspect(now)) {
+        match checked.and_then(|()| link.inspect(now, self.links.committee)) {
             Ok(()) => self.sending.notice(peer),
             Err(error) => self.links.close(peer, &error),
         }

@@ -50,6 +50,11 @@ impl Committee {
         self.size
     }
 
+    /// Into how many groups of [`limits::VALIDATORS_PER_GROUP`] the validators fall.
+    pub fn groups(self) -> usize {
+        self.size.div_ceil(limits::VALIDATORS_PER_GROUP)
+    }
+
     /// How many liars a Byzantine epoch survives.
     pub fn liars_max(self) -> usize {
         (self.size - 1) / 3

@@ -1,13 +1,15 @@
 //! All that the engine and the transport have in common. The transport never looks inside a frame.
 
-use crate::ValidatorId;
-use crate::limits::BATCH_BYTES_MAX;
+use crate::limits::{BATCH_BYTES_MAX, VALIDATORS_PER_GROUP};
+use crate::{Committee, ValidatorId};
 
 /// Peers compare it when they connect.
 pub const WIRE_VERSION: u16 = 3;
 
-/// Connections that are not yet authenticated.
-pub const HANDSHAKE_BYTES_MAX: usize = 2 << 20;
+/// Connections that are not yet authenticated. Each may hold a handoff, so this leaves about a hundred places.
+pub fn handshake_bytes_max(committee: Committee) -> usize {
+    (committee.size() * (24 << 10)).max(2 << 20)
+}
 
 /// What datagrams have brought of frames that are incomplete or out of turn, for all peers together.
 pub const HELD_BYTES_MAX: usize = 16 << 20;
@@ -33,6 +35,18 @@ pub enum Lane {
 impl Lane {
     pub const ALL: [Self; 5] = [Self::Signals, Self::Pieces, Self::Votes, Self::Batches, Self::Bulk];
 
+    /// The largest frame in a network of any size. Beyond one group of validators, a note needs more room for a vote
+    /// and a signature of each, and the offer of a snapshot for two handoffs.
+    pub fn frame_bytes_among(self, committee: Committee) -> usize {
+        let bytes_per_validator = match self {
+            Self::Votes => 160,
+            Self::Bulk => 320,
+            Self::Signals | Self::Pieces | Self::Batches => 0,
+        };
+        self.frame_bytes_max() + committee.size().saturating_sub(VALIDATORS_PER_GROUP) * bytes_per_validator
+    }
+
+    /// The largest frame that every network allows.
     pub const fn frame_bytes_max(self) -> usize {
         match self {
             Self::Pieces => PIECE_FRAME_BYTES,

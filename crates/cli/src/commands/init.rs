@@ -7,7 +7,6 @@ use switchyard_client::{
     Credentials, Network, Placement, create_folder, key_file, write_file, write_genesis,
 };
 use switchyard_harness::ports::Host;
-use switchyard_harness::testnet::buffer_cap_mib_for;
 use switchyard_node::{ApiTls, CONFIG_FILE, Config, Listen};
 use switchyard_types::*;
 
@@ -59,7 +58,6 @@ pub fn run(args: Args) -> Result<Report, Failure> {
     let (host, peers) =
         (&hosts[member.index()], network.validators.iter().map(|of| of.peer.clone()).collect());
     let mut config = Config::new(member, Network::GENESIS_FILE.into(), peers, args.listen(host));
-    config.buffer_cap_mib = buffer_cap_mib_for(network.committee());
     if let Some(key) = &args.key {
         config.key = fs::canonicalize(key).map_err(|error| Failure::file(key, error))?;
     }

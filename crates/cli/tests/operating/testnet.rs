@@ -61,7 +61,7 @@ fn bad_input_is_named_and_writes_nothing() {
     folder.write("wan.toml", "regions = [\"a\", \"b\"]\nround_trip_ms = [[1, 2]]\n");
     let busy = format!("--base-port {}", taken.local_addr().unwrap().port());
     for (options, words) in [
-        ("--validators 0", "1..=256"),
+        ("--validators 0", "1..=1024"),
         ("--protocol paxos", "choose one of"),
         ("--opening-balance 18446744073709551615", "add up to"),
         ("--buffer-cap-mib 1", "too small"),

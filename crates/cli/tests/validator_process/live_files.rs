@@ -67,7 +67,7 @@ fn a_change_that_cannot_be_taken_is_reported_and_the_old_settings_stay() {
     for (file, from, to, words) in [
         ("clients.pem", "-----\nMI", "-----\nXX", "`api_tls.client_authority`"),
         ("config.toml", "peers = [", "peers = ['a.invalid:1',", "lists 2 addresses"),
-        ("config.toml", "buffer_cap_mib = 256", "buffer_cap_mib = 512", "needs a restart"),
+        ("config.toml", "verifiers =", "buffer_cap_mib = 512\nverifiers =", "needs a restart"),
     ] {
         validator.edit(file, |text| text.replace(from, to));
         validator.await_output("status", 0, words);

@@ -199,8 +199,8 @@ fn settings_that_do_not_fit_the_network_are_named() {
         ("validator = 0", "validator = 2", "holds the key of validator 0"),
         ("peers = [", "peers = ['a:1',", "lists 5 addresses"),
         ("\",\n]", "x\",\n]", "not host:port"),
-        ("buffer_cap_mib = 256", "buffer_cap_mib = 8", "set `buffer_cap_mib` to at least"),
-        ("buffer_cap_mib", "buffer_cap", "unknown field `buffer_cap`"),
+        ("verifiers =", "buffer_cap_mib = 8\nverifiers =", "set `buffer_cap_mib` to at least"),
+        ("verifiers =", "buffer_cap = 256\nverifiers =", "unknown field `buffer_cap`"),
         ("api = \"127.0.0.1", "api = \"0.0.0.0", "set [api_tls]"),
     ] {
         fs::write(&path, good.replace(from, to)).unwrap();

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use switchyard_types::*;
 
-const AHEAD_MAX: usize = 256;
-const RECENT_MAX: usize = 256;
+use crate::budget::{RECENT_CERTIFICATES_MAX, WAITING_CERTIFICATES_MAX};
 
 #[derive(Default)]
 pub struct Certificates {
@@ -29,7 +28,8 @@ impl Certificates {
     pub fn add(&mut self, certificate: &Certificate) -> bool {
         let sequence = certificate.statement.slot.sequence;
         self.ahead.entry(sequence).or_insert_with(|| certificate.clone());
-        self.ahead.len() <= AHEAD_MAX || self.ahead.pop_last().is_some_and(|(dropped, _)| dropped != sequence)
+        self.ahead.len() <= WAITING_CERTIFICATES_MAX
+            || self.ahead.pop_last().is_some_and(|(dropped, _)| dropped != sequence)
     }
 
     pub fn lowest(&self) -> Option<Statement> {
@@ -39,7 +39,7 @@ impl Certificates {
     /// Panics if there is none.
     pub fn commit_lowest(&mut self) -> Certificate {
         let (_, lowest) = self.ahead.pop_first().expect("a commit has a certificate");
-        if self.recent.len() == RECENT_MAX {
+        if self.recent.len() == RECENT_CERTIFICATES_MAX {
             self.recent.pop_front();
         }
         self.recent.push_back(lowest.clone());

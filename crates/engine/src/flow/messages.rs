@@ -106,7 +106,7 @@ impl Core {
         self.peers.take_mark(from, heartbeat.mark);
         self.router.take_heartbeat(self.now, from, heartbeat);
         if let Some(ping) = &heartbeat.ping {
-            self.peers.distances.take_row(from, &ping.distances);
+            self.peers.distances.take_row(from, ping.group.into(), &ping.distances);
             self.outbox.send_to(from, &Message::Pong { nonce: ping.nonce });
         }
         self.mempool.take_heartbeat(from, heartbeat);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::budget::SERVING_BYTES_MAX;
+use crate::budget::{REQUESTS_BYTES_PER_PEER_MAX, SERVING_BYTES_MAX};
 use crate::chain::Chain;
 use crate::mempool::pool::Pool;
 use crate::peers::debt::Debt;
@@ -16,7 +16,6 @@ use crate::wire::{Lane, Message, Position, Request, take_newest};
 const BYTES_PER_SECOND: u64 = 192 << 20;
 /// What even an empty answer is charged.
 const ANSWER_BYTES_MIN: usize = 8 << 10;
-const QUEUE_BYTES_PER_PEER_MAX: usize = 24 << 10;
 
 fn bytes_of(request: &Request) -> usize {
     let listed = if let Request::Batches { batches, .. } = request { size_of_val(&batches[..]) } else { 0 };
@@ -67,17 +66,23 @@ pub struct Server {
     /// Those with a queue, in turn.
     turns: VecDeque<ValidatorId>,
     in_service: usize,
+    answer_bytes_max: usize,
 }
 
 impl Server {
     pub fn new(committee: Committee) -> Self {
-        Self { askers: vec![Asker::default(); committee.size()], turns: VecDeque::new(), in_service: 0 }
+        Self {
+            askers: vec![Asker::default(); committee.size()],
+            turns: VecDeque::new(),
+            in_service: 0,
+            answer_bytes_max: Lane::Bulk.frame_bytes_among(committee),
+        }
     }
 
     /// False if the peer's queue is full.
     pub fn enqueue(&mut self, peer: ValidatorId, request: Request) -> bool {
         let asker = &mut self.askers[peer.index()];
-        if asker.queue_bytes + bytes_of(&request) > QUEUE_BYTES_PER_PEER_MAX {
+        if asker.queue_bytes + bytes_of(&request) > REQUESTS_BYTES_PER_PEER_MAX {
             return false;
         }
         if asker.queue.is_empty() {
@@ -90,7 +95,7 @@ impl Server {
 
     fn turn_of(&self, peer: ValidatorId) -> Option<Time> {
         let asker = &self.askers[peer.index()];
-        let has_room = (self.in_service + 1) * Lane::Bulk.frame_bytes_max() <= SERVING_BYTES_MAX;
+        let has_room = (self.in_service + 1) * self.answer_bytes_max <= SERVING_BYTES_MAX;
         (has_room && !asker.in_service).then(|| asker.debt.falls_to(SERVING_BURST))
     }
 
@@ -124,6 +129,6 @@ impl Server {
 
     pub fn bytes(&self) -> usize {
         let queued: usize = self.askers.iter().map(|asker| asker.queue_bytes).sum();
-        queued + self.in_service * Lane::Bulk.frame_bytes_max()
+        queued + self.in_service * self.answer_bytes_max
     }
 }

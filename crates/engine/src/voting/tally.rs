@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use switchyard_types::*;
 
 use crate::Map;
+use crate::budget::KNOWN_QUORUMS_MAX;
 
 /// A signer's oldest vote makes way for its newest: room for two full pipelines and more.
 const VOTES_PER_SIGNER_MAX: usize = 256;
 /// A vote that is alone in its slot, with the slot.
-const VOTE_BYTES_MAX: usize = 512;
-const KNOWN_QUORUMS_MAX: usize = 128;
+const VOTE_BYTES_MAX: usize = 640;
 const KNOWN_VOTES_PER_SIGNER_MAX: usize = 4;
 
 struct Candidate {

@@ -13,13 +13,14 @@ use switchyard_types::limits::PROPOSAL_BYTES_MAX;
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
-use super::{Lane, Message, SignedMark, WireNote};
+use super::{Message, SignedMark, WireNote};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
 /// A piece's frame, without its path and its data.
 const WRAPPING_BYTES: usize = 109;
-const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + Lane::Votes.frame_bytes_max() + (8 << 10);
+/// The batches, and the largest note of the largest network.
+const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + (224 << 10);
 /// Parity covers two of ten relays. The two pieces on top make a small parcel as safe from loss as a large one.
 const DATA_PER_PARITY: usize = 4;
 const PARITY_MIN: usize = 2;

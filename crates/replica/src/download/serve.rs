@@ -34,8 +34,9 @@ fn offer(catalog: &Catalog, known: EpochNumber) -> Result<Option<Reply>, StoreEr
     }
     let mut bytes = 0;
     let fits = |handoff: &Handoff| {
+        let is_first = bytes == 0;
         bytes += encode(handoff).len();
-        bytes <= BATCH_BYTES_MAX
+        is_first || bytes <= BATCH_BYTES_MAX
     };
     Ok(Some(Reply::Handoffs(unknown.iter().cloned().take_while(fits).collect())))
 }

@@ -65,7 +65,7 @@ impl Pair {
         let mut pair = Self {
             now,
             weather,
-            ends: [(); 2].map(|()| Flow::new(now, DATAGRAM_BYTES)),
+            ends: [(); 2].map(|()| Flow::new(now, DATAGRAM_BYTES, Committee::new(2))),
             arrived: Vec::new(),
             sent: Vec::new(),
             datagrams: [0; 2],

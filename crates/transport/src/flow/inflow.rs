@@ -23,6 +23,7 @@ pub(super) struct Held {
 
 pub(super) struct Inflow {
     lane: Reliable,
+    frame_bytes_max: usize,
     /// Those of released frames stay for as long as their group may need mending.
     segments: BTreeMap<u64, Held>,
     parity: BTreeMap<Group, Vec<(usize, Vec<u8>)>>,
@@ -37,9 +38,10 @@ pub(super) struct Inflow {
 }
 
 impl Inflow {
-    pub fn new(lane: Reliable) -> Self {
+    pub fn new(lane: Reliable, frame_bytes_max: usize) -> Self {
         Self {
             lane,
+            frame_bytes_max,
             segments: BTreeMap::new(),
             parity: BTreeMap::new(),
             released: 0,
@@ -172,7 +174,7 @@ impl Inflow {
     }
 
     fn check_size(&self, bytes: usize) -> Result<(), LinkError> {
-        let bytes_max = self.lane.lane().frame_bytes_max();
+        let bytes_max = self.frame_bytes_max;
         if bytes > bytes_max { Err(LinkError::Oversized { bytes, bytes_max }) } else { Ok(()) }
     }
 }

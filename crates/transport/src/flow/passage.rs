@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use super::REPORT_WAIT;
 use super::packet::{Head, Packet, Receipt};
 
-/// Fewer datagrams than this earn a packet for their receipt only after the longer wait.
+/// Fewer datagrams than this earn a packet for their receipt only after the longer wait. It outlasts the time
+/// between the largest network's heartbeats, in which receipts ride.
 const FEW: u64 = 8;
-const FEW_REPORT_WAIT: Duration = Duration::from_secs(1);
+const FEW_REPORT_WAIT: Duration = Duration::from_secs(2);
 /// Receipts ride in other packets no more often than this.
 const RIDE_INTERVAL: Duration = Duration::from_millis(20);
 /// Past the time for a receipt and this, the sender calls. If so many calls go unanswered, the passage is closed.

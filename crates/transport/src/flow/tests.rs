@@ -229,7 +229,7 @@ proptest! {
     fn no_packet_panics_or_takes_more_than_its_room(packets in vec((hostile_item(), any::<bool>(), 0..200u64), 0..300)) {
         const ROOM: usize = 10_000;
         let mut now = Instant::now();
-        let (mut flow, mut frame, mut body) = (Flow::new(now, DATAGRAM_BYTES), Vec::new(), Packet::default());
+        let (mut flow, mut frame, mut body) = (Flow::new(now, DATAGRAM_BYTES, Committee::new(2)), Vec::new(), Packet::default());
         for (number, (items, by_tcp, pause)) in (0..).zip(packets) {
             now += ms(pause);
             flow.push(now, Lane::ALL[number as usize % 4], &vec![0; 1_000].into());

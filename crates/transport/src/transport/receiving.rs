@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_types::link::HELD_BYTES_MAX;
+use switchyard_types::link::{HELD_BYTES_MAX, Lane};
 use switchyard_types::{Committee, ValidatorId};
 
 use super::sending::Sending;
@@ -37,7 +37,9 @@ impl Receiving {
             busy: Default::default(),
             reserve: Allowance::reserve(now),
             // All who can lie leave room for two who do not.
-            held_bytes_per_peer: HELD_BYTES_PER_PEER_MIN.max(HELD_BYTES_MAX / (committee.liars_max() + 2)),
+            held_bytes_per_peer: HELD_BYTES_PER_PEER_MIN
+                .max(2 * Lane::Votes.frame_bytes_among(committee))
+                .max(HELD_BYTES_MAX / (committee.liars_max() + 2)),
             slots: vec![0; SLOTS * SLOT_BYTES].into(),
             scratch: Scratch::default(),
         }

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fixture::*;
 use switchyard_transport::Options;
-use switchyard_types::link::HANDSHAKE_BYTES_MAX;
 use switchyard_types::link::Lane;
 use switchyard_types::link::Recipient;
+use switchyard_types::link::handshake_bytes_max;
 use switchyard_types::*;
 
 #[test]
@@ -199,7 +199,10 @@ fn idle_strangers_stay_within_their_budget_and_keep_nobody_out() {
     let _idle: Vec<_> = (0..300).map(|_| TcpStream::connect(&network.peers[1]).unwrap()).collect();
     let mut nodes = [network.start(0), server];
     run_until(&mut nodes, |[_, b]| {
-        assert!(b.transport.connector().handshake_bytes() <= HANDSHAKE_BYTES_MAX);
+        assert!(
+            b.transport.connector().handshake_bytes()
+                <= handshake_bytes_max(switchyard_types::Committee::new(2))
+        );
         b.is_linked(0)
     });
 }
