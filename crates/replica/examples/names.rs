@@ -1,6 +1,7 @@
 //! What names cost as they pile up, on a real disk: `cargo run --release -p switchyard-replica --example names
 //! [MILLIONS]`. It runs the executor and the chores on one thread, without signatures or a log.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use switchyard_engine::LedgerJob;
@@ -11,6 +12,10 @@ const ACCOUNTS: u32 = 100_000;
 const BLOCK: u64 = 500;
 /// That makes 20,000 a second.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A proposal of the reference load has this many payments.
+const COLD_BLOCK: u64 = 200;
+const COLD_BLOCKS: usize = 300;
 
 struct Bench {
     replica: Replica,
@@ -84,6 +89,24 @@ impl Bench {
         }
         took / count
     }
+
+    /// The median and the 99th percentile of the executor's time for a block of new payments. Before each block, the
+    /// system is told to drop all of the `data` folder from its cache.
+    fn pay_cold(&mut self, data: &Path, is_named: bool) -> [Duration; 2] {
+        let mut block = |_| {
+            let first = (1 << 40) + self.serial;
+            let payments: Vec<_> =
+                (first..first + COLD_BLOCK).map(|number| self.payment(number, is_named)).collect();
+            for file in std::fs::read_dir(data).unwrap() {
+                let file = std::fs::File::open(file.unwrap().path()).unwrap();
+                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            }
+            self.block(&payments, |fate| *fate == Fate::Included)
+        };
+        let mut times: Vec<_> = (0..COLD_BLOCKS).map(&mut block).collect();
+        times.sort();
+        [50, 99].map(|percent| times[COLD_BLOCKS * percent / 100])
+    }
 }
 
 fn resident() -> String {
@@ -125,6 +148,13 @@ fn main() {
                  chores {chores:.1?} a million, longest {longest:.1?}; resident {}",
                 resident()
             );
+            for _ in 0..3 {
+                let [named, unnamed] =
+                    [true, false].map(|is_named| bench.pay_cold(&folder.path().join("data"), is_named));
+                println!(
+                    "  a block of {COLD_BLOCK}, cold, p50 and p99: named {named:.2?}, unnamed {unnamed:.2?}"
+                );
+            }
         }
     }
     drop(bench);

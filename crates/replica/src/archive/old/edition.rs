@@ -77,6 +77,12 @@ impl Edition {
         let (noted, source) = (unless_damaged(note.read(0))?, unless_damaged(note.read::<Source>(1))?);
         let keeper = Keeper::open(disks, name, *network, *run_pages)?;
         let (first, end, pages) = noted.unwrap_or((Height(0), Height(0), keeper.archive.slots.count()?));
+        if noted.is_none() && pages > 0 {
+            tracing::warn!(
+                file = name,
+                "the note on names of version 1 is lost, so they will be copied or fetched again"
+            );
+        }
         let is_sure =
             name == OWN_FILE || source.as_ref().is_some_and(|its| its.witnesses.len() >= *witnesses);
         let mut edition = Self { keeper, covered: first..end, source, is_sure };
