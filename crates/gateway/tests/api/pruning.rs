@@ -59,3 +59,58 @@ async fn pruned_receipts_blocks_and_balances_are_pruned_and_not_missing() {
     assert_eq!(cause(api.get_block(BlockRequest { height: 1 }).await), Cause::Pruned);
     assert_eq!(cause(api.get_accounts(accounts(&[1], Some(1))).await), Cause::Pruned);
 }
+
+/// A release build aborts on a panic. Here one would break the call off, or be reported as a stop.
+#[tokio::test]
+async fn no_number_in_a_request_makes_a_validator_panic() {
+    fn assert_orderly<T>(result: Result<T, tonic::Status>, number: u64) {
+        let refusal = result.err().map(|status| Refusal::from_status(&status).ok_or(status).unwrap());
+        assert!(refusal.is_none_or(|refusal| !refusal.detail.contains("stopping")), "{number}");
+    }
+    let (mut validator, ..) = pruned();
+    let (mut api, tip) = (validator.api(), validator.chain.tip().height.0);
+    let oldest = validator.chain.replica.reader.history().oldest().0;
+    let numbers = [0, 1, 2, oldest - 1, oldest, oldest + 1, tip, tip + 1, 1 << 16, u32::MAX.into(), u64::MAX];
+    let calls = async {
+        for (number, small) in numbers.map(|number| (number, number as u32)) {
+            assert_orderly(api.get_block(BlockRequest { height: number }).await, number);
+            assert_orderly(api.get_accounts(accounts(&[small, 1], Some(number))).await, number);
+            assert_orderly(api.get_accounts(accounts(&[1], Some(number))).await, number);
+            assert_orderly(api.get_handoffs(HandoffsRequest { known_epoch: number }).await, number);
+            assert_orderly(
+                api.get_height_at(HeightAtRequest { time_us: number, close: false }).await,
+                number,
+            );
+            let id = receipt_request::Lookup::Id([number.to_be_bytes(); 2].concat().into());
+            for lookup in [id, receipt_request::Lookup::Name("x".repeat(small as usize % 1000))] {
+                let (scope, lookup) = (Some(receipt_request::Scope::Member(small)), Some(lookup));
+                let request = ReceiptRequest { scope, lookup, part: small, known_epoch: number };
+                assert_orderly(api.get_receipt(request).await, number);
+            }
+            let parts = vec![NamePart { scope: Some(name_part::Scope::Account(small)), part: small }];
+            let job = vec![0; small as usize % 17].into();
+            assert_orderly(api.get_names(NamesRequest { name: "x".into(), parts, job }).await, number);
+            for until in [0, number.min(tip), tip] {
+                let span = Span { from_height: number, until_height: Some(until), ..Span::default() };
+                let blocks = async { api.follow_blocks(span.clone()).await?.into_inner().message().await };
+                assert_orderly(blocks.await, number);
+                let commits = async { api.follow_commits(span.clone()).await?.into_inner().message().await };
+                assert_orderly(commits.await, number);
+                for holder in
+                    [movements_request::Holder::Account(small), movements_request::Holder::Member(small)]
+                {
+                    let request = MovementsRequest {
+                        span: Some(span.clone()),
+                        holder: Some(holder),
+                        with_proofs: true,
+                    };
+                    assert_orderly(api.get_movements_digest(request.clone()).await, number);
+                    let movements =
+                        async { api.follow_movements(request).await?.into_inner().message().await };
+                    assert_orderly(movements.await, number);
+                }
+            }
+        }
+    };
+    validator.run(calls).await;
+}
