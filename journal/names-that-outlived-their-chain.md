@@ -19,7 +19,7 @@ Pages that the replay does not reach leave the index but stay in the file, becau
 | An index file of names | The digest of its last page. A page that differs from the stored one cuts off all after it, so the file is one chain. |
 | An index file of accounts | The hash of the last block before its end that closed an era. A recovery always closes one. |
 | A copy of the names of version 1 | The same, and peers name the last block of version 1 when they ask for one |
-| A patch | Only its place: a start removes one that passes the log. One from before a recovery that is copied into a folder from after it would not be noticed. |
+| A patch | Its last certificate, which a start checks if an era has ended by then |
 
 **Wrong guess.** The index of accounts first rested on the last handoff. Only the handoffs that begin an era are kept, so that
 hash changed with the next epoch. A test that waited for the list of handoffs to grow never ended, which showed it.

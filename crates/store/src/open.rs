@@ -94,7 +94,7 @@ impl Scan {
             Arc::new(Shared { disk, segment_bytes, view, patches, recent_indexes, recent_commits }),
             None,
         );
-        history.find_patches(&network)?;
+        history.find_patches(&self.base.epochs)?;
         let checkpoint = checkpoint.map(|stored| stored.checkpoint);
         Ok(Store {
             recovered: Recovered {

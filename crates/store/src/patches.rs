@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use switchyard_types::*;
 
-use crate::format::{Extent, Point, Reach};
+use crate::format::{Extent, Point, Reach, StoredCommit};
 use crate::reader::Reader;
 use crate::segments::{FIRST_PATCH, list_patches, segment_name};
 use crate::{History, ReadError, StoreError};
@@ -74,13 +74,31 @@ impl Patches {
     }
 }
 
+/// Chains part only where an era ends. A block that was given up either lies past that end and in its epoch, or
+/// is certified in an era that this chain does not have.
+fn is_of_chain(patch: &Extent, epochs: &EpochChain, reader: &mut Reader) -> Result<bool, StoreError> {
+    let mut ends =
+        epochs.handoffs().iter().filter(|handoff| handoff.begins_era()).map(|handoff| &handoff.header);
+    let Some(end) = ends.rfind(|end| end.height <= patch.to.height) else { return Ok(true) };
+    let Some(last) = reader.index_at(patch.index)?.pop() else { return Ok(false) };
+    let StoredCommit { epoch, certificate, tip, .. } = reader.stored_commit(last.span)?;
+    let is_certified = || {
+        epochs
+            .signers(epoch)
+            .is_ok_and(|signers| signers.check_certificate(&tip.header, &certificate).is_ok())
+    };
+    Ok(tip.header == *end || epoch > end.epoch && is_certified())
+}
+
 impl History {
-    /// Finds the gaps and the patches at a start. A patch that is damaged or passes the tip is removed.
-    pub(crate) fn find_patches(&self, network: &NetworkId) -> Result<(), StoreError> {
+    /// Finds the gaps and the patches at a start. A patch that is damaged, passes the tip or comes from a chain that
+    /// was given up is removed.
+    pub(crate) fn find_patches(&self, epochs: &EpochChain) -> Result<(), StoreError> {
         let (disk, mut reader, mut patches) = (&self.0.disk, Reader::new(&self.0.disk), Patches::default());
         for number in list_patches(&**disk)? {
-            match reader.extent(number, network) {
-                Ok(patch) if patch.to.point <= self.end() => patches.add(patch),
+            let checked = |patch| Ok((patch, is_of_chain(&patch, epochs, &mut reader)?));
+            match Reader::new(disk).extent(number, epochs.network()).and_then(checked) {
+                Ok((patch, true)) if patch.to.point <= self.end() => patches.add(patch),
                 Ok(_) | Err(StoreError::Damaged { .. }) => disk.remove(&segment_name(number))?,
                 Err(error) => return Err(error),
             }

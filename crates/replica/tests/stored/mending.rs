@@ -383,3 +383,21 @@ fn a_peer_that_catches_up_is_not_charged_for_one_index_with_every_request() {
         first.read_bytes
     );
 }
+
+#[test]
+fn a_patch_from_a_chain_that_was_given_up_is_removed() {
+    let given_up = jumper(0, SETTINGS);
+    run(&mut given_up.start().unwrap(), honest(), 10).unwrap();
+    let chain = Chain::parted_from(Chain::new(7, 30), 150);
+    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+    let patches = given_up.files(".patch");
+    patches.iter().for_each(|name| machine.restore(&given_up, name));
+    let (process, kept) = (machine.start().unwrap(), machine.files(".patch"));
+    assert!(!kept.is_empty() && kept.len() < patches.len());
+    // A recovery ends the era in the very block where the chains part, and this chain a few blocks later.
+    let mut ends = chain.epochs.handoffs().iter().filter(|handoff| handoff.begins_era());
+    let parted = ends.next().unwrap().header.height;
+    for Block { header, .. } in chain.blocks().into_iter().filter(|block| block.header.height >= parted) {
+        assert_eq!(process.history().header(header.height).unwrap(), header);
+    }
+}
