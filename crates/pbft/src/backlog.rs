@@ -1,4 +1,4 @@
-//! How long ready proposals have waited. A stall shows only when nothing moves, and liars can let one quorum
+//! How long ready proposals have waited. A stall shows only when nothing moves, and a panel can let one quorum
 //! through at a time while a whole window of proposals queues behind it.
 
 use std::collections::BTreeMap;

@@ -14,8 +14,6 @@ use crate::view_change::ViewChange;
 /// Generous, because the core reports a dead or idle leader sooner.
 const STALL_SLACK: Duration = Duration::from_millis(500);
 const STALL_ROUND_TRIPS: u32 = 4;
-/// A proposal may wait for so many stalls' time. On slow disks it waits behind a write twice for each of its votes.
-const BACKLOG_STALLS: u32 = 4;
 
 pub struct Replica {
     pub me: ValidatorId,
@@ -196,9 +194,6 @@ impl Replica {
 
     fn watch(&mut self, now: Time, host: &mut dyn Host) {
         let timeout = backed_off(STALL_SLACK + STALL_ROUND_TRIPS * host.round_trip(), self.failures);
-        if self.backlog.age_beyond(now, self.anchor.sequence) > timeout * BACKLOG_STALLS {
-            self.complain(now, Reason::Stalled, host);
-        }
         let is_certified = |tip: Place| tip.round == self.view && tip.sequence <= self.anchor.sequence;
         // An offer counts although it has no vote: it may be too old to get one, and block all after it.
         if self.tip.is_some_and(is_certified) && self.offers.is_empty() {
