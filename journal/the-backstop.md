@@ -40,6 +40,8 @@ The cost is that round numbers jump by a million, and that a holder which is ali
   at the wrap, once in every lap. Now a demand counts for one turn, and validators that disagree for a whole wait join the furthest sure demand.
 - **One clock for each batch is not enough.** Validators watch only an origin's oldest few batches. A leader that certifies those just before the limit
   would take 100 s over a queue of 250. So time beyond a short grace adds up for the origin, and an origin with late batches makes fewer.
+- **A fetch is not one round trip.** A lock may have one honest holder among 16 liars. The new leader and then its followers each took a second to find that
+  one, so honest holders lost their turns. Now the leader asks those who claim the lock, all at once during a turn, and the followers ask the leader.
 - **Owing need not latch.** A latch would let liars leave one validator blaming every leader for a batch that the others have dropped. On a stable
   network an honest origin's batch is owed without a break anyway, provided that everybody reports the origin's own first choice first.
 - **Owed batches need not go first.** Fair turns already bound what can precede them, and that bound also holds under overload.
@@ -67,4 +69,5 @@ ranking is only blunted, and progress does not rest on it.
 - A lying leader can still serve a long queue slowly, just inside the grace. docs/promises.md counts that.
 - During an outage, a liar that prepares but never seals adds one proposal to the locked chain with each view. After 4,096 of those, which takes hours, the core fetches no further.
 - The wait allows for this validator's own disk, and not for its peers'.
-- The deadline's excuses stay. They keep honest leaders in place, and the promise no longer needs them.
+- The deadline's excuses stay, since they keep honest leaders in place. PBFT's timeout for certificates that drip is gone. Its rule that ranks stop
+  counting after 49 failed views stays, since it also serves a network in which nothing is owed.

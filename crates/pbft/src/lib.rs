@@ -34,16 +34,16 @@
 //! The [`backstop`] brings all honest validators into the view of an honest holder, and keeps them there for a whole
 //! wait. That holder certifies the overdue work:
 //!
-//! - *The view starts.* Each honest validator sends its claim (5). It holds its lock's proposal (3), and so does every
-//!   honest signer of that quorum until it has to make room. So the holder can fetch every honest lock. It starts from
-//!   the highest that it has got, and leaves out any higher claim. The honest claims alone are a quorum.
+//! - *The view starts.* Each honest validator sends its claim (5). It holds its lock's proposal (3), and the core keeps that. The
+//!   holder asks more claimants at once than can lie, or all of them, so it gets every honest lock. It starts from the
+//!   highest that it has got, and leaves out any higher claim. The honest claims alone are a quorum.
 //! - *Its first proposal is certified.* The holder sends it to each validator directly, and serves its ancestors. It
 //!   is empty if an honest validator lacks room, and an empty proposal always finds room. Every honest validator
 //!   prepares and seals it (1, 3), and they are a quorum. That certificate frees the room of all rival forks.
 //! - *The work is certified.* The core gives the holder every owed batch, and orders batches by fair turns. The next
 //!   proposals hold them, and are certified in the same way.
 //!
-//! That takes eight message delays and a fetch, which the wait covers. Nothing here depends on merits, the schedule,
+//! That takes eight message delays and two fetches, which the wait covers. Nothing here depends on merits, the schedule,
 //! suspicions or this module's own timeouts. At 49 validators the holder's turn begins within 17 waits and delays.
 //!
 //! [`backstop`]: switchyard_protocol::backstop

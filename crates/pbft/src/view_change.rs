@@ -238,12 +238,14 @@ impl Replica {
     fn count_view_change(&mut self, change: ViewChange, host: &mut dyn Host) {
         let lock = change.locked(self.origin);
         let is_of_use = change.view() > self.view || (change.view() == self.view && self.tip.is_none());
-        if is_of_use && lock.round >= self.anchor.round && lock.sequence > self.anchor.sequence {
-            host.fetch(lock.id, lock.sequence);
-        }
         let newest = &mut self.view_changes[change.claim.signer.index()];
         if newest.as_ref().is_none_or(|known| known.view() < change.view()) {
             *newest = Some(change);
+        }
+        if is_of_use && lock.round >= self.anchor.round && lock.sequence > self.anchor.sequence {
+            let alike =
+                self.view_changes.iter().flatten().filter(|change| change.locked(self.origin) == lock);
+            host.fetch_from(lock.id, lock.sequence, alike.map(|change| change.claim.signer).collect());
         }
     }
 
@@ -294,7 +296,7 @@ impl Replica {
     fn start_from(&mut self, now: Time, view: Round, base: Place, host: &mut dyn Host) {
         self.start_view(now, view, base);
         if base.sequence > self.anchor.sequence {
-            host.fetch(base.id, base.sequence);
+            host.fetch_from(base.id, base.sequence, [self.leader()].into_iter().collect());
         }
     }
 }

@@ -217,7 +217,12 @@ pub trait Host {
 
     /// Accepts, by its id, a proposal that no liar can have chosen alone, such as a quorum's subject. It gets
     /// room even if rivals that were only accepted have used up theirs.
-    fn fetch(&mut self, proposal: ProposalId, sequence: Sequence);
+    fn fetch(&mut self, proposal: ProposalId, sequence: Sequence) {
+        self.fetch_from(proposal, sequence, ValidatorSet::default());
+    }
+
+    /// The same from `holders`, who say that they have it. With none, a quorum's signers are asked.
+    fn fetch_from(&mut self, proposal: ProposalId, sequence: Sequence, holders: ValidatorSet);
 
     /// An accepted proposal, or an ancestor of one, that is beyond the anchor.
     fn held(&self, proposal: ProposalId) -> Option<Held<'_>>;

@@ -76,9 +76,10 @@ impl Host for Core {
         self.accept_proposal(proposal);
     }
 
-    fn fetch(&mut self, proposal: ProposalId, sequence: Sequence) {
+    fn fetch_from(&mut self, proposal: ProposalId, sequence: Sequence, holders: ValidatorSet) {
         if !self.chain.tree.is_ready(proposal) {
-            self.chain.want(self.now, proposal, sequence, self.epoch.tally.backers_of(proposal));
+            let holders = if holders.is_empty() { self.epoch.tally.backers_of(proposal) } else { holders };
+            self.chain.want(self.now, proposal, sequence, holders);
         }
     }
 

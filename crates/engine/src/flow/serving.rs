@@ -12,7 +12,7 @@ impl Core {
     pub(super) fn fetch_missing(&mut self) {
         let (is_behind, has_just_started) = (self.is_behind(), self.recovery.is_asking());
         let guides = self.guides();
-        let Self { now, chain, mempool: Mempool { pool, .. }, peers, outbox, .. } = self;
+        let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,
             chain,
@@ -20,6 +20,7 @@ impl Core {
             peers,
             outbox,
             is_behind,
+            is_urgent: arrears.overdue.is_some(),
             has_just_started,
             guides,
         });

@@ -56,6 +56,8 @@ pub struct Sources {
     pub holders: ValidatorSet,
     /// As few as one of the holders may be honest, so ever more are asked at once.
     pub scarce: bool,
+    /// The backstop's wait allows for one attempt, so a scarce item is asked of as many as can be afforded from the first.
+    pub urgent: bool,
     /// Whether a holder that does not answer is passed over for a while.
     pub blames: bool,
     /// Whether the first to be asked need not be near.
@@ -148,10 +150,12 @@ impl Requester {
         let sources = Sources { holders: sources.holders.iter().filter(is_live).collect(), ..sources };
         let bytes: usize = items.iter().map(|item| item.bytes()).sum();
         let is_scarce = sources.scarce && !sources.holders.is_empty();
-        let is_idle = !self.has_backlog && self.line.arrived_bytes() - asked.arrived_before < bytes;
+        let is_idle =
+            !self.has_backlog && (sources.urgent || self.line.arrived_bytes() - asked.arrived_before < bytes);
         // One more than can lie are sure to include an honest holder.
         let affordable = if is_scarce && is_idle { peers.committee().liars_max() + 1 } else { 1 };
-        let widenings = asked.attempts.min(if is_scarce { 4 } else { 1 });
+        let attempts = if is_scarce && sources.urgent { u32::MAX } else { asked.attempts };
+        let widenings = attempts.min(if is_scarce { 6 } else { 1 });
         let width = HEDGED_PEERS.pow(widenings).min(affordable.max(HEDGED_BYTES_MAX / bytes));
         let (near, chosen) = self.choose(now, peers, &mut asked, sources, width);
         let Some(&peer) = chosen.last() else { return chosen };
@@ -248,6 +252,14 @@ mod tests {
         let mut asked = attempts(Sources { holders, scarce: true, ..Sources::default() }, 4).concat();
         asked.sort();
         assert_eq!(asked, holders.iter().collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn an_urgent_request_reaches_an_honest_holder_at_once() {
+        let holders: ValidatorSet = (16..49).map(ValidatorId).collect();
+        assert!(
+            attempts(Sources { holders, scarce: true, urgent: true, ..Sources::default() }, 1)[0].len() > 16
+        );
     }
 
     #[test]

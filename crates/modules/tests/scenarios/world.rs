@@ -184,7 +184,7 @@ impl Host for World {
         self.fetch(proposal.id(), proposal.sequence);
     }
 
-    fn fetch(&mut self, id: ProposalId, _: Sequence) {
+    fn fetch_from(&mut self, id: ProposalId, _: Sequence, _: ValidatorSet) {
         let chain: Vec<_> = self.ancestry(id).cloned().collect();
         let core = &mut self.cores[self.me];
         for proposal in chain.into_iter().rev() {
