@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::*;
 
 /// A larger network has a sample of landmarks, with about the same share of liars.
-const LANDMARKS_MAX: usize = 64;
+pub const LANDMARKS_MAX: usize = 64;
 
 pub struct Bearings {
     /// By validator: its round trip to each landmark, in microseconds.

@@ -38,7 +38,7 @@ pub struct Plan {
 }
 
 /// Where a leader is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Position {
     site: usize,
     /// One way, to each site.
