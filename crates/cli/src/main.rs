@@ -40,6 +40,7 @@ const EXIT_STATUSES: &str = "Exit status: 0 done; 1 refused or wrong; 2 bad usag
 
 fn main() -> ExitCode {
     output::survive_file_size_limit();
+    switchyard_node::allow_many_files();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {

@@ -38,5 +38,5 @@ pub use folder::set_up;
 pub use interposer::{Direct, Interposer};
 pub use listen::listen;
 pub use monitor::allocations::Counting;
-pub use start::{run, run_with};
+pub use start::{allow_many_files, run, run_with};
 pub use switchyard_transport::{Wan, WanError};

@@ -232,8 +232,9 @@ fn listen(setting: &'static str, address: SocketAddr) -> Result<TcpListener, Nod
     crate::listen(address).map_err(|cause| NodeError::Listen { setting, address, cause })
 }
 
-/// The usual soft limit of 1,024 is less than peers and clients together may need.
-fn allow_many_files() {
+/// The usual soft limit of 1,024 is less than a large network takes: three for each peer of a validator, and one
+/// for each validator that a client asks.
+pub fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::debug!(%error, "cannot raise the limit on open files");

@@ -13,6 +13,10 @@ use crate::rules;
 /// The core repeats a suspicion several times in this span, for as long as it holds.
 const SUSPICION_GAP: Duration = Duration::from_millis(150);
 
+/// A new leader sends a summons of so many complaints to everybody at once. A longer one would hold up the view, so
+/// it waits until those that need none have said so.
+const EAGER_SUMMONS_MAX: usize = 32;
+
 /// What a validator wants of a new view.
 #[derive(Clone, Copy, PartialEq)]
 enum Grievance {
@@ -153,7 +157,7 @@ impl Replica {
             self.wish_for(now, view, host);
         }
         host.send(Recipient::Others, Note::of(&Body::Entered { view }), Release::WhenDurable);
-        if self.leader() == self.me {
+        if self.leader() == self.me && self.summons.len() <= EAGER_SUMMONS_MAX {
             self.send_summons(host);
         }
         self.send_view_change(host);
