@@ -4,6 +4,7 @@
 mod agenda;
 mod check;
 mod cluster;
+mod gullible;
 pub mod liars;
 mod map;
 mod network;

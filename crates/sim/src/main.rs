@@ -72,6 +72,8 @@ struct Totals {
     /// Runs in which relays were used, and in which a panel was narrow.
     relayed: u64,
     narrowed: u64,
+    /// Runs in which a validator called on the backstop.
+    backstopped: u64,
     simulated: Duration,
     /// The longest wait in a siege, and its seed.
     worst: (Duration, u64),
@@ -87,6 +89,7 @@ impl Totals {
             downloads: cluster.machines.iter().map(|machine| machine.downloads).sum(),
             relayed: u64::from(cluster.overheard.quorums_relayed > 0),
             narrowed: u64::from(cluster.overheard.narrow_votes > 0),
+            backstopped: u64::from(cluster.overheard.demands > 0),
             simulated: Duration::from_micros(cluster.now().0),
         }
     }
@@ -98,6 +101,7 @@ impl Totals {
         self.downloads += more.downloads;
         self.relayed += more.relayed;
         self.narrowed += more.narrowed;
+        self.backstopped += more.backstopped;
         self.worst = self.worst.max(more.worst);
         self.simulated += more.simulated;
     }
@@ -120,10 +124,12 @@ fn main() -> ExitCode {
         thread::spawn(move || work(&args, &next_run, &progress));
     }
     drop(progress);
-    let (Totals { runs, blocks, epochs, downloads, relayed, narrowed, simulated, worst }, failed) =
-        follow(&news, &args);
+    let (
+        Totals { runs, blocks, epochs, downloads, relayed, narrowed, backstopped, simulated, worst },
+        failed,
+    ) = follow(&news, &args);
     print_line(format!(
-        "{runs} passed, {failed} failed in {:.1?}: {blocks} blocks, {epochs} epochs, {downloads} downloads, {relayed} runs with relays, {narrowed} with narrow panels, {simulated:.0?} simulated",
+        "{runs} passed, {failed} failed in {:.1?}: {blocks} blocks, {epochs} epochs, {downloads} downloads, {relayed} runs with relays, {narrowed} with narrow panels, {backstopped} with the backstop, {simulated:.0?} simulated",
         began.elapsed(),
     ));
     if !worst.0.is_zero() {

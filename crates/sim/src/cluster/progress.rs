@@ -16,13 +16,14 @@ struct Bill {
     payer: MachineId,
     payment: Submission,
     since: Time,
-    is_taken: bool,
+    /// The payer's life in which it took the payment.
+    taken_in: Option<u64>,
 }
 
 impl Cluster {
     /// Has each of the `payers` pay twice a second for `span`, and at least once. Expects each payment to be
     /// committed on all of them within `limit`. A payment is offered again only while it is refused at the door,
-    /// so whatever is lost after that must be repaired by the validators. Returns the longest wait.
+    /// or when a restart ends its client's call, so whatever else is lost must be repaired by the validators. Returns the longest wait.
     #[track_caller]
     pub fn serve(&mut self, payers: &[MachineId], span: Duration, limit: Duration) -> Duration {
         let (began, mut open, mut longest) = (self.now(), Vec::new(), Duration::ZERO);
@@ -36,7 +37,7 @@ impl Cluster {
                     payer: payers[turn % payers.len()],
                     payment,
                     since: self.now(),
-                    is_taken: false,
+                    taken_in: None,
                 });
             }
             let is_paid =
@@ -48,15 +49,16 @@ impl Cluster {
                     format_args!("{payer}'s payment has settled everywhere after {wait:?}"),
                 );
             }
-            for Bill { payer, payment, since, is_taken } in &mut open {
+            for Bill { payer, payment, since, taken_in } in &mut open {
                 longest = longest.max(self.now() - *since);
                 assert!(
                     longest <= limit,
                     "stalled: expected that {payer}'s payment is committed on {payers:?} within {limit:?}\n{self}"
                 );
-                if (self.take_refusal(payment) || !*is_taken) && !self.is_final(payment) {
-                    *is_taken = self.takes_submissions(*payer);
-                    if *is_taken {
+                let life = self.machines[*payer].life();
+                if (self.take_refusal(payment) || *taken_in != Some(life)) && !self.is_final(payment) {
+                    *taken_in = self.takes_submissions(*payer).then_some(life);
+                    if taken_in.is_some() {
                         self.submit(*payer, payment);
                     }
                 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use switchyard_engine::wire::Message;
+use switchyard_protocol::backstop::DEMAND;
 use switchyard_types::*;
 
 use crate::{Dice, Topic};
@@ -23,6 +24,8 @@ pub struct Overheard {
     pub narrow_votes: u64,
     pub pieces_relayed: u64,
     pub quorums_relayed: u64,
+    /// Notes that call on the backstop.
+    pub demands: u64,
 }
 
 impl Overheard {
@@ -33,6 +36,9 @@ impl Overheard {
                 self.narrow_votes += u64::from(matches!(statement.claim, Claim::Panel(_)));
             }
             Message::Piece(piece) => self.pieces_relayed += u64::from(piece.label.author != sender),
+            Message::Note { note, .. } => {
+                self.demands += u64::from(note.votes.iter().any(|vote| vote.statement.slot.kind == DEMAND))
+            }
             Message::Quorum { .. } => self.quorums_relayed += 1,
             _ => {}
         }

@@ -14,6 +14,7 @@ use crate::*;
 
 /// One seed in so many has 49 validators, 19, or 10 or 13. Each is prime, so those seeds cover every protocol.
 const SIZES_EVERY: [(u64, &[usize]); 3] = [(251, &[49]), (53, &[19]), (13, &[10, 13])];
+const GULLIBLE_PERCENT: u32 = 40;
 const OUTAGE_PERCENT: u32 = 15;
 
 impl Plan {
@@ -36,7 +37,7 @@ impl Plan {
         let kinds = dice.pick(&[0, 0, 1, 2, 5]);
         Self {
             // Each segment begins with all the uncertified proposals, of which liars can make many.
-            setup: Setup { segment_bytes: 16 << 20, ..setup },
+            setup: Setup { segment_bytes: 16 << 20, is_gullible: dice.percent(GULLIBLE_PERCENT), ..setup },
             switch: (first != last).then(|| (last, dice.up_to(turmoil / 2))),
             liars: dice
                 .sample(0..among, committee.liars_max())

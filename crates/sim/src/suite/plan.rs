@@ -157,6 +157,9 @@ impl fmt::Display for Plan {
             self.setup.validators,
             self.liars.len()
         )?;
+        if self.setup.is_gullible {
+            write!(f, ", gullible")?;
+        }
         self.conspiracy.iter().try_for_each(|kind| write!(f, " {kind:?}"))?;
         self.habits.iter().try_for_each(|Habit { deed, aim, when }| write!(f, "; {when:?} {aim:?} {deed:?}"))
     }

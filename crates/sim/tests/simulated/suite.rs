@@ -44,6 +44,29 @@ fn a_network_of_the_full_size_passes() {
 }
 
 #[test]
+fn liars_with_no_script_keep_no_payment_from_settling() {
+    let mut backstopped = 0;
+    // The long outages and the large networks are left to `scripts/simulate.sh`.
+    let is_quick = |plan: &Plan| plan.standstill < seconds(60) && plan.setup.validators < 19;
+    for plan in (0..100).map(|seed| Plan::improvised(seed, None)).filter(is_quick) {
+        let Ok(Cluster { overheard, .. }) = std::panic::catch_unwind(|| suite::run(&plan, None)) else {
+            panic!("replay: {}", plan.replay_command())
+        };
+        backstopped += u32::from(overheard.demands > 0);
+    }
+    assert!(backstopped >= 5, "only {backstopped} runs needed the backstop");
+}
+
+#[test]
+fn a_search_ends_at_a_failure_with_only_the_habits_that_it_needs() {
+    let is_fork = |habit: &Habit| format!("{:?}", habit.deed).starts_with("Fork");
+    let forks = |plan: &Plan| plan.habits.iter().filter(|habit| is_fork(habit)).count();
+    let run = |plan: &Plan| if forks(plan) < 4 { Ok(forks(plan) as f64) } else { Err("four forks") };
+    let (found, outcome) = suite::search(&Plan::improvised(1, None), 1_000, run);
+    assert_eq!((outcome, forks(&found), found.habits.len()), (Err("four forks"), 4, 4));
+}
+
+#[test]
 fn the_seeds_cover_every_protocol_and_every_ordered_pair() {
     let names = |seed| Plan::new(seed, None).protocols().map(|protocol| protocol.name).collect::<Vec<_>>();
     let protocols = switchyard_modules::all().len();
@@ -53,19 +76,17 @@ fn the_seeds_cover_every_protocol_and_every_ordered_pair() {
 
 #[test]
 fn one_seed_gives_one_trace() {
-    let trace_of = |seed| {
+    let trace_of = |plan: Plan| {
         let lines = Rc::new(RefCell::new(Vec::new()));
         let sink = lines.clone();
-        suite::run(
-            &Plan::new(seed, None),
-            Some(Trace::new(Detail::Everything, move |line| sink.borrow_mut().push(line))),
-        );
+        suite::run(&plan, Some(Trace::new(Detail::Everything, move |line| sink.borrow_mut().push(line))));
         lines.take()
     };
-    for seed in 0..12 {
-        let (first, second) = (trace_of(seed), trace_of(seed));
+    let improvised = (0..4).map(|seed| Plan::improvised(seed, None));
+    for plan in (0..12).map(|seed| Plan::new(seed, None)).chain(improvised) {
+        let (seed, first, second) = (plan.setup.seed, trace_of(plan.clone()), trace_of(plan));
         assert_eq!(first.iter().zip(&second).find(|(a, b)| a != b), None, "seed {seed}");
         assert_eq!(first.len(), second.len());
     }
-    assert_ne!(trace_of(0), trace_of(12));
+    assert_ne!(trace_of(Plan::new(0, None)), trace_of(Plan::new(12, None)));
 }

@@ -31,6 +31,8 @@ pub enum Claim {
         origins: Aim,
         available: bool,
     },
+    /// The liars' own batches are late, so that leaders come to owe them.
+    OwnOverdue,
     /// It holds late batches that do not exist.
     Phantoms {
         count: u64,
@@ -46,7 +48,7 @@ impl Claim {
         let (origins, available) =
             (dice.pick(&[Aim::Everybody, Aim::Only(Target::Victim)]), dice.percent(50));
         let offset = size(dice, 1 << 32) as i64 * dice.pick(&[-1, 1]);
-        match dice.below(12) {
+        match dice.below(13) {
             0 => Self::NotVoting,
             1 => Self::Cramped,
             2 => Self::Position(offset),
@@ -60,6 +62,7 @@ impl Claim {
             },
             8 => Self::Strain(size(dice, u32::MAX.into()) as u32),
             9 => Self::Dealt(size(dice, u64::MAX)),
+            10 => Self::OwnOverdue,
             _ => Self::Distances([(); 2].map(|()| [dice.pick(DISTANCES), dice.pick(DISTANCES)])),
         }
     }
@@ -84,6 +87,10 @@ impl Claim {
             Self::Overdue { origins, available } => {
                 let batches = scene.batches(pen, origins).into_iter().take(pen.cast.committee.size());
                 heartbeat.overdue = batches.map(|batch| Overdue { batch, available }).collect();
+            }
+            Self::OwnOverdue => {
+                let batches = scene.own_batches(pen).into_iter().take(pen.cast.committee.size());
+                heartbeat.overdue = batches.map(|batch| Overdue { batch, available: true }).collect();
             }
             Self::Phantoms { count, bytes, available } => {
                 let phantom = |number: u64| {

@@ -134,6 +134,7 @@ impl Lie for Improviser {
                 _ => None,
             };
             let Some(message) = message else { continue };
+            self.scene.watch(pen, pen.cast.me, &message);
             let to = aimed_at(pen, &self.scene, habit);
             if !to.is_empty() {
                 pen.send(&[to, pen.accomplices()].concat(), &message);

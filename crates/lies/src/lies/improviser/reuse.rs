@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use switchyard_engine::wire::{Message, WireNote};
+use switchyard_protocol::backstop::{self, ROUNDS_PER_TURN};
 use switchyard_types::*;
 
 use super::habit::delay;
@@ -27,6 +28,8 @@ pub struct Reuse {
 #[derive(Clone, Copy, Debug)]
 enum Wish {
     Ahead(u64),
+    /// That which opens the backstop's turn, so many turns ahead.
+    Turn(u64),
     /// The next that is a liar's turn.
     Liars,
     /// The furthest that an honest validator has signed for.
@@ -71,9 +74,10 @@ impl Scrapbook {
 impl Reuse {
     pub fn draw(dice: &mut Dice) -> Self {
         let ahead = Wish::Ahead(dice.pick(&[0, 1, 1, 2, 50, 1 << 40]));
+        let turn = Wish::Turn(dice.pick(&[0, 1, 1, 2, u64::MAX]));
         Self {
             pattern: dice.below(12),
-            round: dice.pick(&[ahead, Wish::Liars, Wish::Liars, Wish::Furthest]),
+            round: dice.pick(&[ahead, turn, Wish::Liars, Wish::Liars, Wish::Furthest, Wish::Furthest]),
             takes_later_votes: dice.percent(60),
             gap: delay(dice).max(Duration::from_millis(50)),
         }
@@ -86,6 +90,10 @@ impl Reuse {
         let (old, kind) = (statement.slot.round, statement.slot.kind);
         let round = match self.round {
             Wish::Ahead(rounds) => Round(pen.round.0.saturating_add(rounds)),
+            Wish::Turn(ahead) => {
+                let turn = backstop::turn_of(pen.round).saturating_add(ahead);
+                Round(turn.min(u64::MAX / ROUNDS_PER_TURN) * ROUNDS_PER_TURN)
+            }
             Wish::Liars => (pen.round.0.checked_add(1)?..u64::MAX)
                 .map(Round)
                 .find(|&round| !pen.cast.honest.contains(scene.turn(round)))?,

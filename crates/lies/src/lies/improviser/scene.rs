@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use switchyard_engine::wire::Message;
 use switchyard_hotstuff::Rota;
+use switchyard_protocol::backstop;
 use switchyard_types::*;
 
 use super::habit::{Aim, Habit, Target, When};
@@ -70,14 +71,20 @@ impl Scene {
         }
     }
 
-    /// Who leads `round` where leaders take plain turns.
+    /// Who leads `round` under a protocol with a steady leader.
     pub fn turn(&self, round: Round) -> ValidatorId {
-        self.succession[(round.0 % self.succession.len() as u64) as usize]
+        let holder = backstop::holder_of(Committee::new(self.succession.len()), round, 1);
+        holder.unwrap_or(self.succession[(round.0 % self.succession.len() as u64) as usize])
     }
 
     /// The newest first, from the validators that `origins` aims at.
     pub fn batches(&self, pen: &Pen, origins: Aim) -> Vec<BatchRef> {
         self.batches.iter().copied().filter(|batch| self.hits(pen, origins, batch.source)).collect()
+    }
+
+    /// The newest first.
+    pub fn own_batches(&self, pen: &Pen) -> Vec<BatchRef> {
+        self.batches.iter().copied().filter(|batch| !pen.cast.honest.contains(batch.source)).collect()
     }
 
     /// Whether the habit applies now to a message from or to `peer`.
