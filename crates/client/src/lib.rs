@@ -46,3 +46,8 @@ pub use status::{Overview, PeerOverview};
 pub use submit::IN_FLIGHT_MAX;
 pub use switch::Support;
 pub use switchyard_api::{Cause, StatusReply};
+
+/// Compiles the program in the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/rust-client.md")]
+struct Manual;

@@ -9,6 +9,7 @@ mod given_up;
 mod recovery;
 mod runbooks;
 mod short_genesis;
+mod slow_lines;
 mod status;
 mod switches;
 mod testnet;

@@ -127,7 +127,7 @@ impl Download {
             }
             Phase::Transfer(transfer) if !self.is_ahead(&transfer.proof) => self.abandon()?,
             Phase::Transfer(transfer) if transfer.is_complete() => self.install(*transfer)?,
-            Phase::Transfer(transfer) if transfer.has_failed(now, self.genesis.committee().liars_max()) => {
+            Phase::Transfer(transfer) if transfer.has_failed(now) => {
                 tracing::warn!(height = %transfer.proof.header.height, "the peers did not deliver a snapshot");
                 self.failures += 1;
                 self.failed = self.failed.iter().chain(transfer.offerers.iter()).collect();
@@ -172,7 +172,7 @@ impl Download {
         let landing = Landing::new(height, checker, writer, self.archive.clone());
         let heard = self.peers.iter().filter(|peer| !unheard.contains(*peer)).collect();
         let mut transfer = Transfer::new((now, self.patience()), (proof, offerers), heard, landing);
-        (transfer.has_rival, transfer.unheard) = (offerers.len() < offers.len(), unheard);
+        transfer.unheard = unheard;
         Ok(Phase::Transfer(Box::new(transfer)))
     }
 

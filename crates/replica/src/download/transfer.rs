@@ -22,17 +22,17 @@ const WAITING_BYTES_MAX: usize = 4 << 20;
 /// A source's open asks rise by one with each prompt piece, and fall to the least with a late one.
 const ASKS_PER_SOURCE_MIN: usize = 4;
 const ASKS_PER_SOURCE_MAX: usize = 24;
-/// A transfer fails unless it gains this many pieces within each span of its patience. If there is no better snapshot to
-/// turn to, the span includes the line's time for them.
-const PIECES_PER_PATIENCE_MIN: u32 = 24;
+/// A transfer starts with its patience in hand, and earns as much again with so many bytes of true pieces. At first,
+/// a line of 2 Mbit/s earns enough.
+const BYTES_PER_PATIENCE: u32 = 448 << 10;
+/// What it has earned carries it over a bad spell, of at most this long.
+const EARNED_MAX: Duration = Duration::from_secs(60);
 /// A piece is asked of another source after this part of the patience.
 const HEDGES_PER_PATIENCE: u32 = 4;
 
 pub(super) struct Transfer {
     pub proof: TipProof,
     pub offerers: ValidatorSet,
-    /// Somebody offers another snapshot.
-    pub has_rival: bool,
     /// Those whose offers the survey did not wait for. Each becomes a source when its offer comes.
     pub unheard: ValidatorSet,
     pub landing: Landing,
@@ -44,8 +44,7 @@ pub(super) struct Transfer {
     waiting: BTreeMap<u32, (ValidatorId, Vec<u8>)>,
     patience: Duration,
     line: Throughput,
-    /// The next piece to reach, and by when.
-    goal: (u32, Time),
+    fails_at: Time,
 }
 
 struct Asked {
@@ -70,20 +69,18 @@ impl Transfer {
         sources: ValidatorSet,
         landing: Landing,
     ) -> Self {
-        let (asked, waiting, goal) = (Vec::new(), BTreeMap::new(), (PIECES_PER_PATIENCE_MIN, now + patience));
         Self {
             proof,
             offerers,
-            has_rival: false,
             unheard: ValidatorSet::default(),
             landing,
             sources,
             allowances: offerers.iter().map(|peer| (peer, ASKS_PER_SOURCE_MIN)).collect(),
-            asked,
-            waiting,
+            asked: Vec::new(),
+            waiting: BTreeMap::new(),
             patience,
             line: Throughput::default(),
-            goal,
+            fails_at: now + patience,
         }
     }
 
@@ -95,11 +92,8 @@ impl Transfer {
         self.landing.next_piece()
     }
 
-    pub fn has_failed(&self, now: Time, liars_max: usize) -> bool {
-        let holders = self.offerers.iter().filter(|peer| self.sources.contains(*peer)).count();
-        let is_held = holders > liars_max && !self.has_rival;
-        let bytes = if is_held { PIECES_PER_PATIENCE_MIN as usize * PIECE_BYTES_USUAL } else { 0 };
-        self.sources.is_empty() || now >= self.goal.1 + self.line.time_for(bytes)
+    pub fn has_failed(&self, now: Time) -> bool {
+        self.sources.is_empty() || now >= self.fails_at
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -115,9 +109,8 @@ impl Transfer {
             Reply::Offer(_, proof) if self.unheard.contains(peer) => {
                 self.unheard.remove(peer);
                 self.sources.insert(peer);
-                match proof.header.height == self.proof.header.height {
-                    true => _ = self.allowances.insert(peer, ASKS_PER_SOURCE_MIN),
-                    false => self.has_rival = true,
+                if proof.header.height == self.proof.header.height {
+                    self.allowances.insert(peer, ASKS_PER_SOURCE_MIN);
                 }
             }
             _ if !self.sources.contains(peer) => {}
@@ -180,23 +173,25 @@ impl Transfer {
             && let Some((peer, bytes)) = self.waiting.remove(&self.landing.next_piece())
         {
             let (number, had_snapshot) = (self.landing.next_piece(), self.landing.has_snapshot());
+            let length = bytes.len();
             if !self.landing.push(bytes)? {
                 tracing::warn!(%peer, number, "a peer sent a wrong piece of a snapshot");
                 self.give_up_on(peer);
-            } else if self.landing.has_snapshot() != had_snapshot {
+                continue;
+            }
+            self.earn(now, length);
+            if self.landing.has_snapshot() != had_snapshot {
                 // These numbers were past the snapshot's end, and now stand for pages of names.
                 self.waiting.clear();
                 self.asked.clear();
             }
         }
-        self.move_goal(now);
         Ok(())
     }
 
-    fn move_goal(&mut self, now: Time) {
-        if self.landing.next_piece() >= self.goal.0 {
-            self.goal = (self.landing.next_piece() + PIECES_PER_PATIENCE_MIN, now + self.patience);
-        }
+    fn earn(&mut self, now: Time, bytes: usize) {
+        let earned = self.patience * bytes as u32 / BYTES_PER_PATIENCE;
+        self.fails_at = (self.fails_at + earned).min(now + EARNED_MAX);
     }
 
     fn give_up_on(&mut self, peer: ValidatorId) {
@@ -209,6 +204,7 @@ impl Transfer {
     /// Asks for each piece of the window that is neither here nor on its way in good time.
     pub fn ask(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         let stored = self.window().take_while(|_| self.landing.take_stored()).count();
+        self.earn(now, stored * PIECE_BYTES_USUAL);
         self.waiting = self.waiting.split_off(&self.landing.next_piece());
         self.check_waiting(now)?;
         if stored == WINDOW_PIECES as usize {
