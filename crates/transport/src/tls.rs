@@ -29,6 +29,8 @@ pub(crate) fn endpoints(key_seed: &[u8; 32]) -> (TlsConnector, TlsAcceptor) {
             ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
             ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ],
+        // The default may be P-384, which would be a third of all the work in a large network's cold start.
+        kx_groups: vec![ring::kx_group::X25519],
         ..ring::default_provider()
     });
     let verifier = Arc::new(HoldsItsKey(provider.signature_verification_algorithms));
