@@ -42,6 +42,8 @@ The cost is that round numbers jump by a million, and that a holder which is ali
   would take 100 s over a queue of 250. So time beyond a short grace adds up for the origin, and an origin with late batches makes fewer.
 - **A fetch is not one round trip.** A lock may have one honest holder among 16 liars. The new leader and then its followers each took a second to find that
   one, so honest holders lost their turns. Now the leader asks those who claim the lock, all at once during a turn, and the followers ask the leader.
+- **The wait first doubled for all turns** after each 17 that failed. An outage that loses only votes then left waits of 10 s for the liars' turns after it.
+  Now only every 17th turn grows.
 - **Owing need not latch.** A latch would let liars leave one validator blaming every leader for a batch that the others have dropped. On a stable
   network an honest origin's batch is owed without a break anyway, provided that everybody reports the origin's own first choice first.
 - **Owed batches need not go first.** Fair turns already bound what can precede them, and that bound also holds under overload.

@@ -14,7 +14,8 @@
 //! 4. **Turns outlive the epoch.** While work is overdue in a new epoch, demand your last turn again for the rest of its wait.
 //! 5. **Agree again.** A restart forgets the turns of earlier epochs, so honest demands may differ. If yours has gone
 //!    unanswered for a wait, demand the furthest turn that more validators than can lie have demanded or passed.
-//! 6. **The wait doubles** only after more turns in a row than there can be liars.
+//! 6. **One turn in f + 1 gets longer** after more than f + 1 have failed in a row, in case the wait is too short. If all
+//!    did, an outage would leave long waits for the liars' turns that follow it.
 //!
 //! # What they give
 //!
@@ -30,7 +31,11 @@
 //! neither absent nor convicted.
 //!
 //! Any f + 1 turns in a row have f + 1 different holders. So one of T + 1 to T + f + 1 is honest, and begins within
-//! f + 1 waits and delays. Each module shows that such a holder certifies the work within its wait.
+//! f + 1 waits and delays, or three waits more after an outage (6). Each module shows that such a holder certifies the work
+//! within its wait.
+//!
+//! That takes the vote of every honest validator, and a lying leader may have kept one behind. While it catches up no
+//! quorum forms without the liars, and so the turns go on. The bound then counts from when it has caught up.
 //!
 //! A validator that has forgotten T demands another turn. A demand counts only for the turn that it names, so that lets
 //! liars move the rotation once, and never step by step past the honest holders. Whoever enters a turn remembers it
@@ -46,7 +51,7 @@ use crate::*;
 pub const DEMAND: u8 = KINDS_MAX - 1;
 pub const ROUNDS_PER_TURN: u64 = 1_000_000;
 /// The wait already follows measured delays, and a longer one would outlast the fault that caused it.
-const DOUBLINGS_MAX: u32 = 3;
+const DOUBLINGS_MAX: u32 = 2;
 /// No module's own note begins with this byte.
 const TAG: u8 = u8::MAX;
 
@@ -210,8 +215,9 @@ impl Backstop {
 
     /// Rules 1, 4, 5 and 6.
     fn make_demand(&mut self, now: Time, wait: Duration, rotation: Rotation, host: &mut dyn Host) {
-        let doublings = rotation.failures.saturating_sub(1) / (self.committee.liars_max() as u32 + 1);
-        let wait = wait * (1 << doublings.min(DOUBLINGS_MAX));
+        let span = self.committee.liars_max() as u32 + 1;
+        let doublings = DOUBLINGS_MAX.min(rotation.failures.saturating_sub(1) / span);
+        let wait = if rotation.turn.is_multiple_of(span.into()) { wait * (1 << doublings) } else { wait };
         let turn = rotation.turn + u64::from(rotation.began.is_none_or(|began| now - began >= wait));
         if turn <= self.entered[self.me.index()] {
             return;

@@ -60,14 +60,14 @@ fn each_holder_gets_one_whole_wait_whatever_else_speaks_against_it() {
 }
 
 #[test]
-fn the_wait_doubles_only_after_more_turns_than_there_can_be_liars() {
+fn only_one_turn_in_three_gets_longer_and_only_after_three_have_failed() {
     on_byzantine_protocols(|mut network| {
         stall(&mut network);
-        let each_second = [(); 5].map(|()| {
+        let each_second = [(); 15].map(|()| {
             network.run(1000);
             turns(&network)[0]
         });
-        assert_eq!(each_second, [2, 3, 4, 4, 5]);
+        assert_eq!(each_second, [2, 3, 4, 5, 6, 6, 7, 8, 9, 9, 9, 9, 10, 11, 12]);
     });
 }
 
@@ -96,7 +96,7 @@ fn a_turn_and_its_wait_outlive_the_epoch() {
     });
 }
 
-/// Five validators restart in an epoch that has had no turn, while two remember turn 5.
+/// Five validators restart in an epoch that has had no turn, while two remember a far one.
 #[test]
 fn a_demand_counts_only_for_the_turn_that_it_names() {
     on_byzantine_protocols(|mut network| {
