@@ -64,8 +64,10 @@ impl Host for Core {
             memo,
             batches: if self.may_be_jammed(round) { Vec::new() } else { self.select_batches(parent) },
         });
-        // The second term keeps a long round trip from filling the pipeline's depth.
-        self.timers.proposal = self.now + self.pace.proposal.max(self.peers.round_trip() / 24);
+        let dealt_bytes = if self.is_carrying() { proposal.batch_bytes() } else { 0 };
+        let dealing = Duration::from_secs_f64(dealt_bytes as f64 / self.mempool.dealing_bytes_per_second());
+        // The last term keeps a long round trip from filling the pipeline's depth.
+        self.timers.proposal = self.now + self.pace.proposal.max(dealing).max(self.peers.round_trip() / 24);
         self.counters.proposals_made += 1;
         self.work_stirred = true;
         self.accept_proposal(proposal.clone());

@@ -11,7 +11,7 @@ impl Core {
         let tree = &self.chain.tree;
         let taken =
             tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
-        self.mempool.select(taken, tree.pinned_bytes(), |_| self.is_carrying())
+        self.mempool.select(taken, tree.pinned_bytes(), self.is_carrying().then_some(self.pace.proposal))
     }
 
     /// Whether earlier leaders' forks may leave a follower no room for a proposal of `round`. An empty one needs

@@ -17,6 +17,7 @@ use crate::tuning::{LATENESS_MEMORY, LEADER_SLACK, SUCCESSOR_SLACK, TICK, WITHHE
 use crate::{Map, ms};
 
 const BUSY_SLOWDOWN: u32 = 8;
+const OVERLOAD_SLOWDOWN: u32 = 64;
 /// Each batch is allowed the time that half a gigabit a second takes to carry it to every validator.
 const UPLINK_BYTES_PER_SECOND: f64 = 64e6;
 /// What even an empty proposal counts for, since a run of them can keep the pipeline full.
@@ -58,6 +59,8 @@ pub enum Excuse {
     Fetch,
     /// The pipeline is full, or this machine has a backlog, and so may the leader's.
     Busy,
+    /// The network carries all that it can, so no other leader would be quicker.
+    Overload,
 }
 
 struct Wait {
@@ -159,7 +162,11 @@ impl Deadline {
         let elapsed = gap.min(TICK * 3 / 2);
         let weight = elapsed.div_duration_f64(LATENESS_MEMORY);
         self.own_pause = self.own_pause.mul_f64(1.0 - weight).max(gap.saturating_sub(TICK).min(LEADER_SLACK));
-        let slowdown = if excuse == Excuse::Busy || now < self.receiving_until { BUSY_SLOWDOWN } else { 1 };
+        let slowdown = match excuse {
+            Excuse::Overload => OVERLOAD_SLOWDOWN,
+            _ if excuse == Excuse::Busy || now < self.receiving_until => BUSY_SLOWDOWN,
+            _ => 1,
+        };
         let (mut own, mut shown, mut before) =
             (Duration::ZERO, Duration::ZERO, std::mem::take(&mut self.waits));
         for Pending { work, since, trip, backlog_bytes, is_proposed } in pending {

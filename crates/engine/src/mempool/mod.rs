@@ -32,6 +32,8 @@ use crate::wire::{Heartbeat, Overdue};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
+/// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
+const DEALING_BYTES_PER_SECOND_MIN: f64 = 18e6;
 /// Small, since every validator takes this much at once when a flood begins.
 const OWN_BYTES_MIN: usize = 64 << 10;
 /// Eight full batches are an origin's whole share of the pool. So even a leader that proposes only reported
@@ -61,6 +63,8 @@ pub struct Progress {
     pub ready_bytes: usize,
     /// The leader must wait for a certificate before it proposes again, or this machine's disk is slow.
     pub is_held_up: bool,
+    /// Most validators are short of processor time.
+    pub is_strained: bool,
     /// The batches that proposals are waiting for, each with whether the leader itself should have sent it.
     pub awaited: Vec<(BatchId, bool)>,
     /// The proposals so far, if another must follow although no batch calls for it.
@@ -120,6 +124,12 @@ impl Mempool {
         self.pipeline.bytes().min(PIPELINE_BYTES_MAX)
     }
 
+    /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
+    /// the checks and the ledger, where one large one would pass each stage whole, and overflow the queues.
+    pub fn dealing_bytes_per_second(&self) -> f64 {
+        DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second()
+    }
+
     pub fn is_rationed(&self, now: Time, origin: ValidatorId) -> bool {
         self.rations.is_used_up(now, origin)
     }
@@ -158,19 +168,21 @@ impl Mempool {
         !lacking.is_empty()
     }
 
-    /// The batches for a proposal whose ancestors have `taken` theirs, beside `pinned_bytes` under way. One that
-    /// `is_carried` with the proposal cannot be withheld, so no quarantine applies to it.
+    /// The batches for a proposal whose ancestors have `taken` theirs, beside `pinned_bytes` under way. A leader that
+    /// carries them gives the time that it has for `dealing`. They cannot be withheld then, so no quarantine applies.
     pub fn select(
         &self,
         taken: Set<BatchId>,
         pinned_bytes: usize,
-        is_carried: impl Fn(BatchId) -> bool,
+        dealing: Option<Duration>,
     ) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
+        let dealt_bytes = |time: Duration| (time.as_secs_f64() * self.dealing_bytes_per_second()) as usize;
+        let room_bytes = dealing.map_or(room_bytes, |time| room_bytes.min(dealt_bytes(time) + BATCH_BYTES_MAX));
         self.pool.select(taken, room_bytes, |origin, queued| {
             !self.quarantine.applies(origin, queued.id, queued.since)
                 || queued.available
-                || is_carried(queued.id)
+                || dealing.is_some()
         })
     }
 
@@ -286,7 +298,9 @@ impl Mempool {
         let is_kept_back = |&(id, is_leaders): &(BatchId, bool)| {
             is_leaders && id.bytes <= SLOW_BODY_BYTES && self.pool.get(id).is_none()
         };
-        let excuse = if is_full || progress.is_held_up || self.checker.is_busy() {
+        let excuse = if progress.is_strained || progress.ready_bytes > PIPELINE_BYTES_MIN {
+            Excuse::Overload
+        } else if is_full || progress.is_held_up || self.checker.is_busy() {
             Excuse::Busy
         } else if progress.awaited.iter().any(is_kept_back) {
             Excuse::None

@@ -31,6 +31,11 @@ impl Window {
         self.committed_bytes = self.committed_bytes * (-gap.div_duration_f64(memory)).exp() + bytes as f64;
     }
 
+    /// The rate of commits while nothing queues. Once batches queue, it is a small part of that.
+    pub fn easy_bytes_per_second(&self) -> f64 {
+        self.committed_bytes / BURST_MEMORY.as_secs_f64()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes_min + self.committed_bytes as usize
     }
