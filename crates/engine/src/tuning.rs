@@ -69,8 +69,13 @@ pub const ATTENDANCE_SLACK: Duration = ms(50);
 
 /// The round trip within which a validator is a neighbour. A relay's hop costs half of it, three times a proposal.
 pub const NEIGHBOUR_DISTANCE_MAX: Duration = ms(5);
-/// How long a parcel may go without a new piece before more are asked for. It outlasts a relay's wait for a core.
-pub const PIECE_GRACE: Duration = ms(14);
+/// How long a parcel may go without a new piece before more are asked for, once a later one is whole. A neighbour has
+/// as long to answer.
+pub const PIECE_GRACE: Duration = ms(10);
+/// The same while no later parcel is whole. It outlasts the pauses of a busy leader.
+pub const PIECE_PATIENCE: Duration = ms(90);
+/// How much longer the fetcher waits while pieces are expected, since they probably hold what it lacks.
+pub const PIECES_FIRST: Duration = ms(250);
 /// How long pieces are kept, for those who lack them and for a proposal that waits for its parent.
 pub const PIECE_LIFETIME: Duration = ms(1000);
 /// How long a relay that keeps pieces back is benched at first. Each relapse lengthens it, so liars cost ever less.

@@ -12,6 +12,7 @@ impl Core {
     pub(super) fn fetch_missing(&mut self) {
         let (is_behind, has_just_started) = (self.is_behind(), self.recovery.is_asking());
         let guides = self.guides();
+        let patience = if self.router.due().is_some() && !is_behind { tuning::PIECES_FIRST } else { ms(0) };
         let Self { now, chain, mempool: Mempool { pool, arrears, .. }, peers, outbox, .. } = self;
         self.fetcher.run(&mut Fetching {
             now: *now,
@@ -21,6 +22,7 @@ impl Core {
             outbox,
             is_behind,
             is_urgent: arrears.overdue.is_some(),
+            patience,
             has_just_started,
             guides,
         });

@@ -29,6 +29,7 @@ fn idle() -> Progress {
         proposed: Set::default(),
         ready_bytes: 0,
         is_held_up: false,
+        is_strained: false,
         awaited: Vec::new(),
         block_due_after: None,
     }
@@ -86,7 +87,7 @@ fn a_small_batch_is_checked_and_proposed_before_a_backlog() {
     let backlog: Vec<_> =
         (0..4).map(|number| hold(&mut mempool, LIAR, batch(number, BATCH_BYTES_MAX))).collect();
     let small = hold(&mut mempool, ORIGIN, small);
-    assert_eq!(mempool.select(Set::default(), 0, |_| false), [&[small], &backlog[..]].concat());
+    assert_eq!(mempool.select(Set::default(), 0, None), [&[small], &backlog[..]].concat());
 }
 
 #[test]
@@ -120,9 +121,9 @@ fn a_copy_from_a_sender_in_quarantine_does_not_hold_up_the_original() {
     let mut mempool = mempool();
     quarantine(&mut mempool, LIAR);
     hold(&mut mempool, LIAR, batch(0, 100));
-    assert_eq!(mempool.select(Set::default(), 0, |_| false), []);
+    assert_eq!(mempool.select(Set::default(), 0, None), []);
     let original = hold(&mut mempool, ORIGIN, batch(0, 100));
-    assert_eq!(mempool.select(Set::default(), 0, |_| false), [original]);
+    assert_eq!(mempool.select(Set::default(), 0, None), [original]);
 }
 
 #[test]
@@ -140,7 +141,7 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER));
     leader.pool.get_mut(named.id).unwrap().checked = true;
     hear(&mut leader, &[], named, true);
-    assert_eq!(leader.select(Set::default(), 0, |_| false), [named]);
+    assert_eq!(leader.select(Set::default(), 0, None), [named]);
     assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
 }
 

@@ -10,7 +10,7 @@ use switchyard_types::*;
 use super::blame::Misses;
 use crate::budget::{PIECES_BYTES_MAX, PINNED_BYTES_MAX};
 use crate::peers::debt::Debt;
-use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME};
+use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME, PIECE_PATIENCE};
 use crate::voting::outbox::Outbox;
 use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, proposal_bytes};
 
@@ -49,7 +49,8 @@ struct Held {
 
 /// A parcel that is known of, and not yet rebuilt.
 struct Want {
-    due: Time,
+    /// When a piece last came that it may have been queued behind, or when the neighbour was asked.
+    since: Time,
     has_asked_neighbour: bool,
 }
 
@@ -63,6 +64,7 @@ pub struct Hand {
     /// Parcels up to this serial are forgotten, or were dealt before this validator listened.
     floor: u64,
     newest: u64,
+    rebuilt: u64,
     wants: BTreeMap<u64, Want>,
     misses: Misses,
     /// For the parcels that have not led to a commit.
@@ -71,6 +73,14 @@ pub struct Hand {
 
 fn price(bytes: usize) -> Duration {
     Duration::from_secs_f64((bytes + PARCEL_COST_BYTES) as f64 / IDLE_BYTES_PER_SECOND)
+}
+
+impl Want {
+    /// Asking for pieces that are only late would load those that are too busy already. A later parcel that has been
+    /// `rebuilt` shows that they are lost. Without one, only a long silence does.
+    fn due(&self, serial: u64, rebuilt: u64) -> Time {
+        self.since + if self.has_asked_neighbour || serial < rebuilt { PIECE_GRACE } else { PIECE_PATIENCE }
+    }
 }
 
 impl Held {
@@ -96,7 +106,7 @@ impl Hand {
     pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan) -> Self {
         let (plans, parcels, wants, misses, idle) = Default::default();
         let (floor, newest) = (plan.dealt, plan.dealt);
-        let mut hand = Self { me, author, plans, parcels, bytes: 0, floor, newest, wants, misses, idle };
+        let mut hand = Self { me, author, plans, parcels, bytes: 0, floor, newest, rebuilt: 0, wants, misses, idle };
         hand.add_plan(plan);
         hand
     }
@@ -183,7 +193,7 @@ impl Hand {
         outbox.send_frame(onward, Lane::Pieces, &frame);
         // Pieces queue behind each other, so while they keep coming no later parcel is overdue.
         for (_, want) in self.wants.range_mut(serial..).filter(|(_, want)| !want.has_asked_neighbour) {
-            want.due = want.due.max(now + PIECE_GRACE);
+            want.since = now;
         }
         let held = self.parcels.get_mut(&serial).expect("it was admitted");
         (held.frames[index], held.count) = (Some(frame), held.count + 1);
@@ -191,6 +201,7 @@ impl Hand {
             return Ok(None);
         }
         self.wants.remove(&serial);
+        self.rebuilt = self.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
         let Ok(mut parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
         let proposal = parcel.note.proposals.first().ok_or(garbled)?;
@@ -228,7 +239,7 @@ impl Hand {
             None => {
                 check()?;
                 self.idle.charge(now, price(shape.parcel_bytes));
-                self.expect(label.serial, now + PIECE_GRACE);
+                self.expect(now, label.serial);
                 self.keep(Held::new(now, *label, shape, root, *signature));
                 Ok(self.parcels.contains_key(&label.serial))
             }
@@ -246,19 +257,14 @@ impl Hand {
         abroad.chain(plan.circles[own].members()).filter(|&to| to != self.me && to != self.author).collect()
     }
 
-    /// Notes that the parcels up to `serial` have been dealt, and should be here when they are `due`.
-    fn expect(&mut self, serial: u64, due: Time) {
+    /// Notes that the parcels up to `serial` have been dealt.
+    pub fn expect(&mut self, now: Time, serial: u64) {
         let unseen = self.newest.max(self.floor).max(serial.saturating_sub(GAP_MAX))..serial;
-        self.wants.extend(unseen.map(|before| (before + 1, Want { due, has_asked_neighbour: false })));
+        self.wants.extend(unseen.map(|before| (before + 1, Want { since: now, has_asked_neighbour: false })));
         self.newest = self.newest.max(serial);
         while self.wants.len() > GAP_MAX as usize {
             self.wants.pop_first();
         }
-    }
-
-    /// A heartbeat comes directly and waits behind nothing, so it may be well ahead of the pieces.
-    pub fn hear_of(&mut self, now: Time, serial: u64) {
-        self.expect(serial, now + PIECE_GRACE * 3);
     }
 
     pub fn take_batches(&mut self, proposal: ProposalId) -> Option<Vec<Batch>> {
@@ -276,7 +282,7 @@ impl Hand {
 
     /// Asks a neighbour for each overdue parcel, and soon afterwards the author. Returns how many were newly overdue.
     pub fn ask(&mut self, now: Time, outbox: &mut Outbox) -> u64 {
-        let overdue: Vec<_> = self.wants.extract_if(.., |_, want| want.due <= now).collect();
+        let overdue: Vec<_> = self.wants.extract_if(.., |&serial, want| want.due(serial, self.rebuilt) <= now).collect();
         let mut missed = 0;
         for (serial, want) in overdue {
             let (plan, own) = self.plans.back().expect("a hand begins with a plan").clone();
@@ -292,7 +298,7 @@ impl Hand {
                     self.misses.note(&plan, own, serial, &held);
                 }
                 if let Some(neighbour) = own.and_then(|own| self.neighbour(&plan.circles[own], serial)) {
-                    self.wants.insert(serial, Want { due: now + PIECE_GRACE / 2, has_asked_neighbour: true });
+                    self.wants.insert(serial, Want { since: now, has_asked_neighbour: true });
                     asked = neighbour;
                 }
             }
@@ -323,7 +329,7 @@ impl Hand {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.wants.values().map(|want| want.due).min()
+        self.wants.iter().map(|(&serial, want)| want.due(serial, self.rebuilt)).min()
     }
 
     pub fn bytes(&self) -> usize {

@@ -35,10 +35,11 @@ use crate::voting::outbox::Outbox;
 use crate::wire::{Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan};
 use crate::{Deal, Output};
 
-/// What one peer may have mended in a second, and at once. The first is enough to make up for half of the relays at
-/// 20,000 transfers/s, and the second for a whole parcel.
-const MENDING_BYTES_PER_SECOND: f64 = 2e6;
-const MENDING_BURST: Duration = Duration::from_secs(2);
+/// What one peer may be sent in answer to its requests for pieces. A neighbour answers few peers. The author answers
+/// all, and gives each enough to make up for two more relays than parity does, at 20,000 transfers/s.
+const NEIGHBOUR_BYTES_PER_SECOND: f64 = 4e6;
+const AUTHOR_BYTES_PER_SECOND: f64 = 6e5;
+const MENDING_BURST: Duration = Duration::from_millis(300);
 
 /// What the router needs to know of the other validators.
 #[derive(Clone, Copy)]
@@ -280,8 +281,9 @@ impl Router {
     /// Answers with as many pieces as `from` is short of, and only with ones that were received as they are.
     pub fn serve(&mut self, now: Time, from: ValidatorId, label: Label, held: &[bool], outbox: &mut Outbox) {
         let pieces = self.hand.iter().flat_map(|hand| hand.pieces_beyond(label, held));
+        let rate = if label.author == self.me { AUTHOR_BYTES_PER_SECOND } else { NEIGHBOUR_BYTES_PER_SECOND };
         for frame in pieces {
-            let price = Duration::from_secs_f64(frame.len() as f64 / MENDING_BYTES_PER_SECOND);
+            let price = Duration::from_secs_f64(frame.len() as f64 / rate);
             if !self.mending[from.index()].try_charge(now, price, MENDING_BURST) {
                 return;
             }
@@ -298,7 +300,7 @@ impl Router {
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {
         self.bench.take_blame(from, heartbeat.blamed);
         if let Some(hand) = self.hand.as_mut().filter(|hand| hand.author == from) {
-            hand.hear_of(now, heartbeat.dealt);
+            hand.expect(now, heartbeat.dealt);
         }
     }
 

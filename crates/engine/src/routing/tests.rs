@@ -1,7 +1,7 @@
 //! Routers alone, joined by wires that take no time.
 
 use super::*;
-use crate::tuning::PIECE_GRACE;
+use crate::tuning::PIECE_PATIENCE;
 use crate::wire::{Shape, WireNote};
 use crate::{Recipient, ms};
 
@@ -94,7 +94,7 @@ impl Network {
     fn mend(&mut self) -> ValidatorSet {
         let mut rebuilt = Vec::new();
         for _ in 0..2 {
-            self.now = self.now + PIECE_GRACE * 3;
+            self.now = self.now + PIECE_PATIENCE;
             for member in Committee::new(VALIDATORS).validators() {
                 let mut outbox = Outbox::default();
                 self.routers[member.index()].mend(self.now, &mut outbox);
