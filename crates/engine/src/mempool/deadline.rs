@@ -20,6 +20,9 @@ const BUSY_SLOWDOWN: u32 = 8;
 const OVERLOAD_SLOWDOWN: u32 = 64;
 /// Each batch is allowed the time that half a gigabit a second takes to carry it to every validator.
 const UPLINK_BYTES_PER_SECOND: f64 = 64e6;
+/// Every origin may have as much waiting as this one. A leader is allowed the time to order all that at this rate,
+/// since a new leader would only have to be sent it again.
+const BACKLOG_BYTES_PER_SECOND: f64 = 8e6;
 /// What even an empty proposal counts for, since a run of them can keep the pipeline full.
 const PROPOSAL_COST_BYTES_MIN: usize = 32 << 10;
 /// How many times a batch waits for a thread, from its origin to a ready proposal.
@@ -169,7 +172,9 @@ impl Deadline {
         };
         let (mut own, mut shown, mut before) =
             (Duration::ZERO, Duration::ZERO, std::mem::take(&mut self.waits));
+        let mut own_backlog_bytes = 0;
         for Pending { work, since, trip, backlog_bytes, is_proposed } in pending {
+            own_backlog_bytes = if matches!(work, Work::Own(_)) { backlog_bytes } else { own_backlog_bytes };
             let began = since.max(self.began);
             let turn_bytes = PIPELINE_BYTES_MAX + self.validators * (backlog_bytes + BATCH_BYTES_MAX);
             let turn_bytes = self.proposed_bytes + turn_bytes as u64;
@@ -188,6 +193,8 @@ impl Deadline {
             }
             self.waits.insert(work, wait);
         }
+        let backlog = (own_backlog_bytes * self.validators) as f64 / BACKLOG_BYTES_PER_SECOND;
+        let own = own.saturating_sub(Duration::from_secs_f64(backlog));
         let slack = match self.takeovers.saturating_sub(1) {
             0 if excuse == Excuse::None => LEADER_SLACK / 2,
             0 => LEADER_SLACK,

@@ -178,11 +178,10 @@ impl Mempool {
     ) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
         let dealt_bytes = |time: Duration| (time.as_secs_f64() * self.dealing_bytes_per_second()) as usize;
-        let room_bytes = dealing.map_or(room_bytes, |time| room_bytes.min(dealt_bytes(time) + BATCH_BYTES_MAX));
+        let room_bytes =
+            dealing.map_or(room_bytes, |time| room_bytes.min(dealt_bytes(time) + BATCH_BYTES_MAX));
         self.pool.select(taken, room_bytes, |origin, queued| {
-            !self.quarantine.applies(origin, queued.id, queued.since)
-                || queued.available
-                || dealing.is_some()
+            !self.quarantine.applies(origin, queued.id, queued.since) || queued.available || dealing.is_some()
         })
     }
 

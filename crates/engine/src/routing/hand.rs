@@ -106,7 +106,8 @@ impl Hand {
     pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan) -> Self {
         let (plans, parcels, wants, misses, idle) = Default::default();
         let (floor, newest) = (plan.dealt, plan.dealt);
-        let mut hand = Self { me, author, plans, parcels, bytes: 0, floor, newest, rebuilt: 0, wants, misses, idle };
+        let mut hand =
+            Self { me, author, plans, parcels, bytes: 0, floor, newest, rebuilt: 0, wants, misses, idle };
         hand.add_plan(plan);
         hand
     }
@@ -282,7 +283,8 @@ impl Hand {
 
     /// Asks a neighbour for each overdue parcel, and soon afterwards the author. Returns how many were newly overdue.
     pub fn ask(&mut self, now: Time, outbox: &mut Outbox) -> u64 {
-        let overdue: Vec<_> = self.wants.extract_if(.., |&serial, want| want.due(serial, self.rebuilt) <= now).collect();
+        let overdue: Vec<_> =
+            self.wants.extract_if(.., |&serial, want| want.due(serial, self.rebuilt) <= now).collect();
         let mut missed = 0;
         for (serial, want) in overdue {
             let (plan, own) = self.plans.back().expect("a hand begins with a plan").clone();

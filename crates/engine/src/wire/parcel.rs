@@ -24,6 +24,8 @@ const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + (224 << 10);
 /// Parity covers two of ten relays. The two pieces on top make a small parcel as safe from loss as a large one.
 const DATA_PER_PARITY: usize = 4;
 const PARITY_MIN: usize = 2;
+/// Beyond so many pieces it is half as dense. The load is then high, and every packet costs processor time.
+const DENSE_DATA_MAX: usize = 32;
 
 /// Half a digest. Forging a piece takes a second preimage. A collision would only let the author give different
 /// parcels to different validators, which it can do anyway.
@@ -77,7 +79,7 @@ impl Shape {
         let at_depth = |depth: usize| {
             let room = (PIECE_FRAME_BYTES - WRAPPING_BYTES - depth * size_of::<Node>()) / 2 * 2;
             let needed = parcel_bytes.div_ceil(room);
-            let pieces = needed + PARITY_MIN + needed / DATA_PER_PARITY;
+            let pieces = needed + PARITY_MIN + (needed + needed.min(DENSE_DATA_MAX)) / (2 * DATA_PER_PARITY);
             let data_bytes = parcel_bytes.div_ceil(needed).next_multiple_of(2);
             (pieces <= 1 << depth).then_some(Self { parcel_bytes, needed, pieces, data_bytes, depth })
         };
