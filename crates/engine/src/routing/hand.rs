@@ -15,7 +15,7 @@ use crate::voting::outbox::Outbox;
 use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, proposal_bytes};
 
 /// Votes and pieces that are under way may still go by an earlier plan.
-const PLANS_KEPT: usize = 4;
+const PLANS_KEPT: usize = 8;
 /// A longer gap is an outage, which catching up mends.
 const GAP_MAX: u64 = 64;
 /// An author may deal this much a second beyond what commits, and two full pipelines at once.

@@ -46,7 +46,7 @@ const MENDING_BURST: Duration = Duration::from_millis(300);
 pub struct Company {
     /// Those that are worth sending to.
     pub live: ValidatorSet,
-    /// Those that could serve as relays.
+    /// Those that vote, answer promptly and have broken no rule, and so would make good relays.
     pub sound: ValidatorSet,
 }
 
