@@ -47,6 +47,7 @@ const SLOW_BODY_BYTES: u32 = 16 << 10;
 /// What the mempool needs to know of the network.
 pub struct Outlook {
     pub now: Time,
+    pub network_time: Timestamp,
     /// The round trip within which a quorum answers.
     pub round_trip: Duration,
     /// From sending a batch until a prompt leader's proposal of it is back.
@@ -229,30 +230,41 @@ impl Mempool {
                     false => self.reports.is_reported_by_origin(BatchRef { id: queued.id, source }),
                 }
         };
-        let overdue = Reports::merge(self.committee.validators().map(|source| {
-            let (quarantine, pool) = (&self.quarantine, &self.pool);
-            let is_kept_out = move |queued: &Queued| {
-                quarantine.applies(source, queued.id, queued.since) && !pool.is_pinned(queued.id)
-            };
-            // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.
-            let mut late: Vec<_> = self.pool.queue(source).filter(|queued| is_late(source, queued)).collect();
-            if source != self.me {
-                late.sort_by_cached_key(|queued| {
-                    self.reports.rank_at_origin(BatchRef { id: queued.id, source })
-                });
-            }
-            let kept_out =
-                self.pool.queue(source).filter(move |queued| is_kept_out(queued) && !is_late(source, queued));
-            let checked =
-                late.into_iter().chain(kept_out).filter(|queued| self.pool.checked(queued.id).is_some());
-            let report = move |queued: &Queued| Overdue {
-                batch: BatchRef { id: queued.id, source },
-                available: queued.available,
-            };
-            checked.take(REPORTS_PER_ORIGIN_MAX).map(report)
-        }));
+        let overdue = self.reports.merge(
+            (self.me, outlook.network_time),
+            self.committee.validators().map(|source| {
+                let (quarantine, pool) = (&self.quarantine, &self.pool);
+                let is_kept_out = move |queued: &Queued| {
+                    quarantine.applies(source, queued.id, queued.since) && !pool.is_pinned(queued.id)
+                };
+                // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.
+                let mut late: Vec<_> =
+                    self.pool.queue(source).filter(|queued| is_late(source, queued)).collect();
+                if source != self.me {
+                    late.sort_by_cached_key(|queued| {
+                        self.reports.rank_at_origin(BatchRef { id: queued.id, source })
+                    });
+                }
+                let kept_out = self
+                    .pool
+                    .queue(source)
+                    .filter(move |queued| is_kept_out(queued) && !is_late(source, queued));
+                let checked =
+                    late.into_iter().chain(kept_out).filter(|queued| self.pool.checked(queued.id).is_some());
+                let report = move |queued: &Queued| Overdue {
+                    batch: BatchRef { id: queued.id, source },
+                    available: queued.available,
+                };
+                checked.take(REPORTS_PER_ORIGIN_MAX).map(report)
+            }),
+        );
         self.reports.take(self.me, &overdue, height);
         overdue
+    }
+
+    /// How many of its late batches this validator should show everybody. Any more would not be reported.
+    pub fn room_to_show(&self, outlook: &Outlook) -> usize {
+        self.reports.room_of(self.me, outlook.network_time)
     }
 
     /// What a leader should ask of each validator.

@@ -21,7 +21,7 @@ fn mempool() -> Mempool {
 }
 
 fn outlook(now: Time) -> Outlook {
-    Outlook { now, round_trip: TRIP, trip: TRIP, quorum: 3, liars_max: 1 }
+    Outlook { network_time: Timestamp(0), now, round_trip: TRIP, trip: TRIP, quorum: 3, liars_max: 1 }
 }
 
 fn idle() -> Progress {

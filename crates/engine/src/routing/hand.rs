@@ -205,8 +205,8 @@ impl Hand {
         self.rebuilt = self.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
         let Ok(mut parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
-        let proposal = parcel.note.proposals.first().ok_or(garbled)?;
-        held.batches = Some((proposal.id(), std::mem::take(&mut parcel.batches)));
+        held.batches =
+            parcel.note.proposals.first().map(|its| (its.id(), std::mem::take(&mut parcel.batches)));
         Ok(Some(parcel))
     }
 

@@ -140,7 +140,9 @@ impl Router {
 
     /// For a leader: tells everybody if the circles have changed since its last plan.
     pub fn revise_plan(&mut self, now: Time, epoch: EpochNumber, outbox: &mut Outbox) {
-        let Some(place) = self.proposed.filter(|place| place.0 == epoch) else { return };
+        let is_current =
+            |place: &(_, _, _)| self.own_plan().is_some_and(|plan| (epoch, plan.round) == (place.0, place.1));
+        let Some(place) = self.proposed.filter(is_current) else { return };
         let circles = self.draw(now);
         if self.own_plan().is_some_and(|plan| plan.circles != circles) {
             self.announce(place, circles, outbox);
@@ -178,7 +180,7 @@ impl Router {
     /// For a leader that is about to send its proposal: true if it should [deal](Self::deal) it.
     ///
     /// A round's first plan follows the note that opens the round, on the same lane, and pieces wait for their plan.
-    /// So no proposal overtakes that note.
+    /// So no proposal overtakes that note, unless the note is dealt too.
     pub fn prepare(
         &mut self,
         now: Time,
@@ -191,8 +193,13 @@ impl Router {
             return false;
         }
         self.proposed = Some(place);
-        if self.own_plan().is_none_or(|plan| (plan.epoch, plan.round) != (epoch, proposal.round)) {
-            self.announce((epoch, proposal.round, Sequence(0)), self.draw(now), outbox);
+        self.open(now, epoch, proposal.round, outbox)
+    }
+
+    /// Makes the first plan of a `round` that this validator leads, unless it has one. True if the plan lets it deal.
+    pub fn open(&mut self, now: Time, epoch: EpochNumber, round: Round, outbox: &mut Outbox) -> bool {
+        if self.own_plan().is_none_or(|plan| (plan.epoch, plan.round) < (epoch, round)) {
+            self.announce((epoch, round, Sequence(0)), self.draw(now), outbox);
         }
         self.carries()
     }

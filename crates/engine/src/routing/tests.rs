@@ -167,6 +167,18 @@ fn sends(from: ValidatorId, mut outbox: Outbox) -> Vec<(ValidatorId, Bytes)> {
 }
 
 #[test]
+fn a_large_note_that_opens_a_round_reaches_everybody_for_little_more_than_one_copy() {
+    let (mut network, mut outbox) = (Network::new(), Outbox::default());
+    let (epoch, router) = (network.epoch(), &mut network.routers[LEADER.index()]);
+    assert!(router.open(network.now, epoch, Round(3), &mut outbox));
+    let note = WireNote { body: vec![1; 90_000], ..WireNote::default() };
+    let cut = |label, contents| Piece::cut(network.epochs.network(), &network.key, label, contents);
+    router.deal(network.now, Parcel { note, ..Parcel::default() }, cut, &mut outbox);
+    assert_eq!(network.carry(LEADER, outbox).len(), VALIDATORS - 1);
+    assert!(network.sent_bytes[LEADER.index()] < 2 * 90_000);
+}
+
+#[test]
 fn every_piece_fits_a_packet() {
     let network = Network::new();
     for bytes in [1, 2, 1_259, 1_260, 5_000, 28_001, 140_000, limits::PROPOSAL_BYTES_MAX + (64 << 10)] {
