@@ -163,10 +163,7 @@ impl Router {
         self.plans_made = self.plans_made.wrapping_add(1);
         let (start, number, dealt) = (self.start, self.plans_made, self.dealt);
         let plan = Plan { start, epoch, number, dealt, round, after, circles };
-        // Followers of a leader that has never used relays need not hear that it still does not.
-        if !plan.circles.is_empty() || self.fan_out().is_some() {
-            outbox.send(crate::Recipient::Others, &Message::Plan(Box::new(plan.clone())));
-        }
+        outbox.send(crate::Recipient::Others, &Message::Plan(Box::new(plan.clone())));
         self.adopt(self.me, plan);
     }
 
@@ -314,7 +311,7 @@ impl Router {
     pub fn on_link(&mut self, peer: ValidatorId, up: bool, outbox: &mut Outbox) {
         self.offered[peer.index()] = None;
         self.bench.take_blame(peer, ValidatorSet::default());
-        if let Some(plan) = self.own_plan().filter(|plan| up && !plan.circles.is_empty()) {
+        if let Some(plan) = self.own_plan().filter(|_| up) {
             outbox.send_to(peer, &Message::Plan(Box::new(Plan { dealt: self.dealt, ..(**plan).clone() })));
         }
     }
