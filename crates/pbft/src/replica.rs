@@ -53,6 +53,10 @@ pub struct Replica {
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
+    /// The earliest times for its next complaint, and for leaving the view on complaints.
+    pub next_wish: Time,
+    pub next_leave: Time,
+    pub has_unheeded_complaints: bool,
     /// Present while something waits for a certificate.
     pub wait: Option<Wait>,
     resumed: bool,
@@ -97,6 +101,9 @@ impl Replica {
             complained: Default::default(),
             failures: 0,
             quiet_until: start.now,
+            next_wish: start.now,
+            next_leave: start.now,
+            has_unheeded_complaints: false,
             wait: None,
             resumed: false,
         };
@@ -224,6 +231,7 @@ impl Module for Replica {
             Event::Split(view) if view == self.view => self.complain(now, Reason::Split, host),
             Event::Quorum(_) | Event::Suspect(..) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
+        self.heed_complaints(now, host);
         let reputation = &mut self.schedule.reputation;
         if let Some(view) = self.backstop.step(now, self.view, self.anchor.round, reputation, host) {
             self.leave_for(now, view, Vec::new(), host);

@@ -17,6 +17,12 @@ const SUSPICION_GAP: Duration = Duration::from_millis(150);
 /// it waits until those that need none have said so.
 const EAGER_SUMMONS_MAX: usize = 32;
 
+/// A complaint and a change of view each cost every validator a message from every other. So beyond some validators,
+/// each adds to the least time between two of either. Without that, wishes that differ would lead a large network
+/// through dozens of views as they came in.
+const GAP_PER_VALIDATOR: Duration = Duration::from_millis(1);
+const GAPLESS_VALIDATORS: usize = 64;
+
 /// What a validator wants of a new view.
 #[derive(Clone, Copy, PartialEq)]
 enum Grievance {
@@ -58,7 +64,8 @@ impl Replica {
         let grievance = Grievance::of(reason);
         self.complained[grievance as usize] = Some((now, reason));
         let is_left_alone = self.holder_of(self.view).is_some() && host.overdue().is_some();
-        if is_left_alone || (grievance == Grievance::Misplaced && now < self.quiet_until) {
+        let is_quiet = now < self.next_wish || (grievance == Grievance::Misplaced && now < self.quiet_until);
+        if is_left_alone || is_quiet {
             return;
         }
         let preferred = self.preferred_views(now, grievance, host);
@@ -70,10 +77,14 @@ impl Replica {
         _ = preferred.into_iter().chain([self.wished]).any(|view| self.wish_for(now, view, host));
     }
 
+    fn gap(&self) -> Duration {
+        GAP_PER_VALIDATOR * self.committee.size().saturating_sub(GAPLESS_VALIDATORS) as u32
+    }
+
     /// False if the core will not sign that.
     fn wish_for(&mut self, now: Time, wished: Round, host: &mut dyn Host) -> bool {
         let Some(complaint) = host.sign(notes::complaint(wished, self.origin)) else { return false };
-        self.wished = wished;
+        (self.wished, self.next_wish) = (wished, now + self.gap());
         let note = Note { votes: vec![complaint.clone()], ..Note::of(&Body::Complaint) };
         host.send(Recipient::Others, note, Release::Now);
         self.count_complaint(now, complaint, host);
@@ -127,6 +138,14 @@ impl Replica {
 
     fn count_complaint(&mut self, now: Time, complaint: Verified<Vote>, host: &mut dyn Host) {
         self.complaints.record(now, complaint);
+        self.has_unheeded_complaints = true;
+        self.heed_complaints(now, host);
+    }
+
+    pub fn heed_complaints(&mut self, now: Time, host: &mut dyn Host) {
+        if now < self.next_leave || !std::mem::take(&mut self.has_unheeded_complaints) {
+            return;
+        }
         // Complaints of a panel must not top up a few of its leader, or the leader would go for the panel's fault.
         let keeps_leader = |view| self.narrow.panel.is_some() && self.leader_of(view) == self.leader();
         let summons = |keeps| self.complaints.summons(now, self.view, |view| keeps_leader(view) == keeps);
@@ -187,6 +206,7 @@ impl Replica {
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
         self.complained = Default::default();
         self.failures = self.failures.saturating_add(1);
+        self.next_leave = now + self.gap();
         self.view = view;
         self.tip = None;
         self.offers.clear();
