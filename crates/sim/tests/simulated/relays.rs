@@ -73,6 +73,27 @@ fn relays_that_play_old_pieces_back_delay_nobody() {
     withstand(Kind::Echo);
 }
 
+/// The new process counts its plans and parcels from the start. The cluster fails the test if it is blamed for rivals.
+#[test]
+fn a_leader_is_not_blamed_for_pieces_from_before_its_restart() {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        let leader = cluster.leader().unwrap();
+        let liar = cluster.others(&[leader])[0];
+        let honest = cluster.others(&[liar]);
+        let label_of =
+            |message: &Message| if let Message::Piece(piece) = message { Some(piece.label) } else { None };
+        let last = cluster.overheard.about(Topic::Other).rev().find_map(label_of).unwrap();
+        // What an earlier process would have dealt, had it got further than this one has.
+        let (network, key) = (cluster.genesis.id(), cluster.pen(leader).key.clone());
+        for serial in last.serial + 1..last.serial + 10 {
+            let label = Label { start: last.start + 1, serial, ..last };
+            let piece = Message::decode(&Piece::cut(&network, &key, label, vec![0; 12_000])[0]).unwrap();
+            honest.iter().for_each(|&to| cluster.inject(liar, id(to), &piece));
+        }
+        expect_prompt_service(cluster, &honest);
+    });
+}
+
 #[test]
 fn validators_that_ask_for_every_piece_and_blame_honest_relays_delay_nobody() {
     withstand(Kind::Beg);
