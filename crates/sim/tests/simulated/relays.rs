@@ -181,3 +181,20 @@ fn a_liar_that_changes_its_key_gets_no_relay_convicted() {
         expect_prompt_service(cluster, &honest);
     });
 }
+
+/// No plan has relays here, since no two validators are near each other.
+#[test]
+fn a_false_plan_does_not_outlive_its_author() {
+    for seed in 0..3 {
+        let mut cluster = quiet(Setup { seed, ..lean("pbft", 7) });
+        let everyone = cluster.everyone();
+        cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(millis(40))));
+        cluster.conspire(&[0], &[Kind::FalsePlan]);
+        let honest = cluster.honest();
+        cluster.serve(&honest, seconds(1), SOON);
+        cluster.kill(0);
+        cluster.serve(&honest, seconds(2), SOON);
+        // Four message delays, and no fetch.
+        cluster.serve(&honest, seconds(1), millis(200));
+    }
+}
