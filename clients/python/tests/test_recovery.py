@@ -1,7 +1,6 @@
 """A recovery that gives up blocks, as a client and a follower of credits meet it."""
 
 import shutil
-import time
 from collections.abc import Iterator
 
 import pytest
@@ -40,8 +39,6 @@ def test_credits_stop_at_a_recovery_and_go_on_from_what_it_kept(
         assert [next(busy) for _ in range(5)] == seen
         assert reader.account(7).balance == 10**9 + 411
 
-        # A validator's mark exposes a restored backup, but lags its log by a quarter of a second.
-        time.sleep(1)
         cluster.kill(ALL)
         for validator in ALL:
             shutil.rmtree(cluster.data(validator))

@@ -7,6 +7,7 @@ use switchyard_types::*;
 
 use crate::format::*;
 use crate::frame::{FRAME_HEADER_BYTES, Frame, Place, Span, Witness};
+use crate::mark::MarkNote;
 use crate::search::Keys;
 use crate::segments::*;
 use crate::state::State;
@@ -20,7 +21,7 @@ const BUFFER_BYTES_MAX: usize = 1 << 20;
 pub struct Log {
     shared: Arc<Shared>,
     network: NetworkId,
-    lapses: u64,
+    note: MarkNote,
     state: State,
     tail: Tail,
     failed: bool,
@@ -121,11 +122,11 @@ impl Log {
     pub(crate) fn new(
         shared: Arc<Shared>,
         network: NetworkId,
-        lapses: u64,
+        note: MarkNote,
         state: State,
         tail: Tail,
     ) -> Self {
-        Self { shared, network, lapses, state, tail, failed: false }
+        Self { shared, network, note, state, tail, failed: false }
     }
 
     pub fn append(&mut self, records: &[Record]) -> Result<(), StoreError> {
@@ -142,6 +143,7 @@ impl Log {
         self.guarded(|log| {
             log.publish()?;
             log.tail.sync()?;
+            log.note.raise(log.state.mark())?;
             let mut view = log.shared.view.lock();
             (view.durable_point, view.durable_mark) = (Point::of(&view.tip), log.state.mark());
             Ok(())
@@ -190,7 +192,7 @@ impl Log {
             .count();
         let checkpoint = Checkpoint { mark: *mark, state: state[..state.len() - kept].to_vec() };
         self.put(Item::Amendment {
-            start: StoredCheckpoint { lapses: self.lapses, checkpoint },
+            start: StoredCheckpoint { lapses: self.note.marked.lapses, checkpoint },
             kept: kept as u32,
         });
     }

@@ -2,6 +2,9 @@
 //!
 //! It has two slots. An update writes and syncs one and then copies it to the other, which the next update
 //! starts with. So one slot is always durable, and one spoilt byte loses nothing.
+//!
+//! Those syncs stay off the commit path, so the slots lag the log. The log therefore notes each of its own syncs in
+//! a third slot, without waiting for the disk. That note outlasts the process, though not a loss of power.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_types::{Mark, NetworkId, encode};
@@ -10,6 +13,7 @@ use crate::{Disk, File, Preamble, StoreError};
 
 pub(crate) const MARK_FILE: &str = "mark";
 const SLOT_BYTES: usize = 4096;
+const NOTE_SLOT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Marked {
@@ -28,36 +32,74 @@ pub(crate) struct MarkFile {
     spare: usize,
 }
 
-/// The newest sound slot and its contents.
+/// The log's hold on the third slot.
+pub(crate) struct MarkNote {
+    file: Box<dyn File>,
+    network: NetworkId,
+    pub marked: Marked,
+}
+
+/// What the file says, and which of the first two slots is the newer sound one.
 pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<(Marked, usize)>, StoreError> {
     let Some(file) = disk.open(MARK_FILE)? else { return Ok(None) };
-    let mut newest = None;
-    for slot in 0..2 {
-        let bytes = match file.read((slot * SLOT_BYTES) as u64, SLOT_BYTES) {
-            Err(StoreError::Damaged { .. }) => continue,
-            bytes => bytes?,
-        };
-        if Preamble::check(&bytes, network, MARK_FILE)?
-            && let Ok((marked, checksum)) = <(Marked, u32)>::deserialize(&mut &bytes[Preamble::BYTES..])
-            && checksum == crc32fast::hash(&encode(&marked))
-        {
-            newest = newest.max(Some((marked, slot)));
-        }
+    let of = |slot| read_slot(&*file, network, slot).map(|found| found.map(|marked| (marked, slot)));
+    let Some((marked, newest)) = of(0)?.max(of(1)?) else { return Ok(None) };
+    // A note from before the last lapse, or from before the file was made anew, says nothing.
+    let noted = read_slot(&*file, network, NOTE_SLOT)?;
+    let noted = noted.filter(|noted| (noted.lapses, noted.token) == (marked.lapses, marked.token));
+    Ok(Some((noted.map_or(marked, |noted| noted.max(marked)), newest)))
+}
+
+fn open_or_create(disk: &dyn Disk) -> Result<Box<dyn File>, StoreError> {
+    disk.open(MARK_FILE)?.map_or_else(|| disk.create(MARK_FILE), Ok)
+}
+
+fn read_slot(file: &dyn File, network: &NetworkId, slot: usize) -> Result<Option<Marked>, StoreError> {
+    let bytes = match file.read((slot * SLOT_BYTES) as u64, SLOT_BYTES) {
+        Err(StoreError::Damaged { .. }) => return Ok(None),
+        bytes => bytes?,
+    };
+    if Preamble::check(&bytes, network, MARK_FILE)?
+        && let Ok((marked, checksum)) = <(Marked, u32)>::deserialize(&mut &bytes[Preamble::BYTES..])
+        && checksum == crc32fast::hash(&encode(&marked))
+    {
+        return Ok(Some(marked));
     }
-    Ok(newest)
+    Ok(None)
+}
+
+fn write_slot(file: &dyn File, network: &NetworkId, slot: usize, marked: Marked) -> Result<(), StoreError> {
+    let mut bytes = Preamble::encode(network);
+    bytes.extend(encode(&(marked, crc32fast::hash(&encode(&marked)))));
+    file.write((slot * SLOT_BYTES) as u64, &bytes)
+}
+
+impl MarkNote {
+    /// The log must be durable as far as `mark`.
+    pub fn raise(&mut self, mark: Mark) -> Result<(), StoreError> {
+        if mark <= self.marked.mark {
+            return Ok(());
+        }
+        self.marked.mark = mark;
+        write_slot(&*self.file, &self.network, NOTE_SLOT, self.marked)
+    }
 }
 
 impl MarkFile {
     /// Makes the file say `marked`, durably, whatever it held.
     pub fn open(disk: &dyn Disk, network: &NetworkId, marked: Marked) -> Result<Self, StoreError> {
         let spare = read(disk, network)?.map_or(0, |(_, newest)| 1 - newest);
-        let file = disk.open(MARK_FILE)?.map_or_else(|| disk.create(MARK_FILE), Ok)?;
+        let file = open_or_create(disk)?;
         // A killed process may have left the newest slot unsynced.
         file.sync()?;
         let mut this = Self { file, network: *network, marked, spare };
         this.write()?;
         disk.sync()?;
         Ok(this)
+    }
+
+    pub fn note(&self, disk: &dyn Disk) -> Result<MarkNote, StoreError> {
+        Ok(MarkNote { file: open_or_create(disk)?, network: self.network, marked: self.marked })
     }
 
     pub fn raise(&mut self, mark: Mark) -> Result<(), StoreError> {
@@ -69,11 +111,9 @@ impl MarkFile {
     }
 
     fn write(&mut self) -> Result<(), StoreError> {
-        let mut slot = Preamble::encode(&self.network);
-        slot.extend(encode(&(self.marked, crc32fast::hash(&encode(&self.marked)))));
-        self.file.write((self.spare * SLOT_BYTES) as u64, &slot)?;
+        write_slot(&*self.file, &self.network, self.spare, self.marked)?;
         self.file.sync()?;
         self.spare = 1 - self.spare;
-        self.file.write((self.spare * SLOT_BYTES) as u64, &slot)
+        write_slot(&*self.file, &self.network, self.spare, self.marked)
     }
 }

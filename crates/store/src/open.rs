@@ -105,7 +105,7 @@ impl Scan {
                 evidence,
                 amnesia,
             },
-            log: Log::new(history.0.clone(), network, lapses, state, tail),
+            log: Log::new(history.0.clone(), network, mark.note(&*self.disks.mark)?, state, tail),
             upkeep: Upkeep::new(history.clone(), mark),
             history,
         })

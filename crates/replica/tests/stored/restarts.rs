@@ -40,6 +40,16 @@ fn a_restored_backup_is_short_of_the_mark() {
 }
 
 #[test]
+fn a_backup_that_is_one_sync_old_is_short_of_the_mark_before_any_chore_has_run() {
+    let chain = Chain::new(1, 10);
+    let mut machine = Machine::new(&chain, NO_SNAPSHOTS);
+    let mut process = machine.run_to(20);
+    let old_data = machine.data.backup();
+    while process.take_turn().unwrap().is_none() {}
+    assert!(amnesia(&Machine { data: old_data, ..machine.backup() }).contains("older than the mark"));
+}
+
+#[test]
 fn a_lost_mark_is_reported_until_a_checkpoint_has_recorded_it() {
     let chain = Chain::new(1, 30);
     let mut machine = Machine::new(&chain, SETTINGS);
