@@ -68,7 +68,7 @@ pub struct Counters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EngineStatus {
     pub phase: Phase,
-    /// Enough peers have been heard to show that no recovery gave up its chain while it was down.
+    /// Enough peers are in touch to show that no recovery has given up its chain.
     #[serde(default)]
     pub chain_confirmed: bool,
     pub height: Height,

@@ -1,8 +1,10 @@
 //! What the gateway's threads share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use switchyard_api::{Cause, Refusal};
 use switchyard_engine::budget::CLIENT_BYTES_MAX;
 use switchyard_types::NetworkId;
@@ -21,8 +23,8 @@ pub struct Context {
     pub sources: Sources,
     pub network: NetworkId,
     pub view: View,
-    /// Set once peers have shown that the chain on this disk still stands.
-    pub confirmed: AtomicBool,
+    /// When the chain on this disk was last found to stand.
+    pub confirmed: Mutex<Option<Instant>>,
     /// Covers each submission from its arrival until its answer is sent.
     pub allowance: Arc<Allowance>,
     pub room: Arc<Room>,
@@ -40,7 +42,7 @@ impl Context {
         Self {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
-            confirmed: AtomicBool::new(false),
+            confirmed: Mutex::default(),
             allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),

@@ -52,7 +52,7 @@ pub struct NodeStatus {
 pub struct Health {
     /// The consensus thread has stopped running, so its status is out of date.
     pub hung: bool,
-    /// It has yet to learn from its peers whether a recovery gave up its chain while it was down.
+    /// It hears too few peers to know that no recovery has given up its chain.
     pub unconfirmed: bool,
     /// Why clients should not use this validator. It is ready if there is none.
     pub problems: Vec<String>,

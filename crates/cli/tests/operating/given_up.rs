@@ -4,6 +4,7 @@
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use switchyard_api::{Cause, Refusal, Span};
@@ -55,19 +56,14 @@ impl Doomed {
         protocols.iter().for_each(|to| _ = self.run(&format!("switch now --to {to} --in-blocks 3")).done());
     }
 
-    /// Puts back the `restored`, and recovers while the others are down. Their marks are deleted, since a mark lags
-    /// the log, and may not yet expose a backup that is a moment old.
+    /// Puts back the `restored`, and recovers while the others are down.
     fn recover(&mut self, restored: &[u16]) {
         self.net.processes.kill_all();
-        for validator in restored {
-            std::fs::remove_file(self.net.folder.path(format!("validator-{validator}/mark"))).unwrap();
-        }
-        self.recover_with_marks(restored);
+        self.restore_and_recover(restored);
     }
 
-    fn recover_with_marks(&mut self, restored: &[u16]) {
+    fn restore_and_recover(&mut self, restored: &[u16]) {
         let Net { processes, folder } = &mut self.net;
-        processes.kill_all();
         for &validator in restored {
             let data = format!("validator-{validator}/data");
             std::fs::remove_dir_all(folder.path(&data)).unwrap();
@@ -79,6 +75,21 @@ impl Doomed {
         folder.run("recover propose decision.json --accept-loss").done();
         approve(folder, "recover approve decision.json");
         folder.run("recover submit decision.json").done();
+    }
+
+    /// Neither a look-up nor a rerun at validator 0 may say that the payment of 500 has settled.
+    fn assert_survivor_calls_nothing_settled(&self) {
+        for read in ["receipt --from 0 --name n500", "balance 1 --height 2", "block 2"] {
+            self.run(&format!("{read} --validator 0 --timeout 3")).fails(3, "know that its chain stands");
+        }
+        let runtime = Runtime::new().unwrap();
+        let client = self.client(&runtime).with_timeout(Duration::from_secs(3));
+        let (from, to) = (AccountId(0), AccountId(1));
+        let action = Action::Transfers(vec![Transfer { from, to, amount: 500, reference: String::new() }]);
+        let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+        let rerun = client.sign(&key, Some(Name::of_job("n500", &action)), action);
+        let answer = runtime.block_on(client.submit(&rerun, None));
+        assert!(matches!(answer, Err(Error::Unknown { .. })), "{answer:?}");
     }
 
     fn start_survivor(&self) -> Ran {
@@ -130,14 +141,27 @@ fn a_survivor_that_hears_no_peer_calls_nothing_settled() {
     doomed.net.processes.kill_all();
     doomed.net.processes.start(ValidatorId(0)).unwrap();
     doomed.net.folder.await_status(|status| number(&status["height"]) + 1 >= number(&height));
-    for read in ["receipt --from 0 --name n500", "balance 1 --height 2", "block 2"] {
-        doomed.run(&format!("{read} --validator 0 --timeout 3")).fails(3, "know that its chain stands");
-    }
+    doomed.assert_survivor_calls_nothing_settled();
+}
+
+#[test]
+fn a_survivor_that_was_cut_off_and_never_restarted_calls_nothing_settled() {
+    let mut doomed = Doomed::start();
+    doomed.pay(500);
+    doomed.run("receipt --from 0 --name n500 --validator 0").done();
+    let (survivor, others) = (ValidatorId(0), [1, 2, 3]);
+    doomed.net.processes.pause(survivor);
+    others.iter().for_each(|other| doomed.net.processes.kill(ValidatorId(*other)));
+    doomed.restore_and_recover(&others);
+    others.iter().for_each(|other| doomed.net.processes.kill(ValidatorId(*other)));
+    doomed.net.processes.resume(survivor);
+    doomed.assert_survivor_calls_nothing_settled();
 }
 
 #[test]
 fn a_second_recovery_from_the_same_backups_gives_up_the_first() {
     let mut doomed = Doomed::start();
+    doomed.pay(2);
     doomed.recover(&ALL);
     doomed.pay(500);
     doomed.run("balance 1 --validator 0").done();
@@ -168,9 +192,7 @@ fn sound_disks_vote_although_their_marks_named_epochs_that_were_given_up() {
     let mut doomed = Doomed::start();
     doomed.switch_to(&["hotstuff", "panel", "pbft"]);
     doomed.pay(2);
-    // The mark file lags the log.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    doomed.recover_with_marks(&ALL);
+    doomed.recover(&ALL);
     doomed.pay(3);
     for validator in [0, 1].map(ValidatorId) {
         doomed.net.processes.kill(validator);

@@ -1,11 +1,16 @@
 //! Earning the right to sign: by peers' reports, by a rejoin, or by the members' decision.
 
+use std::time::Duration;
+
 use super::*;
+use crate::peers::{Peer, heartbeat_interval};
 use crate::sync::lineage::is_on_another_chain;
 use crate::wire::{Heartbeat, Position, Report};
 
 /// A report is for operators to read, so a peer cannot make it large.
 const REPORT_TEXT_BYTES_MAX: usize = 1 << 10;
+/// Members need longer than this to restore their disks and to decide on a recovery.
+const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 impl Core {
     pub(super) fn follow(&mut self, reason: String) {
@@ -67,9 +72,13 @@ impl Core {
     /// Halts if a recovery has given up this chain. A peer on another chain is neither a voter nor ahead.
     pub(super) fn compare_chains(&mut self, from: ValidatorId, heartbeat: &mut Heartbeat) {
         let own = (&self.chain.epochs, self.chain.position());
-        if !self.lineages.take(from, (heartbeat.position, heartbeat.lineage), own) {
+        let is_on_this_chain = self.lineages.take(from, (heartbeat.position, heartbeat.lineage), own);
+        if !is_on_this_chain {
             (heartbeat.position, heartbeat.voting) = (Position::default(), false);
         }
+        // The echo dates a heartbeat that has waited in a socket while this process was frozen.
+        let shares = is_on_this_chain && !self.lineages.has_later_recovery(from);
+        self.peers[from].shared_chain = heartbeat.echo.filter(|echo| shares && *echo <= self.now);
         if self.lineages.is_stranded(self.peers.committee()) {
             self.halt(Halt::Stranded { height: self.chain.tip.height });
         }
@@ -90,11 +99,15 @@ impl Core {
         self.peers.others().filter(|&peer| self.peers[peer].position != Position::default())
     }
 
-    /// Whether so many validators share its chain that one of them would have taken part in any later recovery.
+    /// Whether so many validators now share its chain that one of them would have taken part in any later recovery.
     pub(super) fn is_chain_confirmed(&self) -> bool {
         let epoch = self.chain.epochs.current();
-        let sharing = self.heard().filter(|&peer| !self.lineages.has_later_recovery(peer));
-        self.may_sign() || 1 + sharing.count() > epoch.committee().size() - epoch.quorum()
+        let silence_max = CONFIRMING_SILENCE_MAX + heartbeat_interval(epoch.committee());
+        let shares = |peer: &Peer| {
+            peer.linked_since.is_some() && peer.shared_chain.is_some_and(|then| self.now - then < silence_max)
+        };
+        let sharing = self.peers.others().filter(|&peer| shares(&self.peers[peer]));
+        1 + sharing.count() > epoch.committee().size() - epoch.quorum()
     }
 
     /// Stops this validator from voting if `certificate` shows that its disk has lost a seal. Peers forget marks

@@ -1,32 +1,37 @@
-//! Holds reads back after a start, until peers have shown that no recovery gave up the chain on this disk.
+//! Holds answers back while this validator hears too few peers to know that no recovery has given up its chain.
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use switchyard_api::{Cause, Refusal};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::limits::LAG_WAIT_MAX;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const UNCONFIRMED: &str = "this validator hears too few peers to know that its chain stands";
 
 impl Context {
+    pub(crate) fn is_confirmed(&self) -> bool {
+        let mut confirmed = self.confirmed.lock();
+        if confirmed.is_none_or(|last| last.elapsed() > POLL_INTERVAL) {
+            *confirmed = (!(self.sources.health)().unconfirmed).then(Instant::now);
+        }
+        confirmed.is_some()
+    }
+
     pub(crate) async fn require_confirmed(&self) -> Result<(), Refusal> {
-        if self.confirmed.load(Relaxed) {
+        if self.is_confirmed() {
             return Ok(());
         }
         let _turn = self.turns.reads.turn(self, 1).await?;
         let deadline = Instant::now() + LAG_WAIT_MAX;
-        while (self.sources.health)().unconfirmed {
+        while !self.is_confirmed() {
             if Instant::now() >= deadline {
-                let detail =
-                    "this validator has heard too few peers since it started to know that its chain stands";
-                return Err(self.refusal(Cause::Behind, detail));
+                return Err(self.refusal(Cause::Behind, UNCONFIRMED));
             }
             sleep(POLL_INTERVAL).await;
         }
-        self.confirmed.store(true, Relaxed);
         Ok(())
     }
 }

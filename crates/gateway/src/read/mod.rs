@@ -5,7 +5,7 @@ mod accounts;
 mod activity;
 mod chain;
 mod closing;
-mod confirmation;
+pub mod confirmation;
 pub mod follow;
 mod freshness;
 mod movements;

@@ -32,7 +32,8 @@ impl Monitor {
         }
         let mut warnings = surroundings.warnings();
         warnings.extend(snapshot.iter().flat_map(|snapshot| snapshot.warnings()));
-        let unconfirmed = snapshot.is_none_or(|snapshot| !snapshot.engine.chain_confirmed);
+        let unconfirmed = snapshot
+            .is_none_or(|snapshot| !snapshot.engine.chain_confirmed || snapshot.taken.elapsed() > LAG_MAX);
         Health { hung: fault(snapshot).is_some(), unconfirmed, problems, warnings }
     }
 }
