@@ -4,6 +4,7 @@ use switchyard_client::{Cause, Client, Error, FileError, Network, Options};
 
 use crate::failure::Failure;
 use crate::options::NetOptions;
+use crate::user::receipts::LAPSED;
 
 const ACCOUNTS_READ_QUICKLY_MAX: usize = 100_000;
 
@@ -31,6 +32,7 @@ impl From<Error> for Failure {
             Error::NoSuchValidator { .. } | Error::NotTestNetwork => Self::input("usage", error),
             Error::Address { .. } => Self::input("bad_address", error),
             Error::Refused { cause, .. } => Self::refused(refusal_code(*cause), error),
+            Error::UsedBeforeUpgrade { .. } => Self::refused(LAPSED, error),
             Error::Rejected { outcome } => Self::refused(outcome.name(), error),
             Error::Pruned { .. } => Self::refused("pruned", error),
             &Error::GivenUp { kept_height, kept_block, .. } => Self::refused("given_up", error)

@@ -3,7 +3,7 @@
 use switchyard_api::Cause;
 use switchyard_types::*;
 
-use crate::FileError;
+use crate::{Confirmation, FileError};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -22,6 +22,13 @@ pub enum Error {
     /// every cause but [`Cause::Expired`].
     #[error("{}: {detail}", cause.name())]
     Refused { cause: Cause, detail: String },
+    /// The name had the same contents over a week ago, under release 0.3.0, which would have paid them again now.
+    #[error(
+        "used_before_upgrade: nothing was paid now, since block {} has this name from before the upgrade. If you mean \
+         a new payment, give it a new name",
+        first.height()
+    )]
+    UsedBeforeUpgrade { first: Confirmation },
     /// The ledger's refusal of an order, for calls that go on after its receipt.
     #[error("the ledger refused it: {}", outcome.name())]
     Rejected { outcome: Outcome },

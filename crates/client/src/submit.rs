@@ -67,6 +67,14 @@ impl Outgoing {
         confirmation.ok_or_else(|| Setback::lie("the receipt is that of another submission"))
     }
 
+    /// Fails for a rerun that may well be meant as a new payment.
+    fn require_fresh(&self, first: &Confirmation) -> Result<(), Error> {
+        match first.id() != self.content.id && first.had_lapsed() {
+            true => Err(Error::UsedBeforeUpgrade { first: first.clone() }),
+            false => Ok(()),
+        }
+    }
+
     async fn signed_answer(&self, link: &Link) -> Result<Confirmation, Setback> {
         self.is_disputed.store(true, Ordering::Relaxed);
         let call = Call::Submit(SubmitRequest { submission: self.bytes.clone(), known_epoch: u64::MAX });
@@ -93,11 +101,14 @@ impl Client {
         let prefer = self.first_choice(&outgoing.content, prefer)?;
         let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
         let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
-        client.confirm(&outgoing, plan, |validator| client.link(validator).send(outgoing.bytes.clone())).await
+        let send = |validator| client.link(validator).send(outgoing.bytes.clone());
+        let receipt = client.confirm(&outgoing, plan, send).await?;
+        outgoing.require_fresh(&receipt).map(|()| receipt)
     }
 
     /// Submits consecutive parts of one name, many at a time, and passes on their receipts in order.
     /// It stops at the first part that fails; later ones may have been sent, but cannot settle before it.
+    /// [`Error::UsedBeforeUpgrade`] alone comes at the end, after every receipt.
     pub async fn submit_in_order(
         &self,
         parts: &[Submission],
@@ -109,6 +120,7 @@ impl Client {
         let Some(first) = parts.first() else { return Ok(()) };
         let mut prefer = self.first_choice(&first.content, prefer)?;
         let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
+        let mut verdict = Ok(());
         for (place, part) in parts.iter().enumerate() {
             let mut first_attempt = true;
             let send = |validator| {
@@ -127,9 +139,10 @@ impl Client {
                 error => error,
             })?;
             prefer = Some(confirmation.validator);
+            verdict = verdict.and_then(|()| part.require_fresh(&confirmation));
             confirmed(confirmation);
         }
-        Ok(())
+        verdict
     }
 
     async fn admit(&self) -> Result<SemaphorePermit<'_>, Error> {

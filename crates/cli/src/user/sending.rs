@@ -33,13 +33,10 @@ pub async fn send_signed(
     let content = &submission.content;
     match (client.submit(&submission, Some(validator)).await, &content.name) {
         (Ok(confirmation), _) => {
-            let run = if confirmation.id() == content.id {
-                Run::First
-            } else {
-                Run::repeat(confirmation.had_lapsed())
-            };
+            let run = if confirmation.id() == content.id { Run::First } else { Run::Repeat };
             Ok(Summary::of(confirmation).of_run(run))
         }
+        (Err(Error::UsedBeforeUpgrade { first }), _) => Ok(Summary::of(first).of_run(Run::RepeatOrNew)),
         (Err(error @ Error::Refused { cause: Cause::Used | Cause::Conflict, .. }), Some(name)) => {
             let unread = |error: Error| match error.is_refusal(Cause::Used) {
                 true => {

@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 use std::process::Command;
 
-use switchyard_client::{Client, Network, Options, read_genesis};
+use switchyard_client::{Client, Error, Network, Options, read_genesis};
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::{Spec, validator_folder};
 use switchyard_types::*;
@@ -128,6 +128,17 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         assert_eq!(balances(folder), before);
     };
     check(&net.folder, "");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&net.folder.path("")).unwrap(), Options::default()).unwrap();
+        let (from, to) = (AccountId(2), AccountId(3));
+        let action = Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }]);
+        let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+        let rerun = [client.sign(&key, Some(Name::of_job("first", &action)), action)];
+        let alone = client.submit(&rerun[0], None).await.map(drop);
+        for answer in [alone, client.submit_in_order(&rerun, None, drop).await] {
+            assert!(matches!(answer, Err(Error::UsedBeforeUpgrade { first }) if first.height() == Height(1)));
+        }
+    });
     assert_keeps_its_receipts(&net.folder);
 
     net.folder.write("cut.csv", &format!("from,to,amount\n{}", "8,9,1\n".repeat(100_000)));

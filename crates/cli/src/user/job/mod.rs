@@ -250,6 +250,8 @@ impl Job {
             // The name makes it safe to sign anew. An id that expires while still young means a slow clock.
             let aged = switchyard_client::now() - oldest.content.id.time() > limits::ID_LATE_MAX / 2;
             paid.error = match error {
+                // Every part has its verdict, and `Earlier` reports the lapse.
+                Error::UsedBeforeUpgrade { .. } => None,
                 Error::Refused { cause: Cause::Expired, .. } if aged => None,
                 Error::Refused { cause: Cause::Used, .. } => self.recall_next(&mut paid).await.err(),
                 error => Some(error),
