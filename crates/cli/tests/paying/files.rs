@@ -127,6 +127,23 @@ fn a_mended_results_file_pays_only_its_refused_lines() {
 }
 
 #[test]
+fn refused_lines_are_paid_once_whatever_payer_or_name_their_results_are_given() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    write_file(folder, [(1, 777777, 20), (3, 4, 5)]);
+    assert_eq!(folder.run("submit pay.csv --name wages --results results.csv").exit, 1);
+    folder.run("transfer --from 3 --to 4 --amount 1 --name rent").done();
+    let mended = folder.read("results.csv").replace(",777777,", ",2,");
+    folder.write("mended.csv", &mended);
+    folder.run("submit mended.csv --only-refused").done();
+    assert_eq!(folder.run("submit mended.csv --only-refused --name rent").done()["repeats"], 1);
+    for payer in [3, 5] {
+        folder.write("other.csv", &mended.replace("\n2,1,", &format!("\n2,{payer},")));
+        folder.run("submit other.csv --only-refused").fails(2, "put it back");
+    }
+    assert_eq!(balance(folder, 2), OPENING + 20);
+}
+
+#[test]
 fn private_results_stay_private_and_a_statement_shows_no_claim() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     write_file(folder, [(1, 2, 10)]);

@@ -1,7 +1,7 @@
 //! The name under which a job's refused lines are paid. It follows from that job's name, since under a name of the
 //! user's choosing the same results could be paid any number of times.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use switchyard_client::Client;
 use switchyard_crypto::HashDomain;
@@ -12,29 +12,53 @@ use crate::failure::Failure;
 
 const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
 
-/// The name that the user has `given` counts only if it has been used: release 0.4.0 paid refused lines under it.
+/// By payer, the ids of the submissions whose lines were refused.
+type Refused = BTreeMap<AccountId, BTreeSet<String>>;
+
+/// The name that the user has `given` counts only if these payers have used it: release 0.4.0 paid refused lines under it.
 pub async fn label(
     client: &Client,
     first_job: &str,
-    payers: &BTreeSet<AccountId>,
+    refused: Refused,
     given: Option<String>,
 ) -> Result<String, Failure> {
-    let parts: Vec<_> = payers.iter().map(|payer| (Scope::Account(*payer), 0)).collect();
-    let is_used = async |label| {
-        client.first_uses(label, &parts).await.map(|found| found.uses.iter().any(Option::is_some))
-    };
-    if !is_used(first_job).await? {
-        let message = format!(
-            "no payer in these results has run a job named {first_job:?}, so nothing was sent. If a spreadsheet \
-             has changed the column `name`, put it back"
-        );
-        return Err(Failure::input("bad_file", message));
-    }
-    if let Some(given) = &given
-        && is_used(given).await?
+    let parts = parts_of(&refused, 0);
+    require_own_lines(client, first_job, refused).await?;
+    if let Some(given) = given
+        && client.first_uses(&given, &parts).await?.uses.iter().any(Option::is_some)
     {
-        return Ok(given.clone());
+        return Ok(given);
     }
     let label = Some(format!("{first_job}+refused")).filter(|label| label.len() <= NAME_BYTES_MAX);
     Ok(label.unwrap_or_else(|| format!("{:.32}+refused", hex::encode(AGAIN.hash(first_job.as_bytes()).0))))
+}
+
+fn parts_of(refused: &Refused, part: u32) -> Vec<(Scope, u32)> {
+    refused.keys().map(|payer| (Scope::Account(*payer), part)).collect()
+}
+
+/// Names are kept by payer, so a line that was given another payer could be paid once more by each.
+async fn require_own_lines(client: &Client, job: &str, mut unseen: Refused) -> Result<(), Failure> {
+    let mut part = 0;
+    while !unseen.is_empty() {
+        let found = client.first_uses(job, &parts_of(&unseen, part)).await?;
+        for ((payer, ids), first) in unseen.iter_mut().zip(found.uses) {
+            match first.ok_or_else(|| not_its_line(*payer, job))?.result {
+                Some(result) => _ = ids.remove(&result.id.to_string()),
+                // Release 0.3.0 kept no id with a name.
+                None => ids.clear(),
+            }
+        }
+        unseen.retain(|_, ids| !ids.is_empty());
+        part += 1;
+    }
+    Ok(())
+}
+
+fn not_its_line(payer: AccountId, job: &str) -> Failure {
+    let message = format!(
+        "a refused line from account {payer} is not one that this account sent under the name {job:?}, so nothing \
+         was sent. If a cell under `from`, `id` or `name` has been changed, put it back"
+    );
+    Failure::input("bad_file", message)
 }

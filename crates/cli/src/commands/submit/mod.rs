@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         money_file::read(&args.file, &mut layout, &args.checks)?;
     let client = args.net.connect()?;
     let label = match (layout.first_job, args.name) {
-        (Some(first), given) => again::label(&client, &first, &layout.payers, given).await?,
+        (Some(first), given) => again::label(&client, &first, layout.refused, given).await?,
         (None, Some(label)) => label,
         (None, None) => test_keys(&client.network().genesis, "--name")
             .map(|_| format!("job-{}-{}", now(), std::process::id()))?,

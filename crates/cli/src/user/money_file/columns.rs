@@ -81,7 +81,12 @@ impl<'a> Columns<'a> {
 
     pub(super) fn check_width(&self, row: &Row) -> Result<(), String> {
         let (cells, columns) = (row.cells.len(), self.header.cells.len());
-        if (columns..cells).any(|column| !row.cell(column).is_empty()) {
+        // Text that was cut at a delimiter pushes the later numbers on, and perhaps only an empty cell off the end.
+        let last = self.required().max().expect("the header has been found by them");
+        let has_text_first = last >= self.required;
+        let may_have_moved =
+            (columns..cells).any(|cell| row.cell(last + 1 + cell - columns).parse::<u64>().is_ok());
+        if (columns..cells).any(|column| !row.cell(column).is_empty()) || has_text_first && may_have_moved {
             return Err(format!(
                 "it has {cells} cells and the header has {columns}: write amounts in digits only, and put text \
                  that holds the delimiter in quotation marks"

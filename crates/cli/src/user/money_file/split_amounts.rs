@@ -13,6 +13,8 @@ fn reads_as_one(amount: &str, next: &str) -> bool {
     match digits.len() {
         // A dash stands for no cents, as in `250,-`.
         0 => !word.is_empty() && word.chars().all(|c| "-–—=".contains(c)),
+        // A spreadsheet shows a large amount as `1,23E+06`.
+        _ if rest.starts_with("E+") => true,
         1 | 2 => !rest.contains(is_digit) && !["st", "nd", "rd", "th"].contains(&rest),
         length => {
             let is_group = length == 3 && amount.len() <= 3;

@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use switchyard_types::{AccountId, Transfer};
 
@@ -18,13 +18,13 @@ pub struct PaymentFile {
     only_refused: bool,
     /// The name of the job whose results the file holds.
     pub first_job: Option<String>,
-    /// The payers in those results, of settled lines too.
-    pub payers: BTreeSet<AccountId>,
+    /// By payer, the `id` cells of the refused lines.
+    pub refused: BTreeMap<AccountId, BTreeSet<String>>,
 }
 
 impl PaymentFile {
     pub fn new(only_refused: bool) -> Self {
-        Self { only_refused, first_job: None, payers: BTreeSet::new() }
+        Self { only_refused, first_job: None, refused: BTreeMap::new() }
     }
 
     /// Whether a row of results is to be paid.
@@ -33,7 +33,6 @@ impl PaymentFile {
         if *self.first_job.get_or_insert_with(|| name.clone()) != name {
             return Err("name: the lines must all be those of one job".into());
         }
-        self.payers.insert(columns.get(row, "from", values::account)?);
         columns.get(row, "status", |status| match status {
             "settled" => Ok(false),
             _ if REFUSED_FOR_GOOD.contains(&status) => Ok(true),
@@ -73,12 +72,14 @@ impl Layout for PaymentFile {
                     .into(),
             ),
             false => Ok(&["reference"]),
-            true if has("status") && has("name") => Ok(&["reference", "status", "name", "height"]),
-            true => {
-                Err("--only-refused needs the results of a job, with the columns status and name. Run that \
-                 job again to have them written anew: it pays no line twice"
-                    .into())
+            true if has("status") && has("id") && has("name") => {
+                Ok(&["reference", "status", "id", "name", "height"])
             }
+            true => Err(
+                "--only-refused needs the results of a job, with the columns status, id and name. Run that \
+                 job again to have them written anew: it pays no line twice"
+                    .into(),
+            ),
         }
     }
 
@@ -96,6 +97,9 @@ impl Layout for PaymentFile {
             false => values::reference(cell),
         };
         let from = columns.get(row, "from", values::account)?;
+        if self.only_refused {
+            self.refused.entry(from).or_default().insert(columns.get(row, "id", |id| Ok(id.into()))?);
+        }
         let to = columns.get(row, "to", values::account)?;
         let amount = columns.get(row, "amount", values::amount)?;
         Ok(Some((

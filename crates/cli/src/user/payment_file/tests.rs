@@ -55,6 +55,8 @@ fn a_malformed_file_is_refused_with_its_line_and_cause() {
         (b"from,to,amount\n1,2,1,000\n", 2, "4 cells"),
         (b"from,to,amount,reference\n1,2,1,000,\n", 2, "may be 1 or 1,000"),
         (b"from,to,amount,\n1,2,10,50\n", 1, "column 4 has no name"),
+        (b"from,to,reference,amount,note\n0,1,Invoices 17,18,5000,\n", 2, "6 cells"),
+        (b"from;name;to;amount;reference\n0;Flats 1;2;3;4;5000;\n", 2, "7 cells"),
         (b"from,to,amount,Amount\n1,2,3,4\n", 1, "more than one column"),
         (b"7,8,9\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
         (b"0,1,\"1,000\"\nfrom,to,amount\n1,2,3\n", 1, "above the header"),
@@ -114,6 +116,7 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("0,1,250,50zł\n", 2),
         ("0,1,250,0000\n", 2),
         ("0,1,250,-\n", 2),
+        ("0,1,1,23E+06\n", 2),
         ("0,1,250,-- kr\n", 2),
     ] {
         assert_refused(format!("{HEADER}{rows}"), &Checks::default(), line, "the amount may be");
