@@ -19,7 +19,7 @@ block's hash, and is checked when it is opened, heard or resumed.
 | Peers' positions, reports and answers to probes | Their era | On arrival. One from another chain counts for nothing. |
 | Votes, seals and evidence | The era, which is in their signed scope | By the signature |
 | Decisions | A block's hash and the running processes | On arrival |
-| The gateway's view and caches | One process, whose chain never goes back | Reads wait after a start until peers confirm the chain. |
+| The gateway's view and caches | One process, whose chain never goes back | Reads wait unless peers confirm the chain. |
 | A stream's height | `last_block` | When the stream starts |
 | A follower's height | The last block's hash | At each block, and while the stream is quiet |
 | A client's epochs, recent headers and highest height | The newest recovery that it knows | When a proof fails, or a validator seems to be behind |
@@ -38,7 +38,7 @@ validator down until its operator acts.
 
 **Reads after a start.** A lone validator cannot know what happened while it was down. It now serves no block or receipt until
 it has heard n - q peers on its chain, where q is the quorum. `FollowCommits` stays open, so a disk can be audited alone. A
-validator that was cut off, and never restarted, still serves its old blocks until it hears its peers.
+validator that was cut off, and never restarted, was [mended later](a-second-reading.md).
 
 **Marks.** They were ordered by epoch. Lowering the mark file after a lapse mends the file, but a liar could still show a
 given-up mark at every restart. Ordering by the decision's round fails, since two decisions may certify one block. Marks are now

@@ -235,3 +235,45 @@ impl OpenLink {
         self.flow.outbound_bytes() + self.streams.iter().map(Stream::outbound_bytes).sum::<usize>()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{IpAddr, Ipv4Addr, TcpListener, TcpStream};
+
+    use rustls::{ClientConnection, ServerConnection};
+
+    use super::*;
+    use crate::Connection;
+
+    fn connections() -> [Connection; 2] {
+        let ((client, server), listener) =
+            (crate::tls::endpoints(&[1; 32]), TcpListener::bind("127.0.0.1:0").unwrap());
+        let client = ClientConnection::new(client.config().clone(), IpAddr::from(Ipv4Addr::LOCALHOST).into());
+        let server = ServerConnection::new(server.config().clone());
+        let dialled = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let shake = |mut socket: TcpStream, mut tls: rustls::Connection| {
+            std::thread::spawn(move || tls.complete_io(&mut socket).map(|_| Connection { socket, tls }))
+        };
+        [shake(dialled, client.unwrap().into()), shake(listener.accept().unwrap().0, server.unwrap().into())]
+            .map(|end| end.join().unwrap().unwrap())
+    }
+
+    fn both_ends() -> [OpenLink; 2] {
+        let ([a, b], [a_bulk, b_bulk]) = (connections(), connections());
+        [(a, a_bulk, [0, 1]), (b, b_bulk, [1, 0])].map(|(votes, bulk, ids)| {
+            let ends = ids.map(|id| (ValidatorId(id), None));
+            let link =
+                Link { peer: ends[1].0, key: PublicKey([0; 32]), votes, bulk, lease: oneshot::channel().0 };
+            OpenLink::new(Instant::now(), link, ends, Path::default(), Committee::new(2)).unwrap()
+        })
+    }
+
+    #[test]
+    fn a_datagram_opens_neither_at_its_sender_nor_on_another_link() {
+        let ([sender, receiver], [_, other]) = (both_ends(), both_ends());
+        let mut sealed = Vec::new();
+        sender.sealer.seal(0, b"vote", &mut sealed);
+        let opens = |mut end: OpenLink| end.opener.open(&mut sealed.clone()).is_some();
+        assert_eq!([receiver, sender, other].map(opens), [true, false, false]);
+    }
+}

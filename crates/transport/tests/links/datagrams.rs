@@ -94,17 +94,40 @@ fn every_lane_goes_by_tcp_when_the_udp_port_is_taken_and_the_counters_say_so() {
     assert_eq!(nodes[1].links, [(0, true)]);
 }
 
+/// A socket with the address of that validator.
+fn forger(network: &Network, validator: usize) -> UdpSocket {
+    let forger = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+    forger.set_reuse_port(true).unwrap();
+    forger.bind(&network.peers[validator].parse::<SocketAddr>().unwrap().into()).unwrap();
+    forger.into()
+}
+
+#[test]
+fn junk_from_one_peers_address_comes_after_anothers_vote() {
+    const JUNK: u64 = 50;
+    const JUNK_BYTES: u64 = 1_000;
+    let network = Network::new(3);
+    let mut nodes = [network.start(0), network.start(1), network.start(2)];
+    run_until(&mut nodes, |[_, voter, receiver]| {
+        voter.is_linked(2) && receiver.is_linked(0) && receiver.is_linked(1)
+    });
+    let (forger, before) = (forger(&network, 0), nodes[2].transport.counters().bytes_received);
+    let read = |receiver: &Node| receiver.transport.counters().bytes_received - before;
+    (0..JUNK).for_each(|_| _ = forger.send_to(&[1; JUNK_BYTES as usize], &network.peers[2]).unwrap());
+    nodes[1].transport.send(Recipient::One(ValidatorId(2)), Lane::Votes, &Bytes::from_static(b"vote"));
+    run_until(&mut nodes, |[.., receiver]| receiver.frames == [(1, b"vote".to_vec())]);
+    assert!(read(&nodes[2]) < JUNK * JUNK_BYTES);
+    run_until(&mut nodes, |[.., receiver]| read(receiver) >= JUNK * JUNK_BYTES);
+}
+
 #[test]
 fn junk_from_a_peers_address_does_no_harm_and_a_strangers_is_not_read() {
     const JUNK_BYTES: usize = 20_000;
     let network = Network::new(2);
     let mut nodes = [network.start(0), network.start(1)];
     open_passage(&mut nodes);
-    let forger = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
-    forger.set_reuse_port(true).unwrap();
-    forger.bind(&network.peers[0].parse::<SocketAddr>().unwrap().into()).unwrap();
     let before = nodes[1].transport.counters().bytes_received;
-    for socket in [UdpSocket::bind("127.0.0.1:0").unwrap(), forger.into()] {
+    for socket in [UdpSocket::bind("127.0.0.1:0").unwrap(), forger(&network, 0)] {
         for bytes in (0..50).chain([JUNK_BYTES]) {
             socket.send_to(&vec![1; bytes], &network.peers[1]).unwrap();
         }
