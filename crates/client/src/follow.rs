@@ -11,6 +11,7 @@ use tonic::Streaming;
 
 use crate::line::TRICKLE_MAX;
 use crate::link::Link;
+use crate::race::Kind;
 use crate::setback::Setback;
 use crate::trail::{Last, Trail};
 use crate::{Client, Error, FinalBlock};
@@ -120,7 +121,7 @@ impl Follower {
     async fn open(&mut self) -> Result<Option<(Source, FinalBlock)>, Error> {
         // With an end, a stream is not held to the validator's own check of the last block.
         let (height, until_height) = (self.next_height, Some(self.until.map_or(u64::MAX, |until| until.0)));
-        let first = self.prefer.take().unwrap_or_else(|| self.client.any_validator());
+        let first = self.prefer.take().unwrap_or_else(|| self.draw_validator());
         let open = |link: Arc<Link>| async move {
             let blocks = link
                 .api
@@ -136,6 +137,14 @@ impl Follower {
             // A plain read asks the others, and tells a pruned block from one validator's failure.
             Some(Err(_)) => self.client.block(height).await.map(|block| Some((source, block))),
         }
+    }
+
+    /// A suspect gets its turn too. Its stand-in would be whoever opens streams soonest, which may be a liar that
+    /// then sends nothing.
+    fn draw_validator(&self) -> ValidatorId {
+        let drawn = self.client.any_validator();
+        self.client.health(Kind::Read).pardon(drawn);
+        drawn
     }
 
     /// None if the stream stays quiet.
