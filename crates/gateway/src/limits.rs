@@ -48,6 +48,8 @@ pub const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub const SUBMIT_STREAMS_MAX: usize = 512;
 /// More than fit in a message, unless they are too short to be submissions.
 pub const MESSAGE_SUBMISSIONS_MAX: usize = 4096;
+/// A key, a signature and an id. Backlogs and batches are limited in bytes, so anything shorter gets no place in them.
+pub const SUBMISSION_BYTES_MIN: usize = 32 + 64 + 16;
 /// A message of answers is closed once it passes this.
 pub const ANSWERS_BYTES_TARGET: usize = 64 << 10;
 /// What an answer adds to its submission, with the longest path. Set aside at the door.

@@ -121,6 +121,11 @@ impl<'a> Entrance<'a> {
             let detail = format!("a submission holds up to {BATCH_BYTES_MAX} bytes, not {bytes}");
             return Err(context.refusal(Cause::TooLarge, detail));
         }
+        if bytes < SUBMISSION_BYTES_MIN {
+            return Err(
+                context.refusal(Cause::Malformed, format!("{bytes} bytes are too few for a submission"))
+            );
+        }
         if behind {
             return Err(context.refusal(Cause::Behind, BEHIND));
         }
