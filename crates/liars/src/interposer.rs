@@ -34,6 +34,8 @@ impl Interposer for Lying {
             && (self.liar.is_lying || engine.status(now).height >= self.from_height);
         self.liar.turn(now, engine);
         while let Some(Letter { to, lane, frame }) = self.liar.take_due() {
+            // A forgery may have outgrown its lane.
+            let lane = if frame.len() <= lane.frame_bytes_max() { lane } else { Lane::Bulk };
             to.into_iter().for_each(|peer| transport.send(Recipient::One(peer), lane, &frame));
         }
     }
