@@ -77,14 +77,18 @@ impl Replica {
         _ = preferred.into_iter().chain([self.wished]).any(|view| self.wish_for(now, view, host));
     }
 
-    fn gap(&self) -> Duration {
-        GAP_PER_VALIDATOR * self.committee.size().saturating_sub(GAPLESS_VALIDATORS) as u32
+    /// Busy machines need longer, which their round trips show.
+    fn gap(&self, host: &dyn Host) -> Duration {
+        match self.committee.size().saturating_sub(GAPLESS_VALIDATORS) as u32 {
+            0 => Duration::ZERO,
+            crowd => (GAP_PER_VALIDATOR * crowd).max(host.round_trip()).min(RESEND_INTERVAL_MAX),
+        }
     }
 
     /// False if the core will not sign that.
     fn wish_for(&mut self, now: Time, wished: Round, host: &mut dyn Host) -> bool {
         let Some(complaint) = host.sign(notes::complaint(wished, self.origin)) else { return false };
-        (self.wished, self.next_wish) = (wished, now + self.gap());
+        (self.wished, self.next_wish) = (wished, now + self.gap(host));
         let note = Note { votes: vec![complaint.clone()], ..Note::of(&Body::Complaint) };
         host.send(Recipient::Others, note, Release::Now);
         self.count_complaint(now, complaint, host);
@@ -170,7 +174,7 @@ impl Replica {
 
     pub fn leave_for(&mut self, now: Time, view: Round, summons: Vec<Verified<Vote>>, host: &mut dyn Host) {
         self.enter(now, view);
-        self.summons = summons;
+        (self.summons, self.next_leave) = (summons, now + self.gap(host));
         // This shows the others who is taking part, in case the view fails too.
         if self.wished < view {
             self.wish_for(now, view, host);
@@ -206,7 +210,6 @@ impl Replica {
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
         self.complained = Default::default();
         self.failures = self.failures.saturating_add(1);
-        self.next_leave = now + self.gap();
         self.view = view;
         self.tip = None;
         self.offers.clear();

@@ -13,6 +13,10 @@ const VALIDATORS_MIN: usize = 13;
 /// Busy machines look far apart, just when they most need to save packets. So a validator leaves its site only
 /// at this many times the distance at which it would join.
 const STICKINESS: u32 = 6;
+/// Among more validators than this, pings are rarer and wait behind longer bursts, and a site that fell apart would
+/// cost far more than a longer hop. So each widens a neighbourhood a little.
+const LEEWAY_FROM: usize = 64;
+const LEEWAY_PER_VALIDATOR: Duration = Duration::from_micros(15);
 
 pub struct Sites {
     /// For each validator, the one after which its site is named. A liar can seem further from that one than it is,
@@ -31,15 +35,15 @@ impl Sites {
             return;
         }
         self.next_review = now + SWEEP;
+        let near = NEIGHBOUR_DISTANCE_MAX
+            + LEEWAY_PER_VALIDATOR * self.hubs.len().saturating_sub(LEEWAY_FROM) as u32;
         let mut hubs = Vec::new();
         for (validator, index) in (0..).map(ValidatorId).zip(0..self.hubs.len()) {
             let old = self.hubs[index];
             let stays = old != validator
                 && self.hubs[old.index()] == old
-                && distance(old, validator).is_none_or(|its| its <= NEIGHBOUR_DISTANCE_MAX * STICKINESS);
-            let is_near = |hub: &ValidatorId| {
-                distance(*hub, validator).is_some_and(|its| its <= NEIGHBOUR_DISTANCE_MAX)
-            };
+                && distance(old, validator).is_none_or(|its| its <= near * STICKINESS);
+            let is_near = |hub: &ValidatorId| distance(*hub, validator).is_some_and(|its| its <= near);
             if !stays {
                 self.hubs[index] = hubs.iter().copied().find(is_near).unwrap_or(validator);
             }
