@@ -41,6 +41,11 @@ const NEIGHBOUR_BYTES_PER_SECOND: f64 = 4e6;
 const AUTHOR_BYTES_PER_SECOND: f64 = 6e5;
 const MENDING_BURST: Duration = Duration::from_millis(300);
 
+/// A plan costs its author a message to everybody, and among hundreds some relay's standing is always changing. So
+/// each validator beyond these adds to the least time between two revisions.
+const REVISION_GAP_FROM: usize = 64;
+const REVISION_GAP_PER_VALIDATOR: Duration = Duration::from_millis(2);
+
 /// What the router needs to know of the other validators.
 #[derive(Clone, Copy)]
 pub struct Company {
@@ -67,6 +72,7 @@ pub struct Router {
     mending: Vec<Debt>,
     /// What this validator has sent as a leader.
     plans_made: u32,
+    next_revision: Time,
     dealt: u64,
     proposed: Option<(EpochNumber, Round, Sequence)>,
     /// Parcels for which parity was not enough.
@@ -88,6 +94,7 @@ impl Router {
             early_bytes: 0,
             mending: vec![Debt::default(); committee.size()],
             plans_made: 0,
+            next_revision: Time(0),
             dealt: 0,
             proposed: None,
             parcels_missed: 0,
@@ -142,9 +149,13 @@ impl Router {
     pub fn revise_plan(&mut self, now: Time, epoch: EpochNumber, outbox: &mut Outbox) {
         let is_current =
             |place: &(_, _, _)| self.own_plan().is_some_and(|plan| (epoch, plan.round) == (place.0, place.1));
-        let Some(place) = self.proposed.filter(is_current) else { return };
+        let Some(place) = self.proposed.filter(is_current).filter(|_| now >= self.next_revision) else {
+            return;
+        };
         let circles = self.draw(now);
         if self.own_plan().is_some_and(|plan| plan.circles != circles) {
+            let crowd = self.committee.size().saturating_sub(REVISION_GAP_FROM) as u32;
+            self.next_revision = now + REVISION_GAP_PER_VALIDATOR * crowd;
             self.announce(place, circles, outbox);
         }
     }
