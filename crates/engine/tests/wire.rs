@@ -49,7 +49,7 @@ fn samples() -> Vec<Message> {
         Message::Probe { nonce },
         Message::Sealed { nonce, height, era },
         Message::Stored(vec![16]),
-        Message::Fetched(batch),
+        Message::Fetched(batch.clone()),
         Message::Evidence(Box::new(Equivocation {
             epoch,
             first: vote,
@@ -68,6 +68,7 @@ fn samples() -> Vec<Message> {
             circles,
         })),
         Message::Pong { nonce: 22 },
+        Message::Spread(batch),
     ]
 }
 

@@ -36,7 +36,7 @@ impl Topic {
             Message::Piece(_) => Self::Proposal,
             Message::Note { note, .. } if !note.proposals.is_empty() => Self::Proposal,
             Message::Note { .. } => Self::Note,
-            Message::Batch(_) | Message::Fetched(_) => Self::Batch,
+            Message::Batch(_) | Message::Spread(_) | Message::Fetched(_) => Self::Batch,
             Message::Heartbeat(_) => Self::Heartbeat,
             _ => Self::Other,
         }

@@ -51,6 +51,9 @@ impl Core {
                 u64::from(self.mempool.add_reported(&self.outlook(), &batch, from));
         } else if self.mempool.pool.get(id).is_none() {
             self.counters.batches_fetched += 1;
+            let awaited = self.chain.tree.gathering().flat_map(|node| &node.proposal.batches);
+            let named = awaited.copied().filter(|named| self.is_carrying() && named.id == id).last();
+            named.into_iter().for_each(|named| self.name_withholder(named));
             self.on_batch(from, batch, None);
         }
     }
@@ -63,6 +66,12 @@ impl Core {
             Some(Arrival::Known) => {}
             Some(Arrival::NoRoom) | None => self.counters.frames_dropped += 1,
         }
+    }
+
+    pub(super) fn on_spread(&mut self, from: ValidatorId, batch: Batch) {
+        let id = batch.id();
+        self.on_batch(from, batch, Some(from));
+        self.mempool.pool.get_mut(id).into_iter().for_each(|held| held.spread_by = Some(from));
     }
 
     pub(super) fn check_spacing(&self) -> Duration {
@@ -93,7 +102,10 @@ impl Core {
         used.iter().for_each(|batch| self.own_batches.remove(batch.id));
         let age = self.peers.network_time(self.now) - step.proposal.time;
         let fetched = self.mempool.commit(&self.outlook(), step, age, before);
-        fetched.into_iter().for_each(|batch| self.name_withholder(batch));
+        // A carried batch has no origin here either.
+        if !self.is_carrying() {
+            fetched.into_iter().for_each(|batch| self.name_withholder(batch));
+        }
     }
 
     /// Names as withholders the origins of batches that a proposal has long been waiting for. A commit names them
@@ -112,7 +124,7 @@ impl Core {
         let settled = |since: Time| self.now - since > LINK_SETTLED;
         let was_linked = self.peers.is_peer(source) && self.peers[source].linked_since.is_some_and(settled);
         if was_linked
-            && !self.is_carrying()
+            && (!self.is_carrying() || self.mempool.load.allows_spreading(self.now))
             && !self.is_behind()
             && self.mempool.quarantine.name(self.now, source)
         {

@@ -59,6 +59,7 @@ impl Core {
                 self.on_proposals(from, proposals, certificate)
             }
             Message::Batch(batch) => self.on_batch(from, batch, Some(from)),
+            Message::Spread(batch) => self.on_spread(from, batch),
             Message::Fetched(batch) => self.on_fetched(from, batch),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(mut heartbeat) => {

@@ -5,6 +5,7 @@ pub mod arrears;
 pub mod checker;
 pub mod deadline;
 mod junk;
+mod load;
 pub mod pool;
 pub mod quarantine;
 mod reports;
@@ -22,6 +23,7 @@ use self::arrears::{Arrears, Owed};
 use self::checker::{Checker, Unchecked};
 use self::deadline::{Deadline, Excuse, Pending, Work};
 use self::junk::Rations;
+use self::load::Load;
 use self::pool::{Arrival, Pool, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
@@ -86,6 +88,7 @@ pub struct Mempool {
     /// For this validator's unproposed batches. Only its own backlog narrows it, so liars cannot.
     own_window: Window,
     rations: Rations,
+    pub load: Load,
 }
 
 impl Mempool {
@@ -102,6 +105,7 @@ impl Mempool {
             pipeline: Window::new(PIPELINE_BYTES_MIN),
             own_window: Window::new(OWN_BYTES_MIN),
             rations: Rations::new(committee),
+            load: Load::default(),
         }
     }
 
@@ -186,12 +190,24 @@ impl Mempool {
         })
     }
 
+    /// The batches that must go with a leader's `proposal`: all but those that a trusted origin has spread.
+    pub fn to_carry(&self, now: Time, proposal: &Proposal) -> Vec<Batch> {
+        let is_trusted = |BatchRef { id, source }| {
+            self.load.allows_spreading(now) && !self.quarantine.applies(source, id, now)
+        };
+        let held = proposal.batches.iter().filter_map(|&named| Some((named, self.pool.get(named.id)?)));
+        let carried =
+            held.filter(|&(named, held)| held.spread_by != Some(named.source) || !is_trusted(named));
+        carried.map(|(_, held)| held.batch.clone()).collect()
+    }
+
     /// Drops the batches that `step` has used, and returns those that had to be fetched. It was proposed `age` ago.
     pub fn commit(&mut self, outlook: &Outlook, step: &Step, age: Duration, after: Height) -> Vec<BatchRef> {
         self.rations.charge(outlook.now, step, |batch| self.pool.is_queued(batch));
         let (used, unused) = step.proposal.batches.split_at(step.execution.batches_used as usize);
         let is_own = |batch: &&BatchRef| self.pool.is_queued(BatchRef { source: self.me, ..**batch });
         let own_bytes = used.iter().filter(is_own).map(|batch| batch.id.bytes as usize).sum();
+        self.load.commit(outlook.now, step.proposal.batch_bytes(), own_bytes);
         let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
         let own_wait = unproposed.map_or(Duration::ZERO, |oldest| outlook.now - oldest.since);
         self.own_window.commit(outlook.now, own_bytes, own_wait, outlook.trip + QUEUEING_MAX);

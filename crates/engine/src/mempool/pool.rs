@@ -24,6 +24,8 @@ pub struct Pooled {
     pub checked: bool,
     /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
     pub origins: ValidatorSet,
+    /// An origin that says it has sent the batch to everybody.
+    pub spread_by: Option<ValidatorId>,
     refreshed: Time,
 }
 
@@ -147,7 +149,13 @@ impl Pool {
             false if pinned || origin.is_some() => Arrival::New,
             false => return Arrival::NoRoom,
         };
-        let new = Pooled { batch, checked: false, origins: ValidatorSet::default(), refreshed: now };
+        let new = Pooled {
+            batch,
+            checked: false,
+            origins: ValidatorSet::default(),
+            spread_by: None,
+            refreshed: now,
+        };
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;
         if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
