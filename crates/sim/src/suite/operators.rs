@@ -14,12 +14,19 @@ pub(super) struct Operators {
     /// None if the plan has no switch.
     second: Option<&'static str>,
     next_request: Time,
+    /// The newest block at the last request.
+    height: Option<Height>,
 }
 
 impl Operators {
     pub fn new(plan: &Plan) -> Self {
         let (second, delay) = plan.switch.unzip();
-        Self { first: plan.setup.protocol, second, next_request: Time(0) + delay.unwrap_or_default() }
+        Self {
+            first: plan.setup.protocol,
+            second,
+            next_request: Time(0) + delay.unwrap_or_default(),
+            height: None,
+        }
     }
 
     pub fn are_done(&self, cluster: &Cluster) -> bool {
@@ -37,6 +44,10 @@ impl Operators {
         self.next_request = cluster.now() + ASK_AGAIN_AFTER;
         let (anyone, blocks) =
             (cluster.dice.below(cluster.setup.validators), 3 + cluster.dice.below(6) as u64);
+        // Liars can make blocks so fast that a near height has always passed by the time that its order is in one.
+        let height = cluster.newest().height;
+        let blocks = blocks
+            + self.height.replace(height).filter(|_| machine.is_some()).map_or(0, |last| height.0 - last.0);
         let order = if second == self.first {
             cluster.rejoin_order(anyone)
         } else {

@@ -31,6 +31,12 @@ fn followers_at_every_site(cluster: &Cluster) -> Vec<MachineId> {
     (0..SITES).flat_map(at_site).collect()
 }
 
+fn newest_label(cluster: &Cluster) -> Label {
+    let label_of =
+        |message: &Message| if let Message::Piece(piece) = message { Some(piece.label) } else { None };
+    cluster.overheard.about(Topic::Other).rev().find_map(label_of).unwrap()
+}
+
 /// Once the first shock is over, the others must be served promptly, under one leader, and still through relays.
 fn expect_prompt_service(cluster: &mut Cluster, payers: &[MachineId]) {
     cluster.serve(payers, seconds(3), SOON);
@@ -80,9 +86,7 @@ fn a_leader_is_not_blamed_for_pieces_from_before_its_restart() {
         let leader = cluster.leader().unwrap();
         let liar = cluster.others(&[leader])[0];
         let honest = cluster.others(&[liar]);
-        let label_of =
-            |message: &Message| if let Message::Piece(piece) = message { Some(piece.label) } else { None };
-        let last = cluster.overheard.about(Topic::Other).rev().find_map(label_of).unwrap();
+        let last = newest_label(cluster);
         // What an earlier process would have dealt, had it got further than this one has.
         let (network, key) = (cluster.genesis.id(), cluster.pen(leader).key.clone());
         for serial in last.serial + 1..last.serial + 10 {
@@ -136,6 +140,28 @@ fn a_leader_whose_pieces_rebuild_differently_is_convicted_and_holds_nobody_up_fo
 }
 
 #[test]
+fn well_signed_pieces_that_make_no_parcel_convict_their_author_and_no_relay() {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        let (liar, last) = (cluster.leader().unwrap(), newest_label(cluster));
+        let (network, key, honest) =
+            (cluster.genesis.id(), cluster.pen(liar).key.clone(), cluster.others(&[liar]));
+        let (home, abroad): (Vec<_>, Vec<_>) =
+            honest.iter().partition(|machine| *machine % SITES == liar % SITES);
+        for frame in
+            Piece::cut(&network, &key, Label { serial: last.serial + 1, ..last }, vec![u8::MAX; 12_000])
+        {
+            home.iter().for_each(|&to| cluster.inject_bytes(liar, id(to), frame.clone()));
+        }
+        expect_prompt_service(cluster, &honest);
+        assert!(
+            abroad
+                .into_iter()
+                .all(|judge: MachineId| cluster.status(judge).unwrap().peers[liar].offences > 0)
+        );
+    });
+}
+
+#[test]
 fn a_leader_that_withholds_pieces_or_sends_false_plans_does_not_slow_its_successor() {
     for kind in [Kind::ShortDeal, Kind::FalsePlan] {
         among_relays(&[FaultModel::Byzantine], |cluster| {
@@ -165,9 +191,7 @@ fn a_liar_that_changes_its_key_gets_no_relay_convicted() {
         cluster.impose(
             Rule::one_way(&honest, &[laggard], Effect::Delay(millis(100))).only(&[Topic::Seal, Topic::Other]),
         );
-        let label_of =
-            |message: &Message| if let Message::Piece(piece) = message { Some(piece.label) } else { None };
-        let last = cluster.overheard.about(Topic::Other).rev().find_map(label_of).unwrap();
+        let last = newest_label(cluster);
         cluster.submit(honest[0], &order);
         for serial in last.serial + 100..last.serial + 200 {
             let label = Label { serial, epoch: [epoch, epoch.next()][serial as usize % 2], ..last };
