@@ -1,6 +1,7 @@
 //! What this process has proved of the chain: its epochs, recent headers, and how high it reaches.
 
 use std::collections::VecDeque;
+use std::convert::identity;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -43,6 +44,8 @@ pub(crate) struct Chain {
     epochs: RwLock<EpochChain>,
     /// The checkpoint, or else the genesis.
     root: EpochChain,
+    /// The genesis, if there is a checkpoint.
+    below_root: Option<EpochChain>,
     /// The epochs up to the checkpoint, as one who had no checkpoint would believe them.
     retired: EpochChain,
     recent: RwLock<Recent>,
@@ -65,6 +68,7 @@ impl Chain {
             retired,
             epochs: RwLock::new(root.clone()),
             root,
+            below_root: network.checkpoint.as_ref().map(|_| EpochChain::new(&network.genesis)),
             recent: RwLock::default(),
             checking: Default::default(),
             highest: AtomicU64::new(0),
@@ -201,7 +205,24 @@ impl Chain {
     /// Goes over to the epochs of `source`, if they hold a later recovery than any that is proved. The epochs that
     /// are proved may then be those of a chain that it gave up. True if they were replaced, by this call or another.
     async fn take_recovery(&self, source: &Api) -> Result<bool, Setback> {
-        let (known, mut theirs) = (self.epochs.read().newest_recovery(), self.root.clone());
+        let taken = self.take_recovery_from(self.root.clone(), identity, source).await;
+        match &self.below_root {
+            // The recovery may have given up what the checkpoint pins. Only the present keys vouch for it, so
+            // nothing is believed that other keys have signed on the way from the genesis.
+            Some(genesis) if !matches!(taken, Ok(true)) => {
+                self.take_recovery_from(genesis.clone(), EpochChain::pinned, source).await
+            }
+            _ => taken,
+        }
+    }
+
+    async fn take_recovery_from(
+        &self,
+        mut theirs: EpochChain,
+        adopt: fn(EpochChain) -> EpochChain,
+        source: &Api,
+    ) -> Result<bool, Setback> {
+        let known = self.epochs.read().newest_recovery();
         let mut handoffs = Handoffs::default();
         loop {
             let page = handoffs_after(theirs.current().epoch, source).await?;
@@ -226,7 +247,7 @@ impl Chain {
         let news: Vec<_> = theirs.handoffs().recoveries().filter(is_news).collect();
         if news.last().is_some_and(|newest| is_sealed_by_present_keys(newest, &theirs, epochs.current())) {
             self.forget_given_up(news[0]);
-            *epochs = theirs;
+            *epochs = adopt(theirs);
         }
         Ok(epochs.newest_recovery() > known)
     }

@@ -113,10 +113,15 @@ impl EpochChain {
     pub fn from_checkpoint(genesis: &Genesis, handoffs: &[Handoff]) -> Result<Self, ProofError> {
         let mut chain = Self::new(genesis);
         handoffs.iter().try_for_each(|handoff| chain.extend(handoff))?;
-        let newest = &chain.current().config;
+        Ok(chain.pinned())
+    }
+
+    /// This chain as a checkpoint of itself.
+    pub fn pinned(self) -> Self {
+        let newest = &self.current().config;
         let is_unchanged = |epoch: &&Epoch| newest.era.is_some() && epoch.config.has_signers_of(newest);
-        let oldest = chain.epochs.iter().rev().take_while(is_unchanged).last();
-        Ok(Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..chain })
+        let oldest = self.epochs.iter().rev().take_while(is_unchanged).last();
+        Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..self }
     }
 
     /// The first epoch whose blocks are believed.

@@ -40,14 +40,17 @@ class Epochs:
         epochs = cls(genesis)
         for handoff in fields["handoffs"]:
             epochs.extend(decode(bytes.fromhex(handoff), Handoff.read))
-        # A recovery begins an era, but retires no key.
-        for epoch in reversed(epochs._epochs):
-            if not epoch.has_signers_of(epochs.current()):
+        epochs.pin()
+        return epochs
+
+    def pin(self) -> None:
+        """Makes this a checkpoint of itself. A recovery begins an era, but retires no key."""
+        for epoch in reversed(self._epochs):
+            if not epoch.has_signers_of(self.current()):
                 break
-            epochs._trusted_from = epoch.era.first if epoch.era else epoch.number
+            self._trusted_from = epoch.era.first if epoch.era else epoch.number
             if epoch.era is None:
                 break
-        return epochs
 
     def copy(self) -> Self:
         twin = copy(self)

@@ -97,7 +97,7 @@ class Link:
 
     async def _handoffs(self) -> list[Handoff]:
         handoffs: list[Handoff] = []
-        known = self.proved.start.newest()
+        known = 1
         for _ in range(HANDOFF_PAGES_MAX):
             request = api.HandoffsRequest(known_epoch=known)
             reply = await call(self.channel, "GetHandoffs", request, api.HandoffsReply)

@@ -3,7 +3,7 @@
 from collections import OrderedDict
 
 from .chain import Finality, Handoff
-from .encoding import require
+from .encoding import ProofError, require
 from .epochs import Epochs
 from .genesis import liars_max
 from .network import Network
@@ -15,8 +15,9 @@ FINALITIES_KEPT = 512
 class Proved:
     def __init__(self, network: Network) -> None:
         genesis, checkpoint = network.genesis, network.checkpoint
-        self.start = Epochs.from_checkpoint(genesis, checkpoint) if checkpoint else Epochs(genesis)
-        self.epochs = self.start.copy()
+        self._genesis = genesis
+        self._start = Epochs.from_checkpoint(genesis, checkpoint) if checkpoint else Epochs(genesis)
+        self.epochs = self._start.copy()
         self.recovery_round = _recovery_round(self.epochs)
         self.furthest = (0, 0)
         """The greatest `Header.place` that is proved."""
@@ -27,7 +28,7 @@ class Proved:
         self._note_new_epochs()
 
     def follow_recovery(self, handoffs: list[Handoff]) -> None:
-        """`handoffs` lead on from the start. If they hold a newer recovery, they replace what is known.
+        """`handoffs` lead on from the genesis. If they hold a newer recovery, they replace what is known.
 
         The chain that it gave up may have had epochs of its own with the same numbers.
         """
@@ -36,10 +37,13 @@ class Proved:
             for handoff in handoffs
         ):
             return
-        epochs = self.start.copy()
-        for handoff in handoffs:
-            epochs.extend(handoff)
-        require(_recovery_round(epochs) > self.recovery_round, "its recovery is not on its own chain")
+        try:
+            epochs = self._recovered(self._start.copy(), handoffs)
+        except ProofError:
+            # The recovery may have given up what the checkpoint pins. Only the present keys vouch for it,
+            # so nothing is believed that other keys have signed on the way from the genesis.
+            epochs = self._recovered(Epochs(self._genesis), handoffs)
+            epochs.pin()
         # Keys that have been replaced must not be able to lead a client back to themselves.
         recovery, present = epochs.recoveries()[-1], self.epochs.current().validator_keys
         keys = epochs.get(recovery.header.epoch)[1].validator_keys
@@ -47,6 +51,13 @@ class Proved:
         require(known > liars_max(len(keys)), "its recovery is not sealed by the present validators")
         self.epochs = epochs
         self._note_new_epochs()
+
+    def _recovered(self, epochs: Epochs, handoffs: list[Handoff]) -> Epochs:
+        for handoff in handoffs:
+            if handoff.header.epoch >= epochs.newest():
+                epochs.extend(handoff)
+        require(_recovery_round(epochs) > self.recovery_round, "its recovery is not on its own chain")
+        return epochs
 
     def _note_new_epochs(self) -> None:
         self._recent.clear()

@@ -220,6 +220,24 @@ fn the_checkpoint_of_a_recovery_keeps_the_receipts_that_stand_and_no_others() {
 }
 
 #[test]
+fn a_checkpoint_that_is_given_up_neither_blocks_the_recovery_nor_hides_it_from_a_feed() {
+    let mut doomed = Doomed::start();
+    doomed.switch_to(&["raft", "pbft"]);
+    let undone = doomed.pay(2);
+    doomed.run("checkpoint --out checkpoint.json").done();
+    let feed = doomed.net.folder.spawn(&format!(
+        "credits --account 1 --from-height {} --until-height 1000 --timeout 120",
+        undone["height"]
+    ));
+    doomed.recover(&ALL);
+    let stop = Ran::of(feed).json;
+    assert_eq!((&stop["error"], &stop["kept_height"]), (&json!("given_up"), &doomed.kept), "{stop}");
+    let folder = &doomed.net.folder;
+    folder.write("checkpoint.json", &folder.read("decision.checkpoint.json"));
+    assert_eq!(doomed.pay(2)["repeat"], false);
+}
+
+#[test]
 fn a_running_feed_of_credits_stops_and_says_what_to_undo() {
     for switches in [&[][..], &["hotstuff"], &["raft", "pbft"]] {
         let mut doomed = Doomed::start();

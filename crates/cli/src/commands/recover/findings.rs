@@ -27,11 +27,17 @@ pub struct Findings {
     views: Vec<View>,
 }
 
+/// What the validators say of themselves, the highest first.
+pub async fn views(client: &Client, without: &[ValidatorId]) -> Vec<View> {
+    let mut views: Vec<_> = survey(client, ANSWER_WAIT_MAX).await.into_iter().flatten().collect();
+    views.retain(|view| !without.contains(&view.validator));
+    views.sort_by_key(|view| Reverse(view.engine.height));
+    views
+}
+
 impl Findings {
     pub async fn gather(client: &Client, without: &[ValidatorId]) -> Result<Self, Failure> {
-        let mut views: Vec<_> = survey(client, ANSWER_WAIT_MAX).await.into_iter().flatten().collect();
-        views.retain(|view| !without.contains(&view.validator));
-        views.sort_by_key(|view| Reverse(view.engine.height));
+        let mut views = views(client, without).await;
         for View { validator, engine, .. } in &views {
             let Ok(proved) = client.only(*validator).with_timeout(ANSWER_WAIT_MAX).block(engine.height).await
             else {

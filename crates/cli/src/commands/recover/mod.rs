@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use switchyard_client::{Client, now};
+use switchyard_client::{Client, Options, now};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
@@ -62,6 +62,23 @@ struct Asking {
     net: NetOptions,
 }
 
+impl Asking {
+    /// A client that can prove the block at `height` and what follows it. The folder's checkpoint may pin later
+    /// epochs, which the recovery is about to give up, so only its handoffs from before that block are kept.
+    fn reaching_back(&self, client: &Client, height: Height) -> Result<Client, Failure> {
+        let mut network = client.network().clone();
+        network.checkpoint = network.checkpoint.map(|pinned| {
+            let mut kept = Handoffs::default();
+            kept.extend(
+                pinned.handoffs().iter().take_while(|handoff| handoff.header.height < height).cloned(),
+            );
+            EpochChain::from_checkpoint(&network.genesis, &kept)
+                .expect("the checkpoint was proved in this order")
+        });
+        Ok(Client::new(network, Options { only: self.net.validator, timeout: self.net.timeout })?)
+    }
+}
+
 #[derive(clap::Args)]
 struct Copies {
     /// Copies of one decision, whose approvals are joined
@@ -98,6 +115,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, accept_loss, asking } => {
             let client = asking.net.connect()?;
+            let views = findings::views(&client, &asking.without).await;
+            let client = asking
+                .reaching_back(&client, views.first().map(|view| view.engine.height).unwrap_or_default())?;
             let findings = Findings::gather(&client, &asking.without).await?;
             let decision = findings.draft(now(), accept_loss);
             findings.require_sound(&decision)?;
@@ -108,6 +128,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
+            let client = asking.reaching_back(&client, file.motion.base.height)?;
             let findings = Findings::gather(&client, &asking.without).await?;
             findings.require_sound(&file.motion)?;
             let opening = "the validators bear out the motion to".into();
@@ -117,7 +138,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         Step::Submit { checkpoint, copies: Copies { files, asking } } => {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
-            let approved = MotionFile::load_all(&files, genesis)?.into_approved(genesis)?;
+            let approved = MotionFile::<Decision>::load_all(&files, genesis)?.into_approved(genesis)?;
+            let client = asking.reaching_back(&client, approved.motion.base.height)?;
             let path = checkpoint.unwrap_or_else(|| files[0].with_extension("checkpoint.json"));
             let destination = Destination::reserve(&path)?;
             let recovered = submit(&client, &approved, &asking).await?;
