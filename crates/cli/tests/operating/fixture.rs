@@ -1,15 +1,18 @@
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use switchyard_client::{Client, Network, Options};
+use switchyard_client::{Client, Network, Options, read_genesis};
 use switchyard_harness::processes::Processes;
-use switchyard_harness::testnet::Spec;
+use switchyard_harness::testnet::{Spec, validator_folder};
 use switchyard_types::*;
 use tempfile::TempDir;
 
-pub const BINARY: &str = env!("CARGO_BIN_EXE_switchyard");
+/// `SWITCHYARD_BINARY` names another build, to see whether a test catches an earlier release's faults.
+pub static BINARY: LazyLock<String> =
+    LazyLock::new(|| std::env::var("SWITCHYARD_BINARY").unwrap_or(env!("CARGO_BIN_EXE_switchyard").into()));
 /// Only ends a test that would hang.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -63,7 +66,7 @@ impl Folder {
 
     /// `line` holds the arguments, between spaces.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(BINARY);
+        let mut command = Command::new(&*BINARY);
         command.args(line.split_whitespace()).current_dir(self.path("")).env("SWITCHYARD_NET", ".");
         command
     }
@@ -103,13 +106,32 @@ impl Net {
     }
 
     pub fn of(validators: usize, opening_balance: u64) -> Self {
-        let (folder, mut spec) =
-            (Folder::new(), Spec::local(validators, 100, "pbft", FaultModel::Byzantine).unwrap());
+        let mut spec = Spec::local(validators, 100, "pbft", FaultModel::Byzantine).unwrap();
         spec.test.opening_balance = opening_balance;
-        let network = spec.write(&folder.path("")).unwrap();
-        let processes = Processes::new(BINARY.as_ref(), &folder.path(""), network.committee());
-        let mut net = Self { processes, folder };
+        let mut net = Self::write(&spec);
         net.start_all();
+        net
+    }
+
+    /// Starts nothing.
+    pub fn write(spec: &Spec) -> Self {
+        let folder = Folder::new();
+        let network = spec.write(&folder.path("")).unwrap();
+        Self { processes: Processes::new(BINARY.as_ref(), &folder.path(""), network.committee()), folder }
+    }
+
+    /// A stopped network that release 0.3.0 left. Only the ports and the configuration files are new.
+    pub fn unpack(sample: &str) -> Self {
+        let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+        spec.test.seed = 0;
+        let net = Self::write(&spec);
+        let root = net.folder.path("");
+        for validator in (0..4).map(ValidatorId) {
+            std::fs::remove_dir_all(validator_folder(&root, validator).join("data")).unwrap();
+        }
+        let archive = format!("{}/tests/samples/0.3.0-{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        assert!(Command::new("tar").args(["xf", &archive]).current_dir(&root).status().unwrap().success());
+        assert_eq!(read_genesis(&root.join(Network::GENESIS_FILE)).unwrap().version, 1);
         net
     }
 

@@ -2,30 +2,11 @@
 //! a disk. `scripts/write-old-network.sh` made them.
 
 use std::ops::RangeInclusive;
-use std::process::Command;
 
-use switchyard_client::{Client, Error, Network, Options, read_genesis};
-use switchyard_harness::processes::Processes;
-use switchyard_harness::testnet::{Spec, validator_folder};
+use switchyard_client::{Client, Error, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
-
-/// Only the ports and the configuration files are new.
-fn unpack(sample: &str) -> Net {
-    let archive = format!("{}/tests/samples/0.3.0-{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
-    let folder = Folder::new();
-    let extract = || Command::new("tar").args(["xf", &archive]).current_dir(folder.path("")).status();
-    let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
-    spec.test.seed = 0;
-    let committee = spec.write(&folder.path("")).unwrap().committee();
-    for validator in committee.validators() {
-        std::fs::remove_dir_all(validator_folder(&folder.path(""), validator).join("data")).unwrap();
-    }
-    assert!(extract().unwrap().success());
-    assert_eq!(read_genesis(&folder.path(Network::GENESIS_FILE)).unwrap().version, 1);
-    Net { processes: Processes::new(BINARY.as_ref(), &folder.path(""), committee), folder }
-}
 
 /// Each receipt file is named after its payment.
 fn assert_keeps_its_receipts(folder: &Folder) {
@@ -58,7 +39,7 @@ fn version(folder: &Folder) -> FormatVersion {
 }
 
 fn goes_on_in_version_2(protocol: &str, epochs: RangeInclusive<u64>) {
-    let mut net = unpack(protocol);
+    let mut net = Net::unpack(protocol);
     net.start_all();
     let Net { processes, folder } = &mut net;
     folder.await_status(|status| {
@@ -103,7 +84,7 @@ fn an_old_network_goes_on_under_raft() {
 /// Nine days before it stopped, that network paid the transfer `first` and the file `wages`, and part of `cut`.
 #[test]
 fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
-    let mut net = unpack("lapsed");
+    let mut net = Net::unpack("lapsed");
     net.start_all();
     net.folder.write("wages.csv", "from,to,amount\n5,7,10\n6,7,20\n");
     net.folder.write("changed.csv", "from,to,amount\n4,7,10\n6,7,20\n");

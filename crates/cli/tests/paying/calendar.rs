@@ -5,11 +5,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use switchyard_client::now;
-use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 
-use crate::fixture::{Folder, Net, Ran, number};
+use crate::fixture::{Net, Ran, number};
 
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
 pub const OPENING: u64 = 10_000_000;
@@ -27,20 +26,20 @@ pub struct Calendar {
 impl Calendar {
     /// Starts at the next noon, so that no test runs into a midnight.
     pub fn start(prune_after_seconds: Option<u64>) -> Self {
-        let (folder, mut spec) =
-            (Folder::new(), Spec::local(4, PAYERS + 10, "pbft", FaultModel::Byzantine).unwrap());
+        let mut spec = Spec::local(4, PAYERS + 10, "pbft", FaultModel::Byzantine).unwrap();
         (spec.test.opening_balance, spec.prune_after_seconds) =
             (OPENING, prune_after_seconds.and_then(NonZero::new));
-        let network = spec.write(&folder.path("")).unwrap();
-        let mut rustc = Command::new("rustc");
-        rustc.args(["--edition=2024", "--crate-type=cdylib", "tests/paying/preload.rs", "-o"]);
-        assert!(rustc.arg(folder.path("preload.so")).status().unwrap().success());
-        let processes =
-            Processes::new(env!("CARGO_BIN_EXE_switchyard").as_ref(), &folder.path(""), network.committee());
-        let mut calendar =
-            Self { net: Net { processes, folder }, ahead: Duration::ZERO, unreadable: Vec::new() };
+        let mut calendar = Self::of(Net::write(&spec));
         calendar.pass(DAY + DAY / 2 - Duration::from_secs(now().0 / 1_000_000 % DAY.as_secs()));
         calendar
+    }
+
+    /// Starts nothing.
+    pub fn of(net: Net) -> Self {
+        let mut rustc = Command::new("rustc");
+        rustc.args(["--edition=2024", "--crate-type=cdylib", "tests/paying/preload.rs", "-o"]);
+        assert!(rustc.arg(net.folder.path("preload.so")).status().unwrap().success());
+        Self { net, ahead: Duration::ZERO, unreadable: Vec::new() }
     }
 
     pub fn command(&self, line: &str) -> Command {
@@ -70,12 +69,14 @@ impl Calendar {
     }
 
     pub fn start_all(&mut self) {
-        for validator in (0..4).map(ValidatorId) {
-            let config = self.net.processes.folder(validator).join("config.toml");
-            let command = self.command(&format!("node --config {}", config.display()));
-            self.net.processes.start_as(validator, command).unwrap();
-        }
+        (0..4).for_each(|validator| self.start_one(ValidatorId(validator)));
         self.net.start_all();
+    }
+
+    pub fn start_one(&mut self, validator: ValidatorId) {
+        let config = self.net.processes.folder(validator).join("config.toml");
+        let command = self.command(&format!("node --config {}", config.display()));
+        self.net.processes.start_as(validator, command).unwrap();
     }
 
     pub fn write_file(&self, name: &str, lines: impl IntoIterator<Item = (u32, u32, u64)>) {

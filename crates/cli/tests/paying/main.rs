@@ -8,6 +8,7 @@ mod files;
 #[allow(dead_code, reason = "the operators' tests use the rest")]
 #[path = "../operating/fixture.rs"]
 mod fixture;
+mod mixed;
 mod names;
 mod output;
 mod statements;
