@@ -124,9 +124,12 @@ class Follower:
         # This fails unless the validator is in touch with a quorum.
         latest = await validator.ask("GetAccounts", api.AccountsRequest(), api.AccountsReply, signed=False)
         if 0 < latest.height < self._height:
-            header = (await validator.prove(decode(latest.finality, Finality.read))).header(latest.height)
-            if header.hash != self._last_block:
-                await self._look_for_recovery(validator)
+            # The chain may have gone back to before the checkpoint, where its newest block proves nothing.
+            with suppress(BeforeCheckpoint):
+                sealed = await validator.prove(decode(latest.finality, Finality.read))
+                if sealed.header(latest.height).hash == self._last_block:
+                    return validator, None
+            await self._look_for_recovery(validator)
         return validator, None
 
     async def _check(self, link: Link, reply: api.BlockReply, signed: bool) -> Block:
