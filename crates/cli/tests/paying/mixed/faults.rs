@@ -19,7 +19,7 @@ pub enum Fault {
     NewValidatorKey,
     NewOperatorKey,
     Checkpoint,
-    BusyDays,
+    Prune,
     LoseTwoDisks,
     GoBackToBackups,
 }
@@ -64,7 +64,7 @@ impl Run {
             NewValidatorKey => self.during_a_job(Self::replace_validator_key),
             NewOperatorKey => self.during_a_job(Self::replace_operator_key),
             Checkpoint => self.during_a_job(Self::save_checkpoint),
-            BusyDays => self.pass_busy_days(),
+            Prune => self.prune(),
             LoseTwoDisks => self.lose_two_disks(victims[0], victims[1]),
             GoBackToBackups => self.go_back_to_backups(victims[0]),
         }
@@ -153,13 +153,30 @@ impl Run {
         fs::rename(folder.path(file), folder.path("checkpoint.json")).unwrap();
     }
 
-    /// Turns pruning on, lets two days pass, and has enough paid for a snapshot, which prunes up to the one before.
+    /// Turns pruning on, and goes on until no validator holds any block that there was before.
+    fn prune(&mut self) {
+        for config in ALL.map(|validator| self.home(validator).join("config.toml")) {
+            fs::write(
+                &config,
+                format!("prune_after_seconds = 3600\n{}", fs::read_to_string(&config).unwrap()),
+            )
+            .unwrap();
+        }
+        let newest = self.model.height();
+        eventually(|| {
+            self.pass_busy_days();
+            self.pay_credit();
+            self.check_books();
+            let is_pruned = |validator| {
+                number(&self.done(&format!("status --validator {validator}"))["oldest_height"]) > newest
+            };
+            ALL.into_iter().all(is_pruned).then_some(()).ok_or(format!("block {newest} is still held"))
+        });
+    }
+
+    /// Lets two days pass, and has enough paid for a snapshot to be due.
     fn pass_busy_days(&mut self) {
         self.calendar.net.processes.kill_all();
-        for config in ALL.map(|validator| self.home(validator).join("config.toml")) {
-            let (setting, text) = ("prune_after_seconds = 3600\n", fs::read_to_string(&config).unwrap());
-            fs::write(config, format!("{setting}{}", text.replace(setting, ""))).unwrap();
-        }
         self.calendar.ahead += 2 * DAY;
         self.start(&ALL);
         self.await_voters();

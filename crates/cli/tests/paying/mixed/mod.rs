@@ -74,11 +74,11 @@ impl Run {
         Self { seed, random, calendar, model, feed, backups, accounts, careless, new_keys, files: 0 }
     }
 
-    /// Every fault comes once, in the seed's order. Half of the seeds prune, which takes two snapshots.
+    /// Every fault comes once, in the seed's order. Half of the seeds  prune.
     fn play(&mut self) {
         let mut faults = FAULTS.to_vec();
         if self.seed % 4 >= 2 {
-            faults.extend([Fault::BusyDays; 2]);
+            faults.push(Fault::Prune);
         }
         faults.shuffle(&mut self.random);
         self.start(&ALL);
