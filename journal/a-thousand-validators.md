@@ -31,6 +31,7 @@ Each figure is one run.
 | 500, 50 µs a packet | The leader revised its plan four times a second, for a third of its core | A gap between revisions |
 | 500, leader killed | Late origins showed their batches to everybody: 1,260 a second at each validator | Showing in turn: under 80 |
 | 500, leader killed | Strain slowed the pace to two proposals a second, each of at most 1,024 batches, so the backlog grew while the leader was half idle | Batches follow the pace, and a full proposal hurries the next |
+| 1,000, a new leader under load | Its first large parcel was late, thousands of requests for pieces followed, and one validator was busy for 6.5 s | A bound on what the author mends for all peers together. The trial was not repeated |
 | 150 processes, cold start | A third of the time went to P-384, the TLS library's first choice | X25519 |
 | 199 processes on about ten cores | 37 changes of view in 35 s, and no receipt | The gap follows the round trip too: 6 changes, and every transfer settled |
 

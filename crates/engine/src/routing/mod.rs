@@ -39,6 +39,8 @@ use crate::{Deal, Output};
 /// all, and gives each enough to make up for two more relays than parity does, at 20,000 transfers/s.
 const NEIGHBOUR_BYTES_PER_SECOND: f64 = 4e6;
 const AUTHOR_BYTES_PER_SECOND: f64 = 6e5;
+/// What the author may send all peers together. In a large network they all ask at once when it is late.
+const AUTHOR_TOTAL_BYTES_PER_SECOND: f64 = 40e6;
 const MENDING_BURST: Duration = Duration::from_millis(300);
 
 /// A plan costs its author a message to everybody, and among hundreds some relay's standing is always changing. So
@@ -296,7 +298,8 @@ impl Router {
     /// Answers with as many pieces as `from` is short of, and only with ones that were received as they are.
     pub fn serve(&mut self, now: Time, from: ValidatorId, label: Label, held: &[bool], outbox: &mut Outbox) {
         let pieces = self.hand.iter().flat_map(|hand| hand.pieces_beyond(label, held));
-        let rate = if label.author == self.me { AUTHOR_BYTES_PER_SECOND } else { NEIGHBOUR_BYTES_PER_SECOND };
+        let share = AUTHOR_BYTES_PER_SECOND.min(AUTHOR_TOTAL_BYTES_PER_SECOND / self.committee.size() as f64);
+        let rate = if label.author == self.me { share } else { NEIGHBOUR_BYTES_PER_SECOND };
         for frame in pieces {
             let price = Duration::from_secs_f64(frame.len() as f64 / rate);
             if !self.mending[from.index()].try_charge(now, price, MENDING_BURST) {
