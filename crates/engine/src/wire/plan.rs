@@ -53,11 +53,8 @@ impl Plan {
 
     /// Whether the author sends the batches on with its proposals. With few neighbours that would be too much for it.
     pub fn carries(&self) -> bool {
-        const LEADERS_CARRY: bool = false;
         self.circles.split_first().is_some_and(|(home, abroad)| {
-            LEADERS_CARRY
-                && home.relays.len() >= DEALERS_MIN
-                && abroad.len() <= home.relays.len() * CIRCLES_PER_DEALER_MAX
+            home.relays.len() >= DEALERS_MIN && abroad.len() <= home.relays.len() * CIRCLES_PER_DEALER_MAX
         })
     }
 
