@@ -1,6 +1,6 @@
 # The review of the whole
 
-One reader who had written none of the code read it against the brief's five promises and then against the style guide.
+One reader who had written none of the code read it against the five promises, and then for style.
 
 **Read:** `types`, the engine, the store, the gateway's and the client's submissions and reads, the ledger's admission,
 governance and block cutting, the replica's start and serving, all of PBFT's voting and view changes, HotStuff's voting

@@ -56,7 +56,7 @@ The first was simulated, and the others are by reading.
 - A leader's parcels are passed on free of charge for their bytes, up to about 250 a second.
 - Named orders have no daily limit, so one member can grow the book of names.
 
-## Tests that changed this round
+## Tests that changed in 0.4.0
 
 | Test | As strict as before? |
 |---|---|

@@ -1,6 +1,6 @@
 # The check of the promises on version 0.4
 
-Made by a language model that wrote none of the validator's code. It read the brief and `docs/promises.md`, ran the drills while the
+Made by a language model that wrote none of the validator's code. It read the requirements and `docs/promises.md`, ran the drills while the
 last changes were made, and repeated them on 0a5a6c6. One constant of the pace then changed, in 983419e, the final code. The drills at 49
 and on separate machines ran on that, and the small ones were not run again. Every run is listed.
 

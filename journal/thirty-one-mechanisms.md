@@ -13,15 +13,15 @@ A language model that wrote none of the code made this account, by reading commi
 
 ## What became of each
 
-*Earlier* figures are from this journal's older entries, as the review quoted them. The others come from
+*Earlier* figures are from this journal's older entries, as a review of 0.3.0 quoted them. The others come from
 [one-deadline.md](one-deadline.md) (D), [one-schedule.md](one-schedule.md) (S) and [one-window.md](one-window.md) (W). D and S are single
 simulated runs of 49 validators on `wan5.toml`, and give the slowest transfer in ms unless a cell says otherwise. W is real processes.
-In D, "before" is release 0.3.0, and "after" has all of this round's changes. In S, "before" already has relays and the deadline, and
+In D, "before" is release 0.3.0, and "after" has all of 0.4.0's changes. In S, "before" already has relays and the deadline, and
 differences under about 150 ms mean little. So only a figure marked *without it* isolates one rule.
 
 ### Packets and pace
 
-| | Mechanism of 0.3.0 | Verdict | Earlier | This round |
+| | Mechanism of 0.3.0 | Verdict | Earlier | For 0.4.0 |
 |---|---|---|---|---|
 | 1 | Collectors, which passed quorums on while every vote still went to everyone | Replaced by relays, to which alone a vote goes | No gain; 257 to 290 ms when forced on | Not measured by itself. See [relays.md](relays.md) |
 | 2 | Timetables, by which a vote that was in no hurry waited for other frames | Deleted | 239 to 224 ms in one run | Not measured by itself |
@@ -35,7 +35,7 @@ differences under about 150 ms mean little. So only a figure marked *without it*
 
 ### Loss
 
-| | Mechanism of 0.3.0 | Verdict | Earlier | This round |
+| | Mechanism of 0.3.0 | Verdict | Earlier | For 0.4.0 |
 |---|---|---|---|---|
 | 10 | A copy by UDP of a lossy link | Kept, unchanged | 498 to 175-186 ms at 1% loss | Not measured by itself |
 | 11 | That copy's five brakes | Kept, unchanged | Behind a bottleneck 517 ms with them, and 370 with no copy | Not measured by itself |
@@ -43,7 +43,7 @@ differences under about 150 ms mean little. So only a figure marked *without it*
 
 ### Leaders
 
-| | Mechanism of 0.3.0 | Verdict | Earlier | This round |
+| | Mechanism of 0.3.0 | Verdict | Earlier | For 0.4.0 |
 |---|---|---|---|---|
 | 13 | Suspecting an absent or convicted leader | Kept | About 400 ms for a frozen one | Killed: 195 to 193. Frozen: 568 to 532 (D) |
 | 14 | Claims of batches that a leader neglects | Replaced by the deadline's reports, in two grades | None | A censor: 881 to 305. Sixteen: 1,913 to 516, and 866 to 314 (D) |
@@ -64,7 +64,7 @@ differences under about 150 ms mean little. So only a figure marked *without it*
 
 ### Admission
 
-| | Mechanism of 0.3.0 | Verdict | Earlier | This round |
+| | Mechanism of 0.3.0 | Verdict | Earlier | For 0.4.0 |
 |---|---|---|---|---|
 | 29 | A window on intake while the network looked crowded | Replaced by a window that only an origin's own backlog narrows | Longest wait 15-20 s to 7 s | p99 in a tenfold burst: 225 to 340 among 10, and 545 to 466 among 5, both within the spread (W). Overload was not run beside 0.3.0 |
 | 30 | Refusing by a batch's age, a trickle, and three quarters of a share | Replaced by that window. The three quarters remain | Not isolated | Not measured by itself |
@@ -156,7 +156,7 @@ The architecture page was written from the code, by following one transfer. So n
 | Three types were `Schedule`, four were `Outbox` and five were `Held` | One `Schedule`, two `Outbox`es (the engine's and the client's) and one `Held` |
 | Three copies of a leaky bucket, and a field that nothing read | `Debt`; deleted |
 | About twenty durations lay outside `tuning.rs`, some unnamed and many with no reason | Moved. Where the code gave no reason, the one given is the reader's inference |
-| Comments that this round had made false, such as that pre-prepares are never signed or passed on | Rewritten, with about twenty that did not name their subject |
+| Comments that these changes had made false, such as that pre-prepares are never signed or passed on | Rewritten, with about twenty that did not name their subject |
 
 The changes to the engine left the traces of messages of 46 simulated runs the same, byte for byte. The same comparison did show a
 real change to the relays. The tool that looks for repeated lines reported 58 pairs. Those that are not marked as boilerplate are
