@@ -13,8 +13,6 @@ use crate::record::{Answer, Metrics, Route, Write};
 
 /// How long after a fault, or the start, the network counts as steady.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
-/// Its leader changes with every round, so it is its lost rounds that are counted.
-const ROTATING_PROTOCOL: &str = "hotstuff";
 
 #[derive(Debug, Serialize)]
 pub struct Figures {
@@ -32,7 +30,7 @@ pub struct Figures {
     pub view_changes: u64,
     /// The most that one validator counted, under any protocol.
     pub backstop_turns: u64,
-    /// Rounds of a rotating protocol that added nothing to the chain.
+    /// The most rounds that one validator gave up, under a rotating protocol.
     pub rounds_lost: u64,
     /// The most that one validator counted. They show that relays and narrow panels were really used.
     pub quorums_relayed: u64,
@@ -69,15 +67,8 @@ impl Figures {
         let gaps = progress::gaps(case).into_iter().map(|gap| case.timeline.counted(gap));
         let metrics = || case.record.samples.iter().filter_map(|sample| sample.metrics.as_ref());
         let levels = case.honest.iter().filter_map(|validator| machines::levels(case, *validator));
-        let view_changes = |validator: &ValidatorId| {
-            increase(case, *validator, |metrics| {
-                Some(metrics.leader_changes).filter(|_| metrics.protocol != ROTATING_PROTOCOL)
-            })
-        };
-        let most = |counter: fn(&Metrics) -> u64| {
-            let counted =
-                |validator: &ValidatorId| increase(case, *validator, |metrics| Some(counter(metrics)));
-            case.honest.iter().map(counted).max().unwrap_or(0)
+        let most = |counter: fn(&Metrics) -> Option<u64>| {
+            case.honest.iter().map(|validator| increase(case, *validator, counter)).max().unwrap_or(0)
         };
         Self {
             seconds: case.end.load.length().as_secs_f64(),
@@ -90,11 +81,11 @@ impl Figures {
             max_ms: quantile(&all, 1.0),
             steady_p99_ms: quantile(&steady, 0.99),
             longest_gap_ms: milliseconds(gaps.max().unwrap_or_default()),
-            view_changes: case.honest.iter().map(view_changes).max().unwrap_or(0),
-            backstop_turns: most(|metrics| metrics.backstop_turns),
-            rounds_lost: rounds_lost(case),
-            quorums_relayed: most(|metrics| metrics.quorums_relayed),
-            narrow_quorums: most(|metrics| metrics.narrow_quorums),
+            view_changes: most(|metrics| Some(metrics.leader_changes).filter(|_| !rotates(metrics))),
+            backstop_turns: most(|metrics| Some(metrics.backstop_turns)),
+            rounds_lost: most(|metrics| Some(metrics.view_changes).filter(|_| rotates(metrics))),
+            quorums_relayed: most(|metrics| Some(metrics.quorums_relayed)),
+            narrow_quorums: most(|metrics| Some(metrics.narrow_quorums)),
             slowest_return_ms: slowest_return(case, false),
             slowest_return_from_harm_ms: slowest_return(case, true),
             allocations_per_block: per_block(case, |metrics| metrics.allocations),
@@ -113,6 +104,11 @@ impl Figures {
             overload: overload(case),
         }
     }
+}
+
+/// Whether the leader changes with every round, so that it is the lost rounds that are counted.
+fn rotates(metrics: &Metrics) -> bool {
+    metrics.protocol == "hotstuff"
 }
 
 fn milliseconds(duration: Duration) -> f64 {
@@ -169,19 +165,6 @@ fn per_block(case: &Case, counter: fn(&Metrics) -> u64) -> u64 {
     let mut ratios: Vec<_> = case.honest.iter().filter_map(ratio).collect();
     ratios.sort_unstable();
     ratios.get(ratios.len() / 2).copied().unwrap_or(0)
-}
-
-fn rounds_lost(case: &Case) -> u64 {
-    let mut lost = vec![0; case.chain.epochs.len() + 1];
-    for Finality { headers, certificate } in &case.record.finalities {
-        let (epoch, slot) =
-            (headers.last().map(|header| header.epoch).unwrap_or_default(), certificate.statement.slot);
-        if case.chain.epoch(epoch).is_some_and(|(_, config)| config.protocol == ROTATING_PROTOCOL) {
-            let lost = &mut lost[epoch.0 as usize];
-            *lost = slot.round.0.saturating_sub(slot.sequence.0).max(*lost);
-        }
-    }
-    lost.iter().sum()
 }
 
 fn slowest_return(case: &Case, harmed: bool) -> Option<f64> {

@@ -71,6 +71,7 @@ impl Page {
             buffered_bytes: count("buffered_bytes")?,
             buffer_cap_bytes: count("buffer_cap_bytes")?,
             leader_changes: count("leader_changes_total")?,
+            view_changes: count("view_changes_total")?,
             backstop_turns: count("backstop_turns_total")?,
             quorums_relayed: count("quorums_relayed_total")?,
             narrow_quorums: count("narrow_quorums_total")?,

@@ -166,6 +166,7 @@ pub struct Metrics {
     pub buffered_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub leader_changes: u64,
+    pub view_changes: u64,
     pub backstop_turns: u64,
     pub quorums_relayed: u64,
     pub narrow_quorums: u64,
