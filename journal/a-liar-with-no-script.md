@@ -55,3 +55,10 @@ Reading the backstop against its argument found what the liar had not:
 | A liar's plan outlived it, and payments took 250 ms in place of 160 for good | A successor that had not seen the plan announced none of its own | Every view's plan is announced |
 
 The liar could not have found the first, since its own clients never pay so fast. That would cost a second for each simulated one.
+
+With those cures, seeds 0 to 19,999 passed, in 124 minutes of processor time. Of them 376 had 19 validators, 79 had 49, and 1,877
+met the backstop. The longest wait was 5.8 s.
+
+Each planted bug was then caught. Planting also showed that the three decoy scenarios passed without the backstop. Two asked only that
+some payment settled, and the third's liar was deposed for another reason. They now ask for every payment, and that liar
+withdraws its offer to carry batches.
