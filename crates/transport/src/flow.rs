@@ -37,6 +37,8 @@ pub(crate) const DATAGRAM_BYTES_MAX: usize = 32 << 10;
 const STAMP_BYTES: usize = size_of::<u32>();
 /// How long an acknowledgement or a receipt waits for a packet that is leaving anyway.
 const REPORT_WAIT: Duration = Duration::from_millis(40);
+/// A leader spends a packet on each link's acknowledgement, so they are rarer in a large network, by up to this factor.
+const ACK_SLOWDOWN_MAX: u32 = 3;
 /// The memory that a queued or held part takes beside its bytes.
 const ENTRY_BYTES: usize = 80;
 
@@ -76,6 +78,7 @@ pub(crate) struct Flow {
 impl Flow {
     pub fn new(now: Instant, datagram_bytes: usize, committee: Committee) -> Self {
         let body_bytes_max = datagram_bytes - ENVELOPE_BYTES;
+        let ack_wait = REPORT_WAIT * crate::scale(committee).min(ACK_SLOWDOWN_MAX);
         Self {
             began: now,
             body_bytes_max,
@@ -84,12 +87,13 @@ impl Flow {
             splits: 0,
             joiner: Joiner::default(),
             outflows: Reliable::ALL.map(|lane| Outflow::new(now, lane, payload_bytes_max(body_bytes_max))),
-            inflows: Reliable::ALL.map(|lane| Inflow::new(lane, lane.lane().frame_bytes_among(committee))),
+            inflows: Reliable::ALL
+                .map(|lane| Inflow::new(lane, lane.lane().frame_bytes_among(committee), ack_wait)),
             sent: 0,
             confirmed: Receipt::default(),
             reached: now,
             passage: Passage::closed(now, 0),
-            pace: Pace::new(now, datagram_bytes),
+            pace: Pace::new(now, datagram_bytes, ack_wait, crate::scale(committee) == 1),
             tally: Tally::new(now),
         }
     }

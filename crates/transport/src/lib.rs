@@ -34,3 +34,8 @@ pub use mio::Waker;
 pub use route::Resolver;
 pub use transport::{Counters, Event, Transport};
 pub use wan::{Wan, WanError};
+
+/// One for the networks of up to 64 validators that the intervals here were chosen for, and one more for each further 64.
+fn scale(committee: switchyard_types::Committee) -> u32 {
+    committee.size().div_ceil(64) as u32
+}

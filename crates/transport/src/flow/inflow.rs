@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::packet::{Group, Head, Packet, Reliable};
-use super::{ENTRY_BYTES, REPORT_WAIT, parity};
+use super::{ENTRY_BYTES, parity};
 use crate::LinkError;
 
 /// An honest sender's numbers are never so far ahead.
@@ -32,13 +32,14 @@ pub(super) struct Inflow {
     complete: u64,
     next: u64,
     released_when_tidied: u64,
+    ack_wait: Duration,
     pub ack_due: Option<Instant>,
     pub bytes: usize,
     pub mended: u64,
 }
 
 impl Inflow {
-    pub fn new(lane: Reliable, frame_bytes_max: usize) -> Self {
+    pub fn new(lane: Reliable, frame_bytes_max: usize, ack_wait: Duration) -> Self {
         Self {
             lane,
             frame_bytes_max,
@@ -48,6 +49,7 @@ impl Inflow {
             complete: 0,
             next: 0,
             released_when_tidied: 0,
+            ack_wait,
             ack_due: None,
             bytes: 0,
             mended: 0,
@@ -56,7 +58,7 @@ impl Inflow {
 
     /// Even a segment that is not taken is answered, so that its sender learns what is missing.
     pub fn owe_ack(&mut self, now: Instant) {
-        self.ack_due.get_or_insert(now + REPORT_WAIT);
+        self.ack_due.get_or_insert(now + self.ack_wait);
     }
 
     pub fn wants(&self, number: u64) -> bool {

@@ -6,7 +6,6 @@
 
 use std::time::{Duration, Instant};
 
-use super::REPORT_WAIT;
 use super::packet::Receipt;
 use crate::bucket::Bucket;
 
@@ -61,6 +60,7 @@ pub(super) struct Pace {
     bytes_per_s_max: f64,
     round_trip: Duration,
     variation: Duration,
+    ack_wait: Duration,
     /// The round trip with no queue of this link's making.
     unqueued: Duration,
     recent: Counts,
@@ -72,7 +72,9 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn new(now: Instant, datagram_bytes: usize) -> Self {
+    /// A `wary` path is taken to lose 1% until it shows otherwise. A large network's links are too quiet to show
+    /// that soon, and their needless parity would double the packets that its leader takes.
+    pub fn new(now: Instant, datagram_bytes: usize, ack_wait: Duration, wary: bool) -> Self {
         let bytes_per_s_max = BYTES_PER_S_MAX.min(DATAGRAMS_PER_S_MAX * datagram_bytes as f64);
         Self {
             bucket: Bucket::full(now, BURST),
@@ -80,9 +82,9 @@ impl Pace {
             bytes_per_s_max,
             round_trip: Duration::ZERO,
             variation: Duration::ZERO,
+            ack_wait,
             unqueued: Duration::MAX,
-            // A path is taken to lose 1% until it shows otherwise.
-            recent: Counts { sent: 100.0, lost: 1.0, bytes: 0.0 },
+            recent: Counts { sent: 100.0, lost: f64::from(wary), bytes: 0.0 },
             round: Round::new(now),
             judged_from: 0,
             overflows: 0,
@@ -110,7 +112,7 @@ impl Pace {
 
     /// It leaves time for parity, and for one acknowledgement to be lost.
     pub fn resend_wait(&self) -> Duration {
-        self.round_trip + 4 * self.variation + self.parity_wait() + 2 * REPORT_WAIT
+        self.round_trip + 4 * self.variation + self.parity_wait() + 2 * self.ack_wait
     }
 
     /// Begins anew on a path that has just answered.
