@@ -29,6 +29,11 @@ impl Complaints {
         self.newest[validator.index()].as_ref().is_some_and(|(_, vote)| wish(vote) >= view)
     }
 
+    pub fn has_quorum_asked(&self, view: Round) -> bool {
+        let askers = self.committee.validators().filter(|validator| self.has_asked(*validator, view));
+        askers.count() >= self.committee.quorum(FaultModel::Byzantine)
+    }
+
     /// The furthest view beyond `view` that enough validators want to reach or pass, with their complaints.
     /// Opinions differ, but everyone who has heard the same complaints picks the same view.
     /// Only complaints for a view that `counts` are used.

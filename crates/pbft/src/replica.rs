@@ -57,6 +57,9 @@ pub struct Replica {
     pub next_wish: Time,
     pub next_leave: Time,
     pub has_unheeded_complaints: bool,
+    /// Whether, and when, it gives up on a new leader that has sent no complaint.
+    pub may_call_roll: bool,
+    pub roll_call_at: Option<Time>,
     /// Present while something waits for a certificate.
     pub wait: Option<Wait>,
     resumed: bool,
@@ -104,6 +107,8 @@ impl Replica {
             next_wish: start.now,
             next_leave: start.now,
             has_unheeded_complaints: false,
+            may_call_roll: false,
+            roll_call_at: None,
             wait: None,
             resumed: false,
         };
@@ -231,6 +236,7 @@ impl Module for Replica {
             Event::Split(view) if view == self.view => self.complain(now, Reason::Split, host),
             Event::Quorum(_) | Event::Suspect(..) | Event::Split(_) | Event::Ready(_) | Event::Work => {}
         }
+        self.call_roll(now, host);
         self.heed_complaints(now, host);
         let reputation = &mut self.schedule.reputation;
         if let Some(view) = self.backstop.step(now, self.view, self.anchor.round, reputation, host) {
@@ -252,7 +258,10 @@ impl Module for Replica {
     }
 
     fn status(&self) -> Status {
-        let timer = self.wait.map(|wait| wait.resend_at).into_iter().chain(self.narrow.timer()).min();
+        let timer = [self.wait.map(|wait| wait.resend_at), self.narrow.timer(), self.roll_call_at]
+            .into_iter()
+            .flatten()
+            .min();
         let (lock, panel, change) = (self.locked().id, self.narrow.panel, self.change);
         Status { leader: Some(self.leader()), round: self.view, timer, lock, panel, change }
     }

@@ -23,6 +23,9 @@ const EAGER_SUMMONS_MAX: usize = 32;
 const GAP_PER_VALIDATOR: Duration = Duration::from_millis(1);
 const GAPLESS_VALIDATORS: usize = 64;
 
+/// How long after a quorum's complaints a new leader's own may come, beside a round trip.
+const ROLL_CALL_SLACK: Duration = Duration::from_millis(20);
+
 /// What a validator wants of a new view.
 #[derive(Clone, Copy, PartialEq)]
 enum Grievance {
@@ -125,6 +128,22 @@ impl Replica {
         self.anchor.round < self.view && !self.complaints.has_asked(validator, self.view)
     }
 
+    /// An honest validator joins the complaints that make it leader, so one that has not is not waited for. The wait
+    /// starts with a quorum's complaints, which slow disks delay too. It is for one view after a certificate at most,
+    /// or liars could keep one honest validator a view ahead of the rest.
+    pub fn call_roll(&mut self, now: Time, host: &mut dyn Host) {
+        let is_missed = self.may_call_roll
+            && self.tip.is_none()
+            && self.is_absent(self.leader())
+            && self.complaints.has_quorum_asked(self.view);
+        let due = || now + ROLL_CALL_SLACK + host.round_trip() + self.gap(host);
+        self.roll_call_at = is_missed.then(|| self.roll_call_at.unwrap_or_else(due));
+        if self.roll_call_at.take_if(|due| *due <= now).is_some() {
+            self.may_call_roll = false;
+            self.complain(now, Reason::Absent, host);
+        }
+    }
+
     pub fn on_complaint(
         &mut self,
         now: Time,
@@ -210,6 +229,7 @@ impl Replica {
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
         self.complained = Default::default();
         self.failures = self.failures.saturating_add(1);
+        (self.may_call_roll, self.roll_call_at) = (self.failures == 1 && !is_turn, None);
         self.view = view;
         self.tip = None;
         self.offers.clear();

@@ -25,6 +25,15 @@ fn leaders_that_took_no_part_in_a_view_change_cost_one_view_together() {
 }
 
 #[test]
+fn a_new_leader_that_sent_no_complaint_is_not_waited_for() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.cut_off(&[0, 1]);
+    network.suspect(0, 2..7);
+    network.run(100);
+    assert_eq!(network.proposers(), [2]);
+}
+
+#[test]
 fn a_validator_that_went_quiet_along_with_the_leader_is_not_tried() {
     let mut network = Network::new(PROTOCOL, 7);
     network.cut_off(&[0, 1]);
