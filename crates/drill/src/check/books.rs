@@ -113,15 +113,21 @@ impl<'a> Books<'a> {
         for (key, (height, entry)) in
             self.entries.iter().filter(|((scope, _), _)| matches!(scope, Scope::Account(_)))
         {
-            // A liar signs junk for the account that has its own number.
-            let is_liars_junk = |transfer: &Transfer| {
-                transfer.amount == 0
-                    && record.setup.liars.iter().any(|liar| u32::from(liar.0) == transfer.from.0)
+            let content = &entry.submission.content;
+            let is_junk_of = |liar: &ValidatorId| {
+                let junk = junk_of(*liar);
+                content.name.is_none() && content.transfers().iter().all(|transfer| *transfer == junk)
             };
-            let is_junk = || entry.submission.content.transfers().iter().all(is_liars_junk);
+            let is_junk = || record.setup.liars.iter().any(is_junk_of);
             findings.require(Promise::Ledger, sent.contains(key) || is_junk(), || {
                 format!("nobody sent {}, in block {height}", key.1)
             });
         }
     }
+}
+
+/// The one transfer that a liar sends, from the account that has its own number. No client of a drill does.
+fn junk_of(liar: ValidatorId) -> Transfer {
+    let reference = "x".repeat(limits::REFERENCE_BYTES_MAX);
+    Transfer { from: AccountId(liar.0.into()), to: AccountId(1), amount: 0, reference }
 }
