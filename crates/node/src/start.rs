@@ -161,7 +161,8 @@ impl Validator {
         let key_file = config.test.as_ref().and_then(|test| test.account_keys.as_deref());
         let accounts = founding::opening_accounts(genesis, disks, key_file)?;
         let retain = config.prune_after_seconds.map(|seconds| Duration::from_secs(seconds.get()));
-        let settings = Settings { me: config.validator, retain, ..Settings::default() };
+        let (me, accept_lost_names) = (config.validator, config.accept_lost_names);
+        let settings = Settings { me, retain, accept_lost_names, ..Settings::default() };
         let key = SecretKey::from_seed(&self.key_seed).public_key();
         config.check_key(key, genesis.members.iter().map(|member| member.validator_key))?;
         let replica = switchyard_replica::open(disks, genesis, || accounts, &protocols(), settings)?;

@@ -83,8 +83,13 @@ pub(super) fn first_uses(
     let first_use = move |&(scope, part): &(Scope, u32)| {
         let record =
             reader.name_record(scope, label, part, |used| job.is_none_or(|job| used.first.job == job));
-        let cause =
-            |error| if matches!(error, NameError::Unconfirmed { .. }) { Cause::Pruned } else { Cause::Busy };
+        let cause = |error| {
+            if matches!(error, NameError::Unconfirmed { .. } | NameError::Lost) {
+                Cause::Pruned
+            } else {
+                Cause::Busy
+            }
+        };
         let record = record.map_err(|error| context.refusal(cause(error), error.to_string()))?;
         Ok(record.map(|record| record.first))
     };

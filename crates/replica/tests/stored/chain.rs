@@ -125,10 +125,25 @@ impl Chain {
 
     /// Version 1 uses names `0` and up in each of two weeks, for other amounts. A week later it upgrades.
     pub fn with_lapsed_names(seed: u64, commits_a_week: usize, names_per_batch: usize) -> Self {
+        Self::with_names_of_version_1(
+            seed,
+            commits_a_week,
+            names_per_batch,
+            Duration::from_secs(8 * 24 * 3600),
+        )
+    }
+
+    /// The same with another `pause` after each of the two spells.
+    pub fn with_names_of_version_1(
+        seed: u64,
+        commits: usize,
+        names_per_batch: usize,
+        pause: Duration,
+    ) -> Self {
         let mut chain = Self { names_per_batch, ..Self::in_version_1(seed, 0) };
         for _ in 0..2 {
-            (0..commits_a_week).for_each(|_| chain.grow());
-            (chain.time, chain.names_used) = (chain.time + Duration::from_secs(8 * 24 * 3600), 0);
+            (0..commits).for_each(|_| chain.grow());
+            (chain.time, chain.names_used) = (chain.time + pause, 0);
             chain.amount += 1;
         }
         chain.names_per_batch = 0;

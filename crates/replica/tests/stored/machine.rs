@@ -17,6 +17,7 @@ pub const SETTINGS: Settings = Settings {
     name_pages_per_run: 2,
     activity_marks_per_run: 40,
     retain: None,
+    accept_lost_names: false,
 };
 pub const NO_SNAPSHOTS: Settings = Settings { snapshot_every_transfers: u64::MAX, ..SETTINGS };
 pub const PRUNING: Settings = Settings { retain: Some(Duration::from_secs(10)), ..SETTINGS };

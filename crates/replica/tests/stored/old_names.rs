@@ -36,12 +36,16 @@ static WHOLE: LazyLock<Machine> = LazyLock::new(|| {
 /// It has the state, but none of the names.
 fn ignorant() -> Machine<'static> {
     let machine = WHOLE.backup();
+    forget_names(&machine);
+    machine
+}
+
+fn forget_names(machine: &Machine) {
     machine
         .files("")
         .iter()
         .filter(|name| name.contains("old-names"))
         .for_each(|name| machine.data.remove(name).unwrap());
-    machine
 }
 
 fn reader_of(machine: &Machine) -> Option<Reader> {
@@ -136,19 +140,49 @@ fn one_peers_word_refuses_a_name_but_does_not_report_it_as_used() {
 
     // What is only passed on gains no weight.
     let mut heir = ignorant().start().unwrap();
-    talk(
-        &mut heir,
-        30,
-        &[Some(process.replica.reader.clone()), Some(process.replica.reader), None],
-        honestly,
-    );
+    let passer = Some(process.replica.reader);
+    talk(&mut heir, 30, &[passer.clone(), passer, nothing], honestly);
     assert_eq!((knowledge(&heir), new_name(&heir)), ((0, USES.len()), Ok(None)));
 }
 
 #[test]
-fn where_no_validator_has_them_names_go_on() {
-    let (mut process, nothing) = (ignorant().start().unwrap(), reader_of(&ignorant()));
-    talk(&mut process, 1, &[nothing.clone(), nothing.clone(), nothing], honestly);
+fn where_no_validator_has_them_names_go_on_only_if_the_operator_accepts_that() {
+    let (mut machine, nothing) = (ignorant(), [(); 3].map(|()| reader_of(&ignorant())));
+    let mut process = machine.backup().start().unwrap();
+    talk(&mut process, 30, &nothing, honestly);
+    assert_eq!((knowledge(&process), new_name(&process)), ((0, USES.len()), Err(NameError::Lost)));
+
+    machine.settings.accept_lost_names = true;
+    let mut process = machine.start().unwrap();
+    talk(&mut process, 1, &nothing, honestly);
+    assert_eq!(new_name(&process), Ok(None));
+}
+
+#[test]
+fn a_majority_with_lesser_copies_does_not_speak_for_a_silent_holder() {
+    let damaged = WHOLE.backup();
+    HARMS[0](&damaged, "old-names", PAGE_BYTES + 900);
+    // The first start finds the damage.
+    let mut process = damaged.start().unwrap();
+    knowledge(&process);
+    talk(&mut process, 1, &[None, None, None], honestly);
+    let (mut process, lesser) = (ignorant().start().unwrap(), reader_of(&damaged));
+    talk(&mut process, 60, &[lesser.clone(), lesser.clone(), None], honestly);
+    let (found, refused) = knowledge(&process);
+    assert!(found > 0 && refused > 0 && new_name(&process) == Err(NameError::Lost));
+    talk(&mut process, 60, &[lesser.clone(), lesser, reader_of(&WHOLE)], honestly);
+    assert_eq!((knowledge(&process), new_name(&process)), ((found, refused), Ok(None)));
+}
+
+#[test]
+fn a_network_that_left_version_1_within_a_week_has_lost_no_name() {
+    let chain = Chain::with_names_of_version_1(5, 20, 40, Duration::from_secs(3 * 24 * 3600));
+    let (mut machine, _) = Machine::at_tip(&chain, SETTINGS);
+    machine.settings = PRUNING;
+    assert!(machine.start().unwrap().history().oldest() > Height(1));
+    forget_names(&machine);
+    let (nothing, mut process) = ([(); 3].map(|()| reader_of(&machine)), machine.start().unwrap());
+    talk(&mut process, 1, &nothing, honestly);
     assert_eq!(new_name(&process), Ok(None));
 }
 

@@ -25,7 +25,7 @@ const DOUBLINGS_MAX: u32 = 4;
 /// It doubles with each round too, so a slow line gets through, and a liar that drips holds up the rest for little.
 const VISIT_MIN: Duration = Duration::from_secs(5);
 const VISIT_MICROS_PER_NAME: u64 = 600;
-/// A silent minority holds up named payments for this long, and for at least two rounds.
+/// A silent minority is waited for this long, and for at least two rounds.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -42,9 +42,16 @@ pub(crate) enum OldNamesReply {
     NotNow,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Heard {
+    TooFew,
+    /// A majority, while the rest stayed silent.
+    Most,
+    All,
+}
+
 pub(super) struct Fetcher {
-    /// Every peer has been heard, or a majority while the rest stayed silent.
-    pub has_heard_enough: bool,
+    pub heard: Heard,
     committee: Committee,
     /// Those still to be visited in this round. The first has its turn.
     peers: VecDeque<ValidatorId>,
@@ -76,7 +83,7 @@ impl Fetcher {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
         let others = committee.validators().cycle().skip(me.index() + 1).take(committee.size() - 1);
         Self {
-            has_heard_enough: false,
+            heard: Heard::TooFew,
             committee,
             peers: others.collect(),
             unheard: Vec::new(),
@@ -123,7 +130,11 @@ impl Fetcher {
             });
             let is_majority = 2 * self.unheard.len() < self.committee.size();
             let has_waited = self.rounds > 0 && now - began >= SILENCE_MAX;
-            self.has_heard_enough |= self.unheard.is_empty() || knows_any && is_majority && has_waited;
+            if self.unheard.is_empty() {
+                self.heard = Heard::All;
+            } else if knows_any && is_majority && has_waited {
+                self.heard = Heard::Most;
+            }
             self.peers.extend(self.unheard.drain(..));
             (self.rests_until, self.rounds) =
                 (now + patience(self.rounds) / 2, self.rounds.saturating_add(1));

@@ -20,6 +20,11 @@ pub enum NameError {
     #[error("this validator does not have the names from before the upgrade yet")]
     Lacking,
     #[error(
+        "release 0.3.0 may have paid under this name: no validator that answers has all its names. Start the missing \
+         validators. If none has them, names work again only where an operator sets accept_lost_names"
+    )]
+    Lost,
+    #[error(
         "the name may have been used in block {height}, before the upgrade, but too few validators have a record \
          of that{}",
         .witness.map(|witness| format!(": ask validator {witness} alone")).unwrap_or_default()
@@ -31,8 +36,19 @@ pub enum NameError {
 #[derive(Default, PartialEq, Eq)]
 pub struct OldUses {
     pub sure: Vec<NameRecord>,
-    /// It names a further use, which rests on the word of no more validators than can lie.
+    /// Why there may be a further use.
     pub doubt: Option<NameError>,
+}
+
+/// How much the editions hold of what version 1 has forgotten.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Knowledge {
+    /// Peers are still being asked.
+    #[default]
+    Coming,
+    /// Those that answer have no more, so any name that is not found may have been used.
+    Partial,
+    Enough,
 }
 
 struct Volume {
@@ -48,8 +64,7 @@ struct Shown {
     volumes: Vec<Volume>,
     upgrade: Option<Upgrade>,
     sure_from: Height,
-    /// No peer that answers has more.
-    is_complete: bool,
+    knowledge: Knowledge,
 }
 
 pub(crate) struct Library {
@@ -59,10 +74,14 @@ pub(crate) struct Library {
 
 impl Library {
     pub(super) fn new(witnesses: usize, is_complete: bool) -> Self {
-        Self { witnesses, shown: RwLock::new(Arc::new(Shown { is_complete, ..Shown::default() })) }
+        let knowledge = if is_complete { Knowledge::Enough } else { Knowledge::Coming };
+        Self { witnesses, shown: RwLock::new(Arc::new(Shown { knowledge, ..Shown::default() })) }
     }
 
-    pub(super) fn show(&self, editions: &[Edition], upgrade: Upgrade, is_complete: bool) {
+    pub(super) fn show(&self, editions: &[Edition], upgrade: Upgrade, knowledge: Knowledge) {
+        if knowledge == Knowledge::Partial && self.shown.read().knowledge != knowledge {
+            tracing::warn!(reason = %NameError::Lost, "refusing new names");
+        }
         let volume = |edition: &Edition| Volume {
             archive: edition.keeper.archive.clone(),
             imprint: edition.imprint(&upgrade),
@@ -72,7 +91,7 @@ impl Library {
         let mut volumes: Vec<_> = editions.iter().map(volume).filter(|its| its.imprint.pages > 0).collect();
         volumes.sort_by_key(|volume| (!volume.is_sure, volume.imprint.from));
         let sure_from = sure_from(editions, &upgrade);
-        *self.shown.write() = Arc::new(Shown { volumes, upgrade: Some(upgrade), sure_from, is_complete });
+        *self.shown.write() = Arc::new(Shown { volumes, upgrade: Some(upgrade), sure_from, knowledge });
     }
 
     pub fn upgrade_height(&self) -> Height {
@@ -82,8 +101,10 @@ impl Library {
     /// `key` is worked out only on a network that has such names.
     pub fn uses(&self, key: impl Fn() -> NameKey) -> Result<OldUses, NameError> {
         let (shown, mut found, mut uses) = (self.shown.read().clone(), Vec::new(), OldUses::default());
-        if !shown.is_complete {
-            return Err(NameError::Lacking);
+        match shown.knowledge {
+            Knowledge::Coming => return Err(NameError::Lacking),
+            Knowledge::Partial => uses.doubt = Some(NameError::Lost),
+            Knowledge::Enough => {}
         }
         for volume in &shown.volumes {
             found.extend(

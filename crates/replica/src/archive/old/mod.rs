@@ -14,8 +14,9 @@ use std::sync::Arc;
 
 use copy::Pass;
 use edition::{Edition, OWN_FILE};
-use fetch::Fetcher;
 pub(crate) use fetch::OldNamesReply;
+use fetch::{Fetcher, Heard};
+use library::Knowledge;
 pub(crate) use library::Library;
 pub use library::{NameError, OldUses};
 use parking_lot::RwLock;
@@ -37,6 +38,8 @@ struct Upgrade {
     hash: Digest,
     /// How many names version 1 included, by the state root.
     names: u64,
+    /// Version 1 ended too soon to forget a name, or the operator accepts that a forgotten one pays again.
+    may_lack_names: bool,
 }
 
 /// All that opening an edition takes.
@@ -55,6 +58,8 @@ pub(crate) struct OldNames {
     pub must_reopen: bool,
     shelves: Shelves,
     history: History,
+    /// From then on, version 1 may have forgotten names. None if the operator accepts that they pay again.
+    forgetful_after: Option<Timestamp>,
     /// The validator's own comes first. A network that began in version 2 has none.
     editions: Vec<Edition>,
     upgrade: Option<Upgrade>,
@@ -82,6 +87,7 @@ impl OldNames {
             must_reopen: false,
             shelves,
             history,
+            forgetful_after: Some(genesis.names_kept_until()).filter(|_| !settings.accept_lost_names),
             editions,
             upgrade: None,
             passed: Height(0)..Height(0),
@@ -158,11 +164,19 @@ impl OldNames {
 
     fn publish(&self) {
         if let Some(upgrade) = self.upgrade.filter(|_| self.pass.is_none()) {
-            self.library.show(
-                &self.editions,
-                upgrade,
-                self.is_whole(&upgrade) || self.fetcher.has_heard_enough,
-            );
+            self.library.show(&self.editions, upgrade, self.knowledge(&upgrade));
+        }
+    }
+
+    /// A whole edition that rests on few words will do once every peer has been heard, since none has more.
+    fn knowledge(&self, upgrade: &Upgrade) -> Knowledge {
+        let is_whole = |edition: &Edition| edition.reach(upgrade).is_some_and(|from| from <= Height(1));
+        match self.fetcher.heard {
+            _ if self.is_whole(upgrade) => Knowledge::Enough,
+            Heard::TooFew => Knowledge::Coming,
+            Heard::All if self.editions.iter().any(is_whole) => Knowledge::Enough,
+            _ if upgrade.may_lack_names => Knowledge::Enough,
+            _ => Knowledge::Partial,
         }
     }
 
@@ -171,14 +185,11 @@ impl OldNames {
         let Some(names) = self.upgrade.is_none().then(|| ledger.read().old_name_count()).flatten() else {
             return Ok(());
         };
-        let is_upgrade = |header: &&Header| {
-            header.next_epoch.as_ref().is_some_and(|next| next.version > FormatVersion::V1)
-        };
         let handoffs = self.history.handoffs();
-        let Some(last) = handoffs.iter().map(|handoff| &handoff.header).find(is_upgrade) else {
-            return Ok(());
-        };
-        let upgrade = *self.upgrade.insert(Upgrade { end: last.height.next(), hash: last.hash(), names });
+        let Some(last) = handoffs.upgrade() else { return Ok(()) };
+        let may_lack_names = self.forgetful_after.is_none_or(|time| last.time <= time);
+        let upgrade = Upgrade { end: last.height.next(), hash: last.hash(), names, may_lack_names };
+        self.upgrade = Some(upgrade);
         for foreign in self.editions.extract_if(.., |edition| !edition.is_of(&self.history, &upgrade)) {
             tracing::warn!("removing names of version 1 that come from a chain that was given up");
             foreign.remove()?;
