@@ -77,6 +77,10 @@ impl Failure {
         Self::unknown("output_lost", message)
     }
 
+    pub fn is_conflict(&self) -> bool {
+        self.code == "conflict"
+    }
+
     pub fn exit(&self) -> Exit {
         self.exit
     }

@@ -34,6 +34,11 @@ impl State {
         if let Some(conflict) = clash {
             return Err(conflict);
         }
+        if let Action::Member { order: MemberOrder::RekeyValidatorAlone { .. }, .. } = content.action
+            && self.governance.is_rekeying_other_than(member, content.id.time())
+        {
+            return Err(Fate::Crowded);
+        }
         if let Some(name) = &name {
             self.admit_name(content, name, now)?;
         }

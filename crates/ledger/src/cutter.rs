@@ -189,7 +189,7 @@ impl<'a> Cutter<'a> {
             MemberOrder::OpenAccount { key } => self.state.open_account(member, key),
             MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
             MemberOrder::RekeyAccount { account, key } => accounts.rekey(member, account, key),
-            MemberOrder::RekeyValidator { key, .. } => {
+            MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
                 Arc::make_mut(governance).rekey(member, key, stamp.time)
             }
             MemberOrder::Switch(ref approved) => {

@@ -9,7 +9,7 @@ use switchyard_types::limits::PROTOCOL_NAME_BYTES_MAX;
 use switchyard_types::*;
 
 use crate::register::Stamp;
-use crate::seats::{Debts, REJOINS, REKEYS, Seat};
+use crate::seats::{Debts, REJOINS, REKEYS, Seat, VALIDATOR_REST_MIN};
 
 /// Rejoins and new keys wait until the epoch is this old in block time, so that they go in groups.
 pub const EPOCH_SPAN_MIN: Duration = Duration::from_secs(3);
@@ -94,6 +94,14 @@ impl Governance {
             return Outcome::TooSoon;
         }
         self.seats[member.index()].key.make(key, now)
+    }
+
+    /// Whether another validator's new key waits, or still rests at `time`. A rest is as long as an id may be early,
+    /// so once this holds for the time in an id, it does for good.
+    pub fn is_rekeying_other_than(&self, member: ValidatorId, time: Timestamp) -> bool {
+        const _: () = assert!(VALIDATOR_REST_MIN.as_micros() >= limits::ID_EARLY_MAX.as_micros());
+        let mut seats = self.seats.iter().enumerate();
+        seats.any(|(other, seat)| other != member.index() && seat.key.is_under_way(time))
     }
 
     /// The outcome that the motion would have with enough approvals, in the block at `height`.

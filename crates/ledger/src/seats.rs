@@ -60,6 +60,10 @@ impl<T> Request<T> {
         Outcome::Settled
     }
 
+    pub fn is_under_way(&self, time: Timestamp) -> bool {
+        self.waiting.is_some() || time <= self.rests_until
+    }
+
     pub fn grant(&mut self, now: Timestamp) -> Option<T> {
         self.waiting.take().inspect(|_| self.rests_until = now + VALIDATOR_REST_MIN)
     }

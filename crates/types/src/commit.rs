@@ -32,6 +32,8 @@ pub enum Fate {
     Full,
     /// Its account may use no further name on the day on which its window ends.
     OutOfNames,
+    /// It asks for a validator key alone, and another member's waits, or took effect after the time in its id or just before.
+    Crowded,
 }
 
 /// The result of executing one proposal: a pure function of the chain up to it.

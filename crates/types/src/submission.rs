@@ -87,12 +87,27 @@ pub enum MemberOrder {
     Switch(Box<ApprovedMotion>),
     /// Any member may submit this too.
     ChangeOperator(Box<Approved<OperatorChange>>),
+    /// As `RekeyValidator`, for a sender that has seen enough others vote. It is [`Fate::Crowded`] if another
+    /// member's new key may have changed that since.
+    RekeyValidatorAlone {
+        key: PublicKey,
+        possession: Signature,
+    },
 }
 
 impl MemberOrder {
     pub fn rekey_validator(network: &NetworkId, member: ValidatorId, key: &SecretKey) -> Self {
         let possession = key.sign(&Context::new(Purpose::Possession, network), &encode(&member));
         Self::RekeyValidator { key: key.public_key(), possession }
+    }
+
+    /// The other of the two orders that give a validator this key.
+    pub fn twin(&self) -> Option<Self> {
+        match *self {
+            Self::RekeyValidator { key, possession } => Some(Self::RekeyValidatorAlone { key, possession }),
+            Self::RekeyValidatorAlone { key, possession } => Some(Self::RekeyValidator { key, possession }),
+            _ => None,
+        }
     }
 }
 
@@ -172,9 +187,12 @@ pub(crate) struct Possession {
 impl Possession {
     pub fn of(content: &Content) -> Option<Self> {
         match content.action {
-            Action::Member { member, order: MemberOrder::RekeyValidator { key, possession } } => {
-                Some(Self { key, member: encode(&member), signature: possession })
-            }
+            Action::Member {
+                member,
+                order:
+                    MemberOrder::RekeyValidator { key, possession }
+                    | MemberOrder::RekeyValidatorAlone { key, possession },
+            } => Some(Self { key, member: encode(&member), signature: possession }),
             _ => None,
         }
     }

@@ -160,7 +160,7 @@ def _read_action(reader: Reader) -> tuple[Transfer, ...] | bytes:
 
 
 def _skip_order(reader: Reader) -> None:
-    match reader.variant(6):
+    match reader.variant(7):
         case 0:
             reader.take(32)
         case 1:
@@ -168,7 +168,7 @@ def _skip_order(reader: Reader) -> None:
             reader.flag()
         case 2:
             reader.take(4 + 32)
-        case 3:
+        case 3 | 6:
             reader.take(32 + 64)
         case 4:
             reader.uint(8)

@@ -1,7 +1,7 @@
 //! A member's orders: signed and sent at once, or signed offline and sent from another machine.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use switchyard_client::{Client, Network, read_genesis};
 use switchyard_types::*;
@@ -16,6 +16,8 @@ use crate::user::receipts::Summary;
 use crate::user::sending::{earlier_run, send, send_signed};
 use crate::user::signing::OperatorOptions;
 use crate::user::values;
+
+const CROWDED_PAUSE: Duration = Duration::from_millis(500);
 
 /// Send an order that was signed offline with --sign-to
 #[derive(clap::Args)]
@@ -94,11 +96,38 @@ impl OrderOptions {
             self.operator.current_operator(&client, implied(&client.network().genesis)).await?;
         let order = make(client.network_id(), member);
         let label = self.name.or_else(|| motion_label(member, &order));
-        if let Some(done) = done_before(&client, label.as_deref(), member, &order).await? {
+        let attempt = async || {
+            check(&client, member, &order, risks).await?;
+            send(&client, &key, label.clone(), Action::Member { member, order: order.clone() }).await
+        };
+        carry_out(&client, label.as_deref(), member, &order, self.net.timeout, attempt).await
+    }
+}
+
+/// A new key that another member's has crowded out is checked and sent again, for as long as the `patience` lasts.
+async fn carry_out(
+    client: &Client,
+    label: Option<&str>,
+    member: ValidatorId,
+    order: &MemberOrder,
+    patience: Duration,
+    attempt: impl AsyncFn() -> Result<Summary, Failure>,
+) -> Result<Report, Failure> {
+    let deadline = Instant::now() + patience;
+    loop {
+        if let Some(done) = done_before(client, label, member, order).await? {
             return Ok(done);
         }
-        check(&client, member, &order, risks).await?;
-        Ok(send(&client, &key, label, Action::Member { member, order }).await?.report())
+        match attempt().await {
+            Err(failure)
+                if failure.is_conflict() && matches!(order, MemberOrder::RekeyValidatorAlone { .. }) => {}
+            result => return result.map(Summary::report),
+        }
+        if Instant::now() >= deadline {
+            let message = "another member's validator has just had a new key, so nothing was done. Try again in a minute";
+            return Err(Failure::not_now("too_soon", message));
+        }
+        tokio::time::sleep(CROWDED_PAUSE).await;
     }
 }
 
@@ -118,11 +147,15 @@ async fn done_before(
     member: ValidatorId,
     order: &MemberOrder,
 ) -> Result<Option<Report>, Failure> {
-    let action = Action::Member { member, order: order.clone() };
-    if let Some(label) = label
-        && let Some(first) = earlier_run(client, label, &action).await?
-    {
-        return Ok(Some(first.report()));
+    if let Some(label) = label {
+        let run_of = async |order| earlier_run(client, label, &Action::Member { member, order }).await;
+        let first = match (run_of(order.clone()).await, order.twin()) {
+            (Err(failure), Some(twin)) if failure.is_conflict() => run_of(twin).await?,
+            (first, _) => first?,
+        };
+        if let Some(first) = first {
+            return Ok(Some(first.report()));
+        }
     }
     Ok(carried::find(client, order).await?.map(Summary::report))
 }
@@ -135,7 +168,9 @@ async fn check(
     risks: Risks,
 ) -> Result<(), Failure> {
     match order {
-        MemberOrder::RekeyValidator { .. } if !risks.accept_stall => {
+        MemberOrder::RekeyValidator { .. } | MemberOrder::RekeyValidatorAlone { .. }
+            if !risks.accept_stall =>
+        {
             validator::require_spare_voter(client, member).await
         }
         MemberOrder::Switch(approved) => {
@@ -152,10 +187,10 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
     let client = net.connect()?;
     let file = OrderFile::load(&path, client.network_id())?;
     let (scope, order) = (Scope::Member(file.member), file.order(&path)?);
-    if let Some(done) = done_before(&client, Some(&file.name), file.member, &order).await? {
-        return Ok(done);
-    }
-    file.submission_for_now(&path)?;
-    check(&client, file.member, &order, risks).await?;
-    Ok(send_signed(&client, scope, || file.submission_for_now(&path)).await?.report())
+    let attempt = async || {
+        file.submission_for_now(&path)?;
+        check(&client, file.member, &order, risks).await?;
+        send_signed(&client, scope, || file.submission_for_now(&path)).await
+    };
+    carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt).await
 }

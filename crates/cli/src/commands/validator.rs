@@ -32,7 +32,10 @@ enum Order {
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let Order::Rekey { new_key, accept_stall, options } = args.order;
     let key = key_file::read(&new_key)?;
-    let make = |network: &_, member| MemberOrder::rekey_validator(network, member, &key);
+    let make = |network: &_, member| {
+        let plain = MemberOrder::rekey_validator(network, member, &key);
+        plain.twin().filter(|_| !accept_stall).unwrap_or(plain)
+    };
     options.give_made(make, |_| None, Risks { accept_stall, ..Risks::default() }).await
 }
 

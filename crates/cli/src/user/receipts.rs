@@ -209,7 +209,9 @@ pub fn describe_order(order: &MemberOrder) -> String {
         MemberOrder::FreezeAccount { account, frozen: true } => format!("freezes account {account}"),
         MemberOrder::FreezeAccount { account, frozen: false } => format!("unfreezes account {account}"),
         MemberOrder::RekeyAccount { account, key } => format!("gives account {account} the key {key}"),
-        MemberOrder::RekeyValidator { key, .. } => format!("gives its validator the key {key}"),
+        MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
+            format!("gives its validator the key {key}")
+        }
         MemberOrder::Switch(approved) => {
             format!("submits the motion to {}", describe_motion(&approved.motion))
         }

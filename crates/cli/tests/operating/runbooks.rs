@@ -97,6 +97,20 @@ fn a_second_new_key_is_refused_until_the_first_validator_votes_again() {
 }
 
 #[test]
+fn of_two_new_keys_that_are_ordered_at_once_only_one_is_taken() {
+    let Net { folder, processes: _running } = &Net::start(10);
+    let lines = [0, 1].map(|member| {
+        folder.run(&format!("keygen --out {member}.key")).done();
+        format!("validator rekey --member {member} --new-key {member}.key --name next")
+    });
+    let ran = lines.each_ref().map(|line| folder.spawn(line)).map(Ran::of);
+    let winner = ran.iter().position(|order| order.exit == 0).unwrap();
+    ran[1 - winner].fails(3, "2 others vote, and it takes 3");
+    folder.run("transfer --from 2 --to 3 --amount 1").done();
+    assert_eq!(folder.run(&format!("{} --accept-stall", lines[winner])).done()["id"], ran[winner].json["id"]);
+}
+
+#[test]
 fn a_pending_switch_out_of_raft_leaves_no_margin_for_a_new_key() {
     let Net { processes, folder } = &mut Net::of(7, 10);
     folder.run("switch now --to raft --in-blocks 2").done();

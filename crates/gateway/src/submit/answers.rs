@@ -79,6 +79,7 @@ pub(super) fn answer_excluded(
         Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
         Fate::OutOfOrder => refusal(Cause::OutOfOrder, "the part before it is not in a block"),
         Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
+        Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {
             refusal(Cause::OutOfNames, "the paying account may use no further name before midnight UTC")
         }

@@ -155,6 +155,23 @@ fn a_replaced_validator_key_can_no_longer_rejoin() {
 }
 
 #[test]
+fn a_key_that_is_asked_for_alone_yields_for_good_to_one_that_its_sender_may_not_have_seen() {
+    let mut chain = Chain::new(4);
+    let alone = |chain: &mut Chain, member| {
+        chain.order(member, rekey_validator(key(7 + u32::from(member))).twin().unwrap())
+    };
+    let (first, second) = (alone(&mut chain, 1), alone(&mut chain, 2));
+    assert_eq!(chain.settle(&[first, second.clone()]).fates, [Fate::Included, Fate::Crowded]);
+    chain.wait(EPOCH_SPAN_MIN);
+    assert_eq!(next_epoch(&chain.settle(&[])).unwrap().validators[1], key(8));
+    let just_after = alone(&mut chain, 2);
+    chain.wait(2 * VALIDATOR_REST_MIN);
+    assert_eq!(chain.settle(&[second, just_after]).fates, [Fate::Crowded; 2]);
+    let (later, regardless) = (alone(&mut chain, 2), chain.order(3, rekey_validator(key(20))));
+    assert_eq!(chain.settle(&[later, regardless]).outcomes, [Outcome::Settled; 2]);
+}
+
+#[test]
 fn rejoining_with_a_stolen_key_does_not_put_off_its_replacement() {
     let mut chain = Chain::new(4);
     chain.wait(EPOCH_SPAN_MIN);

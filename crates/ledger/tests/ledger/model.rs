@@ -374,7 +374,7 @@ impl Model {
             RekeyValidator { .. } if self.is_resting(member, "key") => return Err(Outcome::TooSoon),
             RekeyValidator { key, .. } => drop(self.new_keys.insert(member, key)),
             Switch(ref approved) => self.consider(member, approved)?,
-            ChangeOperator(_) => unreachable!("the workload changes no operator key"),
+            ChangeOperator(_) | RekeyValidatorAlone { .. } => unreachable!("the workload has no such order"),
         }
         Ok(())
     }
