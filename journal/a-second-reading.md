@@ -29,8 +29,6 @@ a killed process but not a loss of power. Three tests had waited a second or del
 
 | Case | Why it is no wrong answer |
 |---|---|
-| Two `validator rekey` at the same moment both pass the guard, and `status` counts a validator whose new key is pending | The network stalls until either restarts with its new key, which each must do anyway. Only a rule in the ledger could close the race, and that would change what blocks execute to. |
-| Two rival files both lose their claims | Neither pays, and both say so. It did not happen in 12 races of 30 payers against 2,900 that included them. |
 | A survivor halts, and one of the other three loses its disk | Two voters of four are no quorum. If the survivor is first wiped as the runbook says, payments go on. If not, a recovery loses nothing. |
 | `1234,567` pays 1,234 with the reference `567` | No grouping of thousands writes it, and three decimals are rare |
 

@@ -12,9 +12,12 @@ lowest payer. One more payer in the second file was enough to make both pay in p
 | A name that belongs to no payer | New stored bytes, and anyone could use up another's name |
 | Claim every payer with a transfer of zero, and only then pay | One more submission and name for each payer. Chosen. |
 
-A job that holds every claim pays, and two jobs with a payer in common cannot both hold them. Both can lose, which pays nothing and is
-safe. To make that rare, the first eight claims go one at a time, in an order that the name decides. A file with one payer claims too,
+A job that holds every claim pays, and two jobs with a payer in common cannot both hold them. A file with one payer claims too,
 since its rival may have two.
+
+At first both could lose, and eight claims went one at a time to make that rare. Now a job that finds a payer taken claims the second
+place there. The name orders the payers, and the job that was first at the first shared payer wins. A job sees every payer at which
+its rival is ahead, so both cannot think that they have won. Only the first claim still goes alone. Three files at once can all lose.
 
 **The cost**, on four validators on one busy machine, three runs each, alternately. The old command was a release build, and the new one a dev build.
 
@@ -23,7 +26,7 @@ since its rival may have two.
 | 3 lines, 2 payers | 0.01 to 0.02 s | 0.01 to 0.03 s |
 | 100,000 lines, each with its own payer | 1.5 to 2.1 s | 3.2 to 3.5 s |
 
-Over a wide area, a job takes one more commit for each of its first eight payers. A job that 0.4.0 left shared out can now be finished:
+These runs had eight claims in turn. Over a wide area, a job now takes two more commits. A job that 0.4.0 left shared out can now be finished:
 each file pays the payers that are free, and reports the others' lines as `conflict`.
 
 ## Refused lines

@@ -21,9 +21,9 @@ block's hash, and is checked when it is opened, heard or resumed.
 | Decisions | A block's hash and the running processes | On arrival |
 | The gateway's view and caches | One process, whose chain never goes back | Reads wait unless peers confirm the chain. |
 | A stream's height | `last_block` | When the stream starts |
-| A follower's height | The last block's hash | At each block, and while the stream is quiet |
+| A follower's height | The last block's hash, and the recoveries before it | At each block, and while the stream is quiet |
 | A client's epochs, recent headers and highest height | The newest recovery that it knows | When a proof fails, or a validator seems to be behind |
-| Receipts | Their certificate | Only under a checkpoint from after the recovery, which `recover submit` writes |
+| Receipts | Their certificate | Online, by f + 1 witnesses. Offline, only under a checkpoint from after the recovery, which `recover submit` writes. |
 | Checkpoints | The headers that they pin | By the fingerprint |
 | Batches, and signed orders and motions | Nothing: they are requests, and may settle on either chain | |
 | Statements, results files and reports | Nothing checks them | Whoever accepts a loss must make them again. |
@@ -47,6 +47,14 @@ and a wrong clock can only cost a rejoin.
 
 **A bare height.** `credits --from-height H` cannot say which chain H came from. From a recovery's height on it is refused
 without the last block's hash. That breaks old scripts once, after a recovery, where they would otherwise be silently wrong.
+
+**How far to go back.** A hash shows that a block was given up, but not by which recovery, so followers were sent back to the first that the chain
+has. That was too far if a second recovery had kept the first. It was not far enough if the second came from newer backups: the follower
+kept undone credits, with no error. A follower's place now lists the recoveries before it, and the chains part where the lists do.
+
+**A liar with the old chain** could show a new client an undone receipt, since honest validators were never asked. Now f + 1 sign which recovery is
+their newest and how high they are. Asking them for the receipt itself would have lost those that only one validator holds. A block from the last
+second needs no witnesses, so a fresh payment costs nothing more.
 
 **A client's epochs** are replaced by a chain with a later recovery only if more than f of its sealers still have their keys.
 Otherwise retired keys could take a running client back. After a recovery that undid more keys than that, the client must be restarted.
@@ -75,5 +83,7 @@ their chains apart, and validators signed the same slots twice.
 ## Checks that stay weaker than in release 0.3.0
 
 Three simulated recoveries presume no liars, since their lost disks already exceed the faults allowed. The drill lets a wiped
-validator seal the block that leaves a crash epoch, which the protocol needs. Two others are strict again: the rolled-back validator's
-wait, and that a start finds a proposal which was abandoned and then logged again.
+validator seal the block that leaves a crash epoch, which the protocol needs. The drill's "nobody sent" exempts
+only the one transfer of zero that its liars do send. Three others are strict again: the rolled-back validator's wait, that a start finds a proposal
+which was abandoned and then logged again, and that a new leader which sent no complaint is not waited for. That roll call now starts with a
+quorum's complaints, so that slow disks do not set it off.

@@ -20,6 +20,8 @@ Stance = bytes | str | None
 """A receipt, the cause of a refusal, or silence."""
 
 FIRST_USE_HEIGHT = 12
+SUBMITTED_TO: list[int] = []
+"""The fakes whose streams have had a submission."""
 
 
 def validator_key(genesis: Genesis, validator: int) -> SecretKey:
@@ -35,6 +37,7 @@ class Fake(rpc.ValidatorServicer):
         numbers = count()
         for request in request_iterator:
             for _ in request.submissions:
+                SUBMITTED_TO.append(self._validator)
                 if isinstance(self._stance, bytes):
                     _, finality, inclusion = decode(self._stance, Receipt.read)
                     answer = api.Answer(number=next(numbers), inclusion=inclusion.encoding)
@@ -43,7 +46,7 @@ class Fake(rpc.ValidatorServicer):
                     yield api.Answers(answers=[api.Answer(number=next(numbers), refusal=self._refusal())])
 
     def Witness(self, request: Any, context: Any) -> api.Testimony:
-        reply: api.NamesReply | api.ReceiptReply | api.Refusal
+        reply: api.HandoffsReply | api.NamesReply | api.ReceiptReply | api.Refusal
         question = api.Question.FromString(request.question)
         if self._stance is not None and question.HasField("get_names"):
             mark = digest("job memo", question.get_names.job)[:8]
@@ -51,6 +54,8 @@ class Fake(rpc.ValidatorServicer):
             first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
             upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0
             reply = api.NamesReply(first_uses=[first_use], upgrade_height=upgrade_height)
+        elif self._stance is not None and question.HasField("get_handoffs"):
+            reply = api.HandoffsReply(height=2**32)
         elif isinstance(self._stance, bytes):
             reply = api.ReceiptReply(receipt=self._stance)
         else:
@@ -72,6 +77,7 @@ class Fake(rpc.ValidatorServicer):
 @contextmanager
 def fakes(genesis: Genesis, stances: Sequence[Stance]) -> Iterator[Network]:
     ended, addresses = threading.Event(), []
+    SUBMITTED_TO.clear()
     with ExitStack() as servers:
         for validator, stance in enumerate(stances):
             server = grpc.server(ThreadPoolExecutor(8))

@@ -73,3 +73,51 @@ def test_credits_stop_at_a_recovery_and_go_on_from_what_it_kept(
     cluster.run("checkpoint --out checkpoint.json")
     with Client(Network.load(cluster.folder)) as client:
         assert next(client.credits(1, account=7)) == seen[0]
+
+
+def back_up(cluster: Cluster, name: str) -> None:
+    for validator in ALL:
+        cluster.run(f"balance 7 --validator {validator}")
+    cluster.kill(ALL)
+    for validator in ALL:
+        shutil.copytree(cluster.data(validator), cluster.folder / f"{name}-{validator}")
+    cluster.start(ALL)
+
+
+def recover_from(cluster: Cluster, name: str, epoch: int) -> None:
+    cluster.kill(ALL)
+    for validator in ALL:
+        shutil.rmtree(cluster.data(validator))
+        shutil.copytree(cluster.folder / f"{name}-{validator}", cluster.data(validator))
+    cluster.start(ALL)
+    cluster.await_epoch(epoch)
+    (cluster.folder / "recover.json").unlink(missing_ok=True)
+    cluster.carry("recover", "--accept-loss")
+
+
+def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(cluster: Cluster) -> None:
+    network = cluster.network
+
+    def last_credit(*amounts: int) -> Credit:
+        with Client(network) as client:
+            heights = [client.submit(pay(client, network, Transfer(0, 7, it))).height for it in amounts]
+            return list(client.credits(1, heights[-1], account=7))[-1]
+
+    def assert_goes_back(undone: Credit, kept: Credit) -> None:
+        with Client(network) as client, pytest.raises(GivenUp) as stop:
+            next(client.credits(undone.height, account=7, last_block=undone.block))
+        assert (stop.value.kept_height, stop.value.kept_block) == (kept.height, kept.block)
+
+    oldest = last_credit(1)
+    back_up(cluster, "old")
+    last_credit(2, 3, 4, 5)
+    back_up(cluster, "newer")
+    recover_from(cluster, "old", epoch=1)
+    kept = last_credit(11)
+    back_up(cluster, "recovered")
+    undone = last_credit(*range(12, 20))
+    recover_from(cluster, "recovered", epoch=2)
+    assert_goes_back(undone, kept)
+    recover_from(cluster, "newer", epoch=1)
+    assert_goes_back(undone, oldest)
+    assert_goes_back(kept, oldest)

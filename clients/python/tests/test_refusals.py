@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from fakes import FIRST_USE_HEIGHT, Stance, fakes
+from fakes import FIRST_USE_HEIGHT, SUBMITTED_TO, Stance, fakes
 from test_vectors import GENESIS, vectors
 
 from switchyard import (
@@ -140,6 +140,19 @@ def test_a_name_from_version_1_is_found_and_is_no_success_after_a_week(
             assert (refusal.value.height, refusal.value.outcomes) == (old.height, old.outcomes)
     with fakes(genesis, ["used"] * 4) as network, Client(network) as client, pytest.raises(UsedBeforeUpgrade):
         client.submit(rerun)
+    assert not SUBMITTED_TO, "a liar could have had it ordered"
+
+
+def test_an_old_receipt_stands_only_if_more_say_so_than_can_lie(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(time, "time_ns", lambda: check_receipt(GENESIS, RECEIPT).time_us * 1000 + 10**11)
+    with fakes(GENESIS, [RECEIPT, None, None, None]) as network:
+        with Client(network, 0, timeout_seconds=1) as client:
+            with pytest.raises(Unanswered):
+                client.submit(PAID)
+            with pytest.raises(Unanswered):
+                client.receipt(PAYER, PAID.content.id)
+        with Client(network, 0, cross_check=False) as client:
+            assert client.submit(PAID).receipt == RECEIPT
 
 
 def changed(receipt: bytes, part: bytes) -> bytes:

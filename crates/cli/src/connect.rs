@@ -35,7 +35,7 @@ impl From<Error> for Failure {
             Error::UsedBeforeUpgrade { .. } => Self::refused(LAPSED, error),
             Error::Rejected { outcome } => Self::refused(outcome.name(), error),
             Error::Pruned { .. } => Self::refused("pruned", error),
-            &Error::GivenUp { kept_height, kept_block, .. } => Self::refused("given_up", error)
+            Error::GivenUp { kept_height, kept_block, .. } => Self::refused("given_up", &error)
                 .with("kept_height", kept_height)
                 .with("kept_block", kept_block),
             Error::Wrong { .. } => Self::refused("wrong", error),

@@ -89,9 +89,18 @@ impl Chain {
         (*epochs.network(), epochs.current().config.validators[validator.index()])
     }
 
-    /// The handoffs of those proved recoveries that are `wanted`, oldest first.
-    pub fn recoveries(&self, wanted: impl Fn(&Handoff) -> bool) -> Vec<Handoff> {
-        self.epochs.read().handoffs().recoveries().filter(|handoff| wanted(handoff)).cloned().collect()
+    /// The headers of the recoveries that are proved, oldest first.
+    pub fn recoveries(&self) -> Vec<Header> {
+        self.epochs.read().handoffs().recoveries().map(|handoff| handoff.header.clone()).collect()
+    }
+
+    pub fn newest_recovery(&self) -> Option<Round> {
+        self.epochs.read().newest_recovery()
+    }
+
+    /// When version 1 ended, if that is proved.
+    pub fn upgrade_time(&self) -> Option<Timestamp> {
+        self.epochs.read().handoffs().upgrade().map(|last| last.time)
     }
 
     /// If it was proved lately.
@@ -204,7 +213,7 @@ impl Chain {
 
     /// Goes over to the epochs of `source`, if they hold a later recovery than any that is proved. The epochs that
     /// are proved may then be those of a chain that it gave up. True if they were replaced, by this call or another.
-    async fn take_recovery(&self, source: &Api) -> Result<bool, Setback> {
+    pub async fn take_recovery(&self, source: &Api) -> Result<bool, Setback> {
         let taken = self.take_recovery_from(self.root.clone(), identity, source).await;
         match &self.below_root {
             // The recovery may have given up what the checkpoint pins. Only the present keys vouch for it, so

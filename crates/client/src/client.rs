@@ -13,6 +13,7 @@ use crate::line::{TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
+use crate::standing::Witnessed;
 use crate::submit::IN_FLIGHT_MAX;
 use crate::{Confirmation, Error, Network, channel};
 
@@ -43,6 +44,8 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
+    /// See [`Self::for_new_names`].
+    pub(crate) has_new_names: bool,
 }
 
 pub(crate) struct Shared {
@@ -55,6 +58,7 @@ pub(crate) struct Shared {
     pub home: ValidatorId,
     pub in_flight: Semaphore,
     pub backlog: Backlog,
+    pub witnessed: Witnessed,
     reads: Arc<Health>,
     submissions: Arc<Health>,
 }
@@ -87,13 +91,14 @@ impl Client {
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
+            witnessed: Witnessed::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions: Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED)),
             network,
         };
-        let client =
-            Self { shared: Arc::new(shared), only: options.only, timeout: options.timeout, is_bulk: false };
-        options.only.map(|validator| client.checked_link(validator)).transpose()?;
+        let Options { only, timeout } = options;
+        let client = Self { shared: Arc::new(shared), only, timeout, is_bulk: false, has_new_names: false };
+        only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
     }
 

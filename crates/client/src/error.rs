@@ -3,7 +3,7 @@
 use switchyard_api::Cause;
 use switchyard_types::*;
 
-use crate::{Confirmation, FileError};
+use crate::{Bookmark, Confirmation, FileError};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -42,7 +42,7 @@ pub enum Error {
         if *is_certain { "some were read" } else { "without the last block's hash, any that were read may be among them" },
         kept_height.next()
     )]
-    GivenUp { kept_height: Height, kept_block: Digest, is_certain: bool },
+    GivenUp { kept_height: Height, kept_block: Bookmark, is_certain: bool },
     /// An answer failed its check, and no other validator gave a good one.
     #[error("{detail}")]
     Wrong { detail: String },

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_api::{BlockReply, Span};
-use switchyard_types::{Digest, Height, ValidatorId};
+use switchyard_types::{Header, Height, Timestamp, ValidatorId};
 use tokio::time::{Instant, sleep};
 use tonic::Streaming;
 
@@ -14,7 +14,7 @@ use crate::link::Link;
 use crate::race::Kind;
 use crate::setback::Setback;
 use crate::trail::{Last, Trail};
-use crate::{Client, Error, FinalBlock};
+use crate::{Bookmark, Client, Error, FinalBlock, now};
 
 /// A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -30,6 +30,8 @@ pub struct Follower {
     prefer: Option<ValidatorId>,
     source: Option<Source>,
     trail: Trail,
+    /// The trail shows a recovery from then on.
+    began: Timestamp,
 }
 
 type Source = (Arc<Link>, Streaming<BlockReply>);
@@ -41,14 +43,22 @@ impl Client {
         self.follow_after(from, if from > Height(1) { Last::Unknown } else { Last::Nothing })
     }
 
-    /// Follows from block `from`, unless a recovery has given up `last_block`: the hash of that block or the one before.
-    pub fn resume(&self, from: Height, last_block: Digest) -> Follower {
-        self.follow_after(from, Last::Given(last_block))
+    /// Follows from block `from`, unless a recovery has given up `last_block`: that block or the one before.
+    pub fn resume(&self, from: Height, last_block: impl Into<Bookmark>) -> Follower {
+        self.follow_after(from, Last::Given(last_block.into()))
     }
 
     pub(crate) fn follow_after(&self, from: Height, last: Last) -> Follower {
         let (next_height, trail) = (from.max(Height(1)), Trail::new(last));
-        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None, trail }
+        Follower {
+            client: self.for_bulk(),
+            next_height,
+            until: None,
+            prefer: None,
+            source: None,
+            trail,
+            began: now(),
+        }
     }
 
     /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
@@ -73,24 +83,38 @@ impl Follower {
         self.next_height
     }
 
-    /// The hash of the block that was read last.
-    pub fn last_block(&self) -> Option<Digest> {
-        self.trail.last_block()
+    /// The block that was read last.
+    pub fn last_block(&self) -> Option<Bookmark> {
+        self.trail.last_block().cloned()
     }
 
     /// Waits as long as the network is idle. Fails if the block is pruned, or if no validator has served
     /// it for the client's timeout; calling again carries on. Cancelling a call loses nothing. It also fails if a
     /// recovery has given up a block that was read.
     pub async fn next(&mut self) -> Result<FinalBlock, Error> {
+        loop {
+            let mut asking = self.client.asking();
+            asking.at = self.began;
+            let (source, block) = self.fetch().await?;
+            let Header { height, time, .. } = block.block.header;
+            if self.client.stands(height, time, asking).await? {
+                self.trail.extend(&self.client, &block).await?;
+                (self.source, self.next_height) = (Some(source), self.next_height.next());
+                return Ok(block);
+            }
+        }
+    }
+
+    async fn fetch(&mut self) -> Result<(Source, FinalBlock), Error> {
         let mut served_at = Instant::now();
         loop {
             if let Some(mut source) = self.source.take()
                 && let Some(Ok(block)) = self.receive(&mut source).await
             {
-                return self.advance(source, block).await;
+                return Ok((source, block));
             }
             match self.open().await {
-                Ok(Some((source, block))) => return self.advance(source, block).await,
+                Ok(Some(served)) => return Ok(served),
                 Ok(None) if self.until.is_none() => {
                     self.trail.check_while_quiet(&self.client, self.next_height).await?;
                     served_at = Instant::now();
@@ -109,12 +133,6 @@ impl Follower {
                 Err(_) => sleep(REOPEN_PAUSE).await,
             }
         }
-    }
-
-    async fn advance(&mut self, source: Source, block: FinalBlock) -> Result<FinalBlock, Error> {
-        self.trail.extend(&self.client, &block).await?;
-        (self.source, self.next_height) = (Some(source), self.next_height.next());
-        Ok(block)
     }
 
     /// Tries the stream of a validator picked at random. None if it stays quiet.

@@ -52,7 +52,9 @@ impl Client {
                 finality: None,
             });
         }
-        self.for_bulk().read(None, |link| async move { block(&link, height).await }).await
+        let client = self.for_bulk();
+        let ask = || client.read(None, |link| async move { block(&link, height).await });
+        self.standing(ask, |read| &read.block.header).await
     }
 
     /// The hash of the block that `validator` holds at `height`, on its signed word.
@@ -93,7 +95,7 @@ impl Client {
     pub async fn receipt(&self, scope: Scope, lookup: &Lookup) -> Result<Confirmation, Error> {
         let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
         let ask = |validator| receipt(self.link(validator).clone(), scope, lookup.clone());
-        self.race(plan, ask, judge_receipts(self.witnesses())).await
+        self.standing(|| self.race(plan, ask, judge_receipts(self.witnesses())), Confirmation::header).await
     }
 
     /// Proves the chain of epochs as far as `epoch`, and says whose signatures count in it.

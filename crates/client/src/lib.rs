@@ -3,6 +3,7 @@
 
 mod accounts;
 mod backlog;
+mod bookmark;
 mod chain;
 mod channel;
 mod checkpoint;
@@ -21,8 +22,10 @@ mod link;
 mod movements;
 mod names;
 mod network;
+mod old_names;
 mod race;
 mod setback;
+mod standing;
 mod status;
 mod stream;
 mod submit;
@@ -31,6 +34,7 @@ mod trail;
 mod witness;
 
 pub use accounts::{Accounts, Proofs};
+pub use bookmark::Bookmark;
 pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use confirmation::Confirmation;

@@ -176,11 +176,24 @@ impl Client {
         plan: Plan,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
-        let ask = |validator| {
-            let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
-            outgoing.clone().answer(self.link(validator).clone(), ticket)
-        };
-        self.race(plan, ask, judge_receipts(self.witnesses())).await
+        if let Some(first) = self.receipt_of_old_name(&outgoing.content).await? {
+            return Ok(first);
+        }
+        loop {
+            let ask = |validator| {
+                let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
+                outgoing.clone().answer(self.link(validator).clone(), ticket)
+            };
+            let (asking, receipt) =
+                (self.asking(), self.race(plan, ask, judge_receipts(self.witnesses())).await?);
+            // The id's time serves a client whose clock is ahead of the chain's.
+            let made = receipt.header().time.max(receipt.id().time());
+            match self.stands(receipt.height(), made, asking).await {
+                Ok(true) => return Ok(receipt),
+                Ok(false) => {}
+                Err(error) => return Err(Error::Unknown { last: None, detail: error.to_string() }),
+            }
+        }
     }
 }
 

@@ -5,98 +5,119 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
-use crate::{Client, Error, FinalBlock};
+use crate::bookmark::Landmark;
+use crate::{Bookmark, Client, Error, FinalBlock};
 
 /// A check that takes longer is left for the next quiet spell.
 const QUIET_CHECK_MAX: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy)]
 pub(crate) enum Last {
     /// The follower has read nothing, and does not go on from an earlier one.
     Nothing,
     /// It may go on from an earlier follower, whose last block is not known.
     Unknown,
     /// An earlier follower read this block last. It is the next to be read, or the one before.
-    Given(Digest),
-    Read(Digest),
+    Given(Bookmark),
+    Read(Bookmark),
 }
 
 pub(crate) struct Trail {
     last: Last,
-    /// The newest recovery that is known to have kept all that was read.
-    passed: Option<Round>,
 }
 
 impl Trail {
     pub fn new(last: Last) -> Self {
-        Self { last, passed: None }
+        Self { last }
     }
 
-    pub fn last_block(&self) -> Option<Digest> {
-        match self.last {
-            Last::Given(hash) | Last::Read(hash) => Some(hash),
+    pub fn last_block(&self) -> Option<&Bookmark> {
+        match &self.last {
+            Last::Given(last) | Last::Read(last) => Some(last),
             Last::Nothing | Last::Unknown => None,
         }
     }
 
     /// Takes the next block, unless it shows that an earlier one was given up.
     pub async fn extend(&mut self, client: &Client, block: &FinalBlock) -> Result<(), Error> {
-        let Header { height, parent, epoch, .. } = block.block.header;
-        if block.block.header.next_epoch.is_some() && !matches!(self.last, Last::Read(_)) {
-            // It may itself be the block of a recovery.
-            client.epoch(epoch.next()).await?;
-        }
-        let doubts = self.doubts(client, height);
-        let follows = match self.last {
+        let header @ Header { height, parent, .. } = &block.block.header;
+        let bookmark = bookmark_of(client, header, block.hash).await?;
+        let follows = match &self.last {
             Last::Nothing => true,
-            Last::Unknown => doubts.is_empty(),
-            Last::Given(hash) => hash == parent || hash == block.hash,
-            Last::Read(hash) => hash == parent,
+            Last::Unknown => bookmark.recoveries.is_empty(),
+            Last::Given(last) => last.block == *parent || last.block == block.hash,
+            Last::Read(last) => last.block == *parent,
         };
         if !follows {
-            let detail = format!("block {height} does not follow the block that was read last");
-            return Err(doubts.first().map_or(Error::Wrong { detail }, |first| self.given_up(first)));
+            self.require_kept(client, *height).await?;
+            return Err(Error::Wrong {
+                detail: format!("block {height} does not follow the block that was read last"),
+            });
         }
-        self.last = Last::Read(block.hash);
-        self.pass(&doubts);
+        self.last = Last::Read(bookmark);
         Ok(())
     }
 
     /// For when block `next` does not come. The chain may have gone back, and be too short to show that in a block.
     pub async fn check_while_quiet(&mut self, client: &Client, next: Height) -> Result<(), Error> {
-        let client = client.with_timeout(QUIET_CHECK_MAX);
-        let ask = client
-            .read(Some(client.any_validator()), |link| async move { link.chain.keep_up(&link.api).await });
+        let hasty = client.with_timeout(QUIET_CHECK_MAX);
+        let ask = hasty
+            .read(Some(hasty.any_validator()), |link| async move { link.chain.keep_up(&link.api).await });
         ask.await.ok();
-        let doubts = self.doubts(&client, next);
-        match (self.last, doubts.first()) {
-            (_, None) | (Last::Nothing, _) => Ok(()),
-            (Last::Unknown, Some(first)) => Err(self.given_up(first)),
-            (Last::Given(hash) | Last::Read(hash), Some(first)) => match client.latest_header().await {
-                Ok(newest) if newest.height.next() == next && newest.hash() == hash => {
-                    self.pass(&doubts[..doubts.partition_point(|doubt| doubt.header.height < next)]);
-                    Ok(())
+        let is_in_doubt =
+            self.parting(&client.shared.chain.recoveries()).is_some_and(|height| height <= next);
+        match &mut self.last {
+            Last::Unknown => self.require_kept(client, next).await,
+            Last::Given(last) | Last::Read(last) if is_in_doubt => match hasty.latest_header().await {
+                Ok(newest) if newest.height < next => {
+                    let Ok(tip) = bookmark_of(&hasty, &newest, newest.hash()).await else { return Ok(()) };
+                    if newest.height.next() == next && tip.block == last.block {
+                        *last = tip;
+                        return Ok(());
+                    }
+                    self.require_kept(client, next).await
                 }
-                Ok(newest) if newest.height < next => Err(self.given_up(first)),
                 _ => Ok(()),
             },
+            _ => Ok(()),
         }
     }
 
-    /// The recoveries that may have given up a block up to `height` which was read, oldest first.
-    fn doubts(&self, client: &Client, height: Height) -> Vec<Handoff> {
-        client
-            .shared
-            .chain
-            .recoveries(|handoff| handoff.header.height <= height && handoff.recovery() > self.passed)
+    fn passed(&self) -> &[Landmark] {
+        self.last_block().map_or(&[], |last| &last.recoveries)
     }
 
-    fn pass(&mut self, recoveries: &[Handoff]) {
-        self.passed = recoveries.last().and_then(Handoff::recovery).or(self.passed);
+    /// The first height at which the chain that was read and the one with the `standing` recoveries differ, if the
+    /// reading came that far. One of them has a recovery there that the other lacks.
+    fn parting(&self, standing: &[Header]) -> Option<Height> {
+        let passed = self.passed();
+        let shared = passed.iter().zip(standing).take_while(|(own, its)| **own == Landmark::of(its)).count();
+        let (own, its) = (passed.get(shared), standing.get(shared));
+        own.map(|own| own.height).into_iter().chain(its.map(|its| its.height)).min()
     }
 
-    fn given_up(&self, Handoff { header, .. }: &Handoff) -> Error {
-        let (kept_height, is_certain) = (Height(header.height.0 - 1), self.last_block().is_some());
-        Error::GivenUp { kept_height, kept_block: header.parent, is_certain }
+    /// Fails if the chains part at `height` or before.
+    async fn require_kept(&self, client: &Client, height: Height) -> Result<(), Error> {
+        let standing = client.shared.chain.recoveries();
+        let Some(parting) = self.parting(&standing).filter(|parting| *parting <= height) else {
+            return Ok(());
+        };
+        let kept_height = Height(parting.0 - 1);
+        let block = match standing.iter().find(|recovery| recovery.height == parting) {
+            Some(recovery) => recovery.parent,
+            None => client.block(kept_height).await?.hash,
+        };
+        let recoveries = self.passed().iter().copied().take_while(|own| own.height < parting).collect();
+        let is_certain = self.last_block().is_some();
+        Err(Error::GivenUp { kept_height, kept_block: Bookmark { block, recoveries }, is_certain })
     }
+}
+
+async fn bookmark_of(client: &Client, header: &Header, block: Digest) -> Result<Bookmark, Error> {
+    if header.next_epoch.is_some() && header.entries == 0 {
+        // It may itself be the block of a recovery.
+        client.epoch(header.epoch.next()).await?;
+    }
+    let standing = client.shared.chain.recoveries();
+    let passed = standing.iter().take_while(|recovery| recovery.height <= header.height);
+    Ok(Bookmark { block, recoveries: passed.map(Landmark::of).collect() })
 }

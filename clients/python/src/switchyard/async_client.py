@@ -1,6 +1,6 @@
 """Signs, submits and reads, and checks every answer."""
 
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from contextlib import aclosing
 from typing import Self
 from uuid import UUID
@@ -13,6 +13,7 @@ from .errors import AlreadyFinal, Refused, UsedBeforeUpgrade
 from .follow import block_hash
 from .genesis import Account
 from .network import Network
+from .old_names import may_have_forgotten_names, receipt_of_old_name
 from .proved import Proved
 from .race import Race, in_tasks
 from .receipt import Confirmation
@@ -25,6 +26,7 @@ from .results import (
     signed_receipt,
     witnesses_needed,
 )
+from .standing import Asking, Standing
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
 from .submitter import Submitter
 from .v1 import validator_pb2 as api
@@ -35,9 +37,17 @@ class AsyncClient:
     """For one event loop at a time. Any number of its calls may run at once.
 
     Requests start at `validator`. Without it, they start at that of the member of the first account used.
+    Without `cross_check`, one validator is trusted to refuse old names, and to show nothing that was undone.
     """
 
-    def __init__(self, network: Network, validator: int | None = None, timeout_seconds: float = 30.0) -> None:
+    def __init__(
+        self,
+        network: Network,
+        validator: int | None = None,
+        timeout_seconds: float = 30.0,
+        *,
+        cross_check: bool = True,
+    ) -> None:
         if validator is not None and whole(validator, 16, "a validator's number") >= len(network.addresses):
             raise ValueError(f"there is no validator {validator}")
         self._network, self._genesis = network, network.genesis
@@ -45,6 +55,8 @@ class AsyncClient:
         self._proved = Proved(network)
         self._submitter: Submitter | None = None
         self._reads: Validators | None = None
+        self._standing: Standing | None = None
+        self._cross_check = cross_check
 
     async def __aenter__(self) -> Self:
         return self
@@ -55,7 +67,7 @@ class AsyncClient:
     async def close(self) -> None:
         """Calls that are running end as `Unanswered`. A later call opens new connections."""
         used = self._submitter.validators if self._submitter else None, self._reads
-        self._submitter = self._reads = None
+        self._submitter = self._reads = self._standing = None
         for validators in filter(None, used):
             await validators.close()
 
@@ -68,9 +80,8 @@ class AsyncClient:
     async def submit(self, submission: Submission) -> Confirmation:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
         content = submission.content
-        self._submitter = self._submitter or Submitter(self._connect(content.payer()))
         try:
-            first = await self._submitter.submit(submission)
+            first = await self._standing_receipt(lambda: self._first_receipt(submission))
         except Refused as refusal:
             if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
                 raise await rerun_without_receipt(self._reader(), payer, content.name, content.id) from None
@@ -82,6 +93,26 @@ class AsyncClient:
         ):
             raise UsedBeforeUpgrade(first.height, first.outcomes)
         return first
+
+    async def _first_receipt(self, submission: Submission) -> Confirmation:
+        payer = submission.content.payer()
+        if (
+            self._cross_check
+            and submission.content.name
+            and may_have_forgotten_names(self._genesis, self._proved.epochs)
+            and (first := await receipt_of_old_name(self._reader(payer), submission.content)) is not None
+        ):
+            return first
+        self._submitter = self._submitter or Submitter(self._connect(payer))
+        return await self._submitter.submit(submission)
+
+    async def _standing_receipt(self, ask: Callable[[], Awaitable[Confirmation]]) -> Confirmation:
+        while True:
+            asking, receipt = Asking.now(self._proved), await ask()
+            # The id's time serves a client whose clock is ahead of the chain's.
+            made_us = max(receipt.time_us, (receipt.submission.content.id.int >> 80) * 1000)
+            if asking.is_met_by(made_us) or await self._witnesses().holds(receipt.height, made_us, asking):
+                return receipt
 
     async def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
         """The receipt of a submission whose first transfer debits `payer`."""
@@ -101,8 +132,12 @@ class AsyncClient:
 
         reads = self._reader(payer)
         ask = in_tasks(lambda validator, _: signed_receipt(validator, "GetReceipt", request, is_wanted))
-        try:
+
+        async def find() -> Confirmation:
             return confirmation_of(await Race(reads, ask, witnesses_needed).run())
+
+        try:
+            return await self._standing_receipt(find)
         except Refused as refusal:
             if refusal.cause == "pruned" and isinstance(id_or_name, str):
                 first, _ = await first_use(reads, payer, id_or_name, part)
@@ -149,7 +184,7 @@ class AsyncClient:
         last_block: bytes | None,
     ) -> AsyncGenerator[list[Credit], None]:
         """As `credits`, with a list for each block that has any."""
-        feed = Feed(self._reader(account), self._genesis, account, member)
+        feed = Feed(self._reader(account), self._witnesses(), self._genesis, account, member)
         async with aclosing(feed.run(from_height, until_height, last_block)) as blocks:
             async for credits in blocks:
                 yield credits
@@ -157,6 +192,10 @@ class AsyncClient:
     def _reader(self, account: int | None = None) -> Validators:
         self._reads = self._reads or self._connect(account)
         return self._reads
+
+    def _witnesses(self) -> Standing:
+        self._standing = self._standing or Standing(self._reader(), self._cross_check)
+        return self._standing
 
     def _connect(self, account: int | None) -> Validators:
         home = self._home

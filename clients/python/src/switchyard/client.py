@@ -25,8 +25,15 @@ _LOOPS: dict[int, asyncio.AbstractEventLoop] = {}
 class Client:
     """Threads may share one. Each call is as `AsyncClient` describes it."""
 
-    def __init__(self, network: Network, validator: int | None = None, timeout_seconds: float = 30.0) -> None:
-        self._new_client = partial(AsyncClient, network, validator, timeout_seconds)
+    def __init__(
+        self,
+        network: Network,
+        validator: int | None = None,
+        timeout_seconds: float = 30.0,
+        *,
+        cross_check: bool = True,
+    ) -> None:
+        self._new_client = partial(AsyncClient, network, validator, timeout_seconds, cross_check=cross_check)
         self._client, self._process = self._new_client(), os.getpid()
         self._finalizer: weakref.finalize[Any, Any] | None = None
 

@@ -6,9 +6,11 @@ from dataclasses import dataclass
 from uuid import UUID
 
 from .accounts import read_account
+from .bookmark import Bookmark
 from .encoding import account_number, whole
 from .follow import Block, Follower
 from .genesis import Genesis
+from .standing import Standing
 from .submission import Transfer
 from .validators import Validators
 
@@ -23,16 +25,18 @@ class Credit:
     id: UUID
     transfer: Transfer
     block: bytes
-    """The hash of its block, which `credits` takes as `last_block`."""
+    """Its block's hash and the recoveries before it, which `credits` takes as `last_block`."""
 
 
 class Feed:
-    def __init__(self, reads: Validators, genesis: Genesis, account: int | None, member: int | None) -> None:
+    def __init__(
+        self, reads: Validators, standing: Standing, genesis: Genesis, account: int | None, member: int | None
+    ) -> None:
         if (account is None) == (member is None):
             raise ValueError("give either an account or a member")
         if member is not None and whole(member, 16, "a member's number") >= len(genesis.validator_keys):
             raise ValueError(f"there is no member {member}")
-        self._reads, self._genesis, self._member = reads, genesis, member
+        self._reads, self._standing, self._genesis, self._member = reads, standing, genesis, member
         self._account = None if account is None else account_number(account)
         self._claimed = None if member is None else genesis.claimed_accounts(member)
         self._members: dict[int, int] = {}
@@ -42,16 +46,15 @@ class Feed:
     ) -> AsyncGenerator[list[Credit], None]:
         for bound in (height, 0 if until is None else until):
             whole(bound, 64, "a height")
-        if last_block is not None and (not isinstance(last_block, bytes) or len(last_block) != 32):
-            raise ValueError(f"{last_block!r} is not the 32 bytes of a block's hash")
+        last = None if last_block is None else Bookmark.decode(last_block)
         await self._check_claim()
-        async with aclosing(Follower(self._reads, height, last_block).blocks(until)) as blocks:
+        async with aclosing(Follower(self._reads, self._standing, height, last).blocks(until)) as blocks:
             async for block in blocks:
                 if credits := await self._credits_in(block):
                     yield credits
 
     async def _credits_in(self, block: Block) -> list[Credit]:
-        header, credits = block.header, []
+        header, bookmark, credits = block.header, block.bookmark().encode(), []
         for entry in block.entries:
             content = entry.submission.content
             transfers = () if isinstance(content.action, bytes) else content.action
@@ -59,7 +62,7 @@ class Feed:
             for index, (transfer, outcome) in enumerate(results, entry.first_index):
                 if outcome == "settled" and await self._is_followed(transfer.payee):
                     credits.append(
-                        Credit(header.height, index, header.time_us, content.id, transfer, header.hash)
+                        Credit(header.height, index, header.time_us, content.id, transfer, bookmark)
                     )
         return credits
 

@@ -67,6 +67,11 @@ class Epochs:
         """The oldest first."""
         return [handoff for handoff in self._handoffs if handoff.is_recovery()]
 
+    def upgrade(self) -> Header | None:
+        """The last header of version 1, once a network that began in it has left it."""
+        headers = (handoff.header for handoff in self._handoffs)
+        return next((last for last in headers if last.next_epoch and last.next_epoch.era), None)
+
     def get(self, number: int) -> tuple[bytes, Epoch]:
         """What the epoch's statements are signed under, and the configuration of an epoch of its era."""
         index = self._index_of(number)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from time import monotonic
 from typing import Self
 
+from .bookmark import Bookmark, Landmark
 from .chain import Finality, Header
 from .channel import Call
 from .crypto import digest
@@ -18,6 +19,7 @@ from .link import Link
 from .race import Begun, Race, in_tasks
 from .receipt import Entry
 from .setback import SETBACKS, Word
+from .standing import Asking, Standing
 from .v1 import validator_pb2 as api
 from .validators import Validator, Validators
 
@@ -32,8 +34,11 @@ BLOCK_UNSEEN_BYTES = 32 << 10
 class Block:
     header: Header
     entries: tuple[Entry, ...]
-    recovery_round: int = 0
-    """That of the newest recovery up to it."""
+    recoveries: tuple[Landmark, ...] = ()
+    """Those up to it."""
+
+    def bookmark(self) -> Bookmark:
+        return Bookmark(self.header.hash, self.recoveries)
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -52,14 +57,14 @@ Served = tuple[Validator, Block | None]
 
 
 class Follower:
-    """`last_block` is the hash of block `height` or of the one before, as an earlier follower saw it."""
+    """`last` is block `height` or the one before, as an earlier follower saw it."""
 
-    def __init__(self, reads: Validators, height: int, last_block: bytes | None) -> None:
-        self._reads, self._proved = reads, reads.home.proved
-        self._height, self._last_block = max(height, 1), last_block
-        self._has_begun = False
-        self._passed_round = 0
-        """That of the newest recovery that is known to lie before the blocks followed."""
+    def __init__(self, reads: Validators, standing: Standing, height: int, last: Bookmark | None) -> None:
+        self._reads, self._standing, self._proved = reads, standing, reads.home.proved
+        self._height, self._last_block = max(height, 1), last.block if last else None
+        self._has_begun, self._began = False, Asking.now(self._proved)
+        self._passed = last.recoveries if last else ()
+        """The recoveries that are known to lie before the blocks followed."""
 
     async def blocks(self, until: int | None) -> AsyncGenerator[Block, None]:
         """Raises `GivenUp` once the chain that stands may not hold what was followed."""
@@ -90,7 +95,7 @@ class Follower:
     def _advance(self, block: Block) -> Block:
         header = block.header
         self._height, self._last_block, self._has_begun = header.height + 1, header.hash, True
-        self._passed_round = max(self._passed_round, block.recovery_round)
+        self._passed = block.recoveries
         return block
 
     async def _receive(self, source: Validator, call: Call[api.BlockReply]) -> Served:
@@ -134,9 +139,15 @@ class Follower:
 
     async def _check(self, link: Link, reply: api.BlockReply, signed: bool) -> Block:
         height = self._height
+        asking = self._began._replace(recovery_round=self._proved.recovery_round)
         header = await _final_header(link, reply, height, signed)
+        if not await self._standing.holds(height, header.time_us, asking):
+            return await self._check(link, reply, signed)
         block = decode(reply.block, Block.read)
         require(block.header == header and block.is_whole(), f"block {height} differs from what is certified")
+        if header.next_epoch and not header.entries:
+            # It may itself be the block of a recovery.
+            await link.learn_epochs()
         if self._last_block is None:
             # A bare height does not say on which chain it was reached.
             if height > 1:
@@ -144,14 +155,19 @@ class Follower:
         elif self._last_block != header.parent and (self._has_begun or self._last_block != header.hash):
             await self._look_for_recovery(link)
             raise ProofError(f"block {height} does not follow block {self._last_block.hex()}")
-        passed = (r.certificate.round for r in self._proved.epochs.recoveries() if r.header.height <= height)
-        return replace(block, recovery_round=max(passed, default=0))
+        passed = (r.header for r in self._proved.epochs.recoveries() if r.header.height <= height)
+        return replace(block, recoveries=tuple(map(Landmark.of, passed)))
 
     async def _look_for_recovery(self, link: Link) -> None:
+        """The two chains part at the first recovery that only one of them has."""
         await link.learn_epochs()
-        for recovery in self._proved.epochs.recoveries():
-            if recovery.certificate.round > self._passed_round and recovery.header.height <= self._height:
-                raise GivenUp(recovery.header.height - 1, recovery.header.parent)
+        standing = {Landmark.of(r.header): r.header.parent for r in self._proved.epochs.recoveries()}
+        if set(standing) <= set(self._passed):
+            return
+        if (parting := min(set(standing) ^ set(self._passed))).height <= self._height:
+            kept = standing.get(parting) or await block_hash(self._reads, parting.height - 1)
+            passed = tuple(own for own in self._passed if own.height < parting.height)
+            raise GivenUp(parting.height - 1, Bookmark(kept, passed).encode())
 
 
 async def block_hash(reads: Validators, height: int) -> bytes:

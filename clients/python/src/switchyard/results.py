@@ -8,7 +8,7 @@ from uuid import UUID
 from .crypto import digest
 from .encoding import Reader, decode, require
 from .epochs import BeforeCheckpoint
-from .errors import AlreadyFinal, Refused, UsedBeforeUpgrade
+from .errors import AlreadyFinal, Refused, Unanswered, UsedBeforeUpgrade
 from .link import Link
 from .race import agreed, needs_agreement
 from .receipt import Confirmation, Receipt, Sealed, read_outcome
@@ -81,18 +81,30 @@ class FirstUse(NamedTuple):
         return cls(*use, first_id, tuple(outcome for outcome, count in runs for _ in range(count)))
 
 
-async def first_use(
-    reads: Validators, payer: int, label: str, part: int, job: bytes = b""
-) -> tuple[FirstUse, bool]:
-    """That of a name which is known to be final, and whether it is in a block of version 1."""
+async def name_use(
+    reads: Validators, payer: int, label: str, part: int, job: bytes
+) -> tuple[FirstUse | None, bool]:
+    """A name's first use, if it has one, and whether that is in a block of version 1."""
     request = api.NamesRequest(name=label, parts=[api.NamePart(account=payer, part=part)], job=job)
 
-    async def attempt(link: Link, _: bool) -> tuple[FirstUse, bool]:
+    async def attempt(link: Link, _: bool) -> tuple[FirstUse | None, bool]:
         reply = await link.ask("GetNames", request, api.NamesReply, signed=True)
+        if list(reply.first_uses) == [b""]:
+            return None, False
         first = decode(b"".join(reply.first_uses), FirstUse.read)
         return first, first.height < reply.upgrade_height
 
     return await agreed(reads, attempt)
+
+
+async def first_use(
+    reads: Validators, payer: int, label: str, part: int, job: bytes = b""
+) -> tuple[FirstUse, bool]:
+    """The same for a name that has been called final."""
+    first, is_old = await name_use(reads, payer, label, part, job)
+    if first is None:
+        raise Unanswered("the validators no longer have a use of this name")
+    return first, is_old
 
 
 async def rerun_without_receipt(reads: Validators, payer: int, name: Name, rerun_id: UUID) -> Exception:

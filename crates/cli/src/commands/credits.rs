@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 
 use serde_json::{Value, json};
-use switchyard_client::{Client, Error, FinalBlock, Holder, Movement, Proofs};
+use switchyard_client::{Bookmark, Client, Error, FinalBlock, Holder, Movement, Proofs};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -25,7 +25,7 @@ pub struct Args {
     from_height: Height,
     /// To resume: the `block` that was printed last, or `last_block`. It shows whether a recovery has undone it
     #[arg(long, value_name = "HASH")]
-    last_block: Option<Digest>,
+    last_block: Option<Bookmark>,
     /// Stop after this block. Without it, --json prints one object for each credit, a line each
     #[arg(long, value_name = "H")]
     until_height: Option<Height>,
@@ -48,7 +48,7 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
         client.confirm_founding_accounts(member).await?;
     }
     let mut payees = Payees { client: &client, holder, members: HashMap::new() };
-    let mut follower = match args.last_block {
+    let mut follower = match args.last_block.clone() {
         Some(last_block) => client.resume(args.from_height, last_block),
         None => client.follow(args.from_height),
     };
@@ -59,22 +59,22 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
     while args.until_height.is_none_or(|last| follower.next_height() <= last) {
         // Nothing that was gathered is printed beside an error.
         let (next_height, last_block) = match json && args.until_height.is_some() {
-            true => (args.from_height, args.last_block),
+            true => (args.from_height, args.last_block.clone()),
             false => (follower.next_height(), follower.last_block()),
         };
         let resumable = |error: Error| match error {
             Error::GivenUp { .. } => Failure::from(error),
-            _ => Failure::from(error).with("next_height", next_height).with("last_block", last_block),
+            _ => Failure::from(error).with("next_height", next_height).with("last_block", &last_block),
         };
-        let FinalBlock { block: Block { header, entries }, hash, .. } =
-            follower.next().await.map_err(resumable)?;
+        let FinalBlock { block: Block { header, entries }, .. } = follower.next().await.map_err(resumable)?;
+        let block = follower.last_block().expect("it has just read one").to_string();
         let movements = entries.iter().flat_map(|entry| Movement::all_in(entry, &header));
         let credits =
             payees.keep_credits(movements.filter(|movement| movement.outcome.is_success()).collect());
         let credits = credits.await.map_err(resumable)?;
-        let objects = credits.iter().map(|credit| as_json(credit, hash));
+        let objects = credits.iter().map(|credit| as_json(credit, &block));
         match (json, args.until_height) {
-            (false, _) => print(&as_csv(&credits, hash))?,
+            (false, _) => print(&as_csv(&credits, &block))?,
             (true, None) => print(&objects.map(|credit| format!("{credit}\n")).collect::<String>())?,
             (true, Some(_)) => {
                 let items = objects.zip(&mut separators).map(|(credit, comma)| format!("{comma}{credit}"));
@@ -101,7 +101,7 @@ fn print(lines: &str) -> Result<(), Failure> {
     print_with(|out| out.write_all(lines.as_bytes()))
 }
 
-fn as_csv(credits: &[Movement], block: Digest) -> String {
+fn as_csv(credits: &[Movement], block: &str) -> String {
     let mut table = Table::headless();
     for Movement { header, index, id, transfer: Transfer { from, to, amount, reference }, .. } in credits {
         table.push((
@@ -113,13 +113,13 @@ fn as_csv(credits: &[Movement], block: Digest) -> String {
             to,
             amount,
             Untrusted(reference),
-            block.to_string(),
+            block,
         ));
     }
     table.into_text()
 }
 
-fn as_json(Movement { header, index, id, transfer, .. }: &Movement, block: Digest) -> Value {
+fn as_json(Movement { header, index, id, transfer, .. }: &Movement, block: &str) -> Value {
     json!({
         "time": show_time(header.time), "height": header.height, "index": index, "id": id.to_string(),
         "from": transfer.from, "to": transfer.to, "amount": transfer.amount, "reference": transfer.reference,

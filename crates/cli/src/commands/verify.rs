@@ -43,6 +43,8 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     json["model"] = json!(provenance.signers.model);
     json["crash_epochs"] = json!(provenance.crash_epochs);
     json["fingerprint"] = json!(fingerprint);
+    json["not_checked"] =
+        json!(if fingerprint.is_some() { "recoveries_after_checkpoint" } else { "recoveries" });
     json["network"] = json!(genesis.id());
     Ok(summary.report())
 }
@@ -77,6 +79,11 @@ fn backing(genesis: &Genesis, provenance: &Provenance, fingerprint: Option<Diges
     if let Some(fingerprint) = fingerprint {
         let _ = writeln!(text, "It rests on the checkpoint with the fingerprint {fingerprint}.");
     }
+    text += match fingerprint {
+        Some(_) => "No recovery in that checkpoint has undone it. Whether a later one has",
+        None => "This shows that its block was certified. Whether a recovery has since undone it",
+    };
+    text += " cannot be seen offline: `switchyard receipt` asks the network.\n";
     if genesis.test.is_some() {
         text += "This is a test network: anyone can derive its keys.\n";
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use switchyard_api::{Cause, Refusal, Span};
 use switchyard_client::{Client, Error, Network, Options};
+use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 use tokio::runtime::Runtime;
 
@@ -25,17 +26,28 @@ struct Doomed {
 
 impl Doomed {
     fn start() -> Self {
-        let mut net = Net::start(1000);
-        let kept =
-            net.folder.run("transfer --from 0 --to 1 --amount 1 --receipt kept").done()["height"].clone();
-        ALL.iter()
-            .for_each(|validator| _ = net.folder.run(&format!("balance 1 --validator {validator}")).done());
-        net.processes.kill_all();
+        let mut doomed = Self { net: Net::start(1000), kept: Value::Null };
+        doomed.back_up(&doomed.run("transfer --from 0 --to 1 --amount 1 --receipt kept").done()["height"]);
+        doomed
+    }
+
+    fn await_height(&self, height: &Value) {
         for validator in ALL {
-            copy(&net.folder, &format!("validator-{validator}/data"), &format!("backup-{validator}"));
+            let read = self.run(&format!("balance 1 --validator {validator}")).done();
+            assert!(number(&read["height"]) >= number(height));
         }
-        net.start_all();
-        Self { net, kept }
+    }
+
+    fn back_up(&mut self, height: &Value) {
+        self.await_height(height);
+        self.net.processes.kill_all();
+        for validator in ALL {
+            let backup = format!("backup-{validator}");
+            std::fs::remove_dir_all(self.net.folder.path(&backup)).ok();
+            copy(&self.net.folder, &format!("validator-{validator}/data"), &backup);
+        }
+        self.net.start_all();
+        self.kept = height.clone();
     }
 
     fn run(&self, line: &str) -> Ran {
@@ -287,6 +299,97 @@ fn a_feed_resumes_only_from_a_block_that_stands() {
     assert!(credits.iter().map(|credit| number(&credit["amount"])).eq(11..19), "{after}");
     let again = resume(&credits[7]["height"], &credits[7]["block"], number(&last["height"])).done();
     assert_eq!(again["credits"], json!([credits[7]]));
+}
+
+/// Follows account 1 from block 1 to the payment, and returns the last credit.
+fn credit_of(doomed: &Doomed, payment: &Value) -> Value {
+    let feed = doomed
+        .run(&format!("credits --account 1 --from-height 1 --until-height {}", payment["height"]))
+        .done();
+    feed["credits"].as_array().unwrap().last().unwrap().clone()
+}
+
+fn assert_goes_back(doomed: &Doomed, undone: &Value, kept: &Value) {
+    let place =
+        format!("--from-height {} --last-block {}", undone["height"], undone["block"].as_str().unwrap());
+    let stop = doomed.run(&format!("credits --account 1 {place} --until-height 1000")).json;
+    assert_eq!((&stop["kept_height"], &stop["kept_block"]), (&kept["height"], &kept["block"]), "{stop}");
+}
+
+#[test]
+fn a_feed_goes_back_only_to_the_second_recovery_if_that_keeps_the_first() {
+    let mut doomed = Doomed::start();
+    doomed.pay(2);
+    doomed.recover(&ALL);
+    let payment = doomed.pay(3);
+    let kept = credit_of(&doomed, &payment);
+    doomed.back_up(&payment["height"]);
+    let undone = credit_of(&doomed, &doomed.pay_each(4..7));
+    doomed.recover(&ALL);
+    assert_goes_back(&doomed, &undone, &kept);
+    doomed.pay_each(11..19);
+    assert_goes_back(&doomed, &undone, &kept);
+}
+
+#[test]
+fn a_feed_goes_back_to_the_first_recovery_if_newer_backups_give_that_up() {
+    let mut doomed = Doomed::start();
+    let kept = credit_of(&doomed, &json!({"height": doomed.kept}));
+    let newer = doomed.pay_each(2..6)["height"].clone();
+    doomed.await_height(&newer);
+    doomed.net.processes.kill_all();
+    ALL.iter()
+        .for_each(|its| copy(&doomed.net.folder, &format!("validator-{its}/data"), &format!("newer-{its}")));
+    doomed.restore_and_recover(&ALL);
+    let undone = [11..12, 12..20].map(|amounts| credit_of(&doomed, &doomed.pay_each(amounts)));
+    for its in ALL {
+        let backup = doomed.net.folder.path(format!("backup-{its}"));
+        std::fs::remove_dir_all(&backup).unwrap();
+        std::fs::rename(doomed.net.folder.path(format!("newer-{its}")), backup).unwrap();
+    }
+    doomed.kept = newer;
+    doomed.recover(&ALL);
+    undone.iter().for_each(|undone| assert_goes_back(&doomed, undone, &kept));
+}
+
+/// A copy of the network that never hears of the recovery plays the liar, at validator 0's address.
+#[test]
+fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
+    let mut doomed = Doomed::start();
+    let undone = doomed.pay(500);
+    // A later seal takes that payment's certificate to the disk.
+    doomed.await_height(&doomed.pay(1)["height"]);
+    doomed.net.processes.kill_all();
+    let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
+    spec.test = Network::load(&doomed.net.folder.path("")).unwrap().genesis.test.unwrap();
+    let mut old = Net::write(&spec);
+    for its in ALL {
+        let data = format!("validator-{its}/data");
+        std::fs::remove_dir_all(old.folder.path(&data)).unwrap();
+        copy(&doomed.net.folder, &data, old.folder.path(&data).to_str().unwrap());
+    }
+    std::fs::copy(doomed.net.folder.path("genesis.json"), old.folder.path("genesis.json")).unwrap();
+    ALL.iter()
+        .for_each(|its| std::fs::remove_file(old.folder.path(format!("validator-{its}/mark"))).unwrap());
+    ALL.iter().for_each(|its| old.processes.start(ValidatorId(*its)).unwrap());
+    old.folder.await_status(|status| status["height"].as_u64() >= undone["height"].as_u64());
+    doomed.restore_and_recover(&ALL);
+    let apis =
+        [&doomed.net, &old].map(|net| Network::load(&net.folder.path("")).unwrap().validators.remove(0).api);
+    let addresses = doomed.net.folder.read("network.toml");
+    doomed.net.folder.write("network.toml", &addresses.replace(&apis[0], &apis[1]));
+
+    // Blocks of the last second need no witnesses, since members take longer to decide than this test.
+    std::thread::sleep(Duration::from_secs(1));
+    let look_up = "receipt --from 0 --name n500";
+    assert_eq!(doomed.run(&format!("{look_up} --validator 0")).done()["id"], undone["id"]);
+    doomed.run(look_up).fails(1, "not_found");
+    let verified = doomed.run("verify --genesis genesis.json r500").done();
+    assert_eq!(verified["not_checked"], "recoveries");
+    for _ in 0..8 {
+        let feed = format!("credits --account 1 --from-height 1 --until-height {}", undone["height"]);
+        assert_eq!(doomed.run(&feed).done()["credits"].as_array().unwrap().len(), 1);
+    }
 }
 
 #[test]

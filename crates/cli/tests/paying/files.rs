@@ -2,6 +2,7 @@ use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 
 use switchyard_client::{Client, Network, Options};
+use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
 use crate::fixture::{Folder, Net, Ran, number};
@@ -154,6 +155,42 @@ fn private_results_stay_private_and_a_statement_shows_no_claim() {
     assert_eq!([mode("results.csv"), mode("validator-0/data")], [0o640, 0o700]);
     let statement = folder.run("statement --account 1 --since 2020-01-01 --until now --out rows.csv").done();
     assert_eq!((number(&statement["debits"]), number(&statement["refusals"])), (1, 0));
+}
+
+#[test]
+fn one_of_two_files_pays_although_each_has_claimed_some_of_the_others_payers() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let claim =
+        format!("claim {:.32}", HashDomain::new("switchyard 1 claim").hash_value(&"wages").to_string());
+    let files = [(20..63, 1), (57..100, 2)].map(|(payers, payee)| {
+        let pay = |from| Transfer {
+            from: AccountId(from),
+            to: AccountId(payee),
+            amount: 1,
+            reference: String::new(),
+        };
+        let lines: String = payers.clone().map(|payer| format!("{payer},{payee},1\n")).collect();
+        folder.write(&format!("{payee}.csv"), &format!("from,to,amount\n{lines}"));
+        Name::of_job("wages", &Action::Transfers(payers.map(pay).collect()))
+    });
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        for payer in (57..63).map(AccountId) {
+            let name = Name { label: claim.clone(), ..files[payer.0 as usize % 2] };
+            let nothing = Transfer { from: payer, to: payer, amount: 0, reference: String::new() };
+            let key = client.network().genesis.test.unwrap().key(TestKey::Account(payer));
+            client
+                .submit(&client.sign(&key, Some(name), Action::Transfers(vec![nothing])), None)
+                .await
+                .unwrap();
+        }
+    });
+    let exits = [1, 2]
+        .map(|file| folder.spawn(&format!("submit {file}.csv --name wages")))
+        .map(|job| Ran::of(job).exit);
+    let paid =
+        [1, 2].map(|payee| number(&folder.run(&format!("balance {payee}")).done()["balance"]) - OPENING);
+    assert!([([0, 1], [43, 0]), ([1, 0], [0, 43])].contains(&(exits, paid)), "{exits:?} {paid:?}");
 }
 
 /// As two runs of release 0.4.0 could leave it.

@@ -219,7 +219,7 @@ fn of_two_files_started_at_once_under_one_name_only_one_pays() {
 }
 
 #[test]
-fn two_files_at_once_never_both_pay_however_their_payers_overlap() {
+fn of_two_files_at_once_exactly_one_pays_however_their_payers_overlap() {
     let calendar = Calendar::start(None);
     for (round, (first, second)) in
         [(10..2000, 9..2000), (10..1000, 500..1500), (10..500, 499..1000), (10..11, 9..11)]
@@ -233,6 +233,7 @@ fn two_files_at_once_never_both_pay_however_their_payers_overlap() {
         let jobs = [0, 1].map(|file| calendar.spawn(&format!("submit {file}.csv --name wages-{round}")));
         let ran = jobs.map(Ran::of);
         assert!(ran.iter().any(|job| job.json["error"] == "conflict"), "both paid in round {round}");
+        assert!(ran.iter().any(|job| job.exit == 0), "neither paid in round {round}: {ran:?}");
         for file in 0..2 {
             let paid = calendar.balance(4 + file as u32) - before[file];
             assert_eq!(paid, if ran[file].exit == 0 { sizes[file] } else { 0 }, "in round {round}");

@@ -13,7 +13,7 @@ use switchyard_types::*;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::ledger::{SharedChain, TEST, VALIDATORS};
+use crate::ledger::{Chain, SharedChain, TEST, VALIDATORS};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
@@ -55,7 +55,11 @@ pub struct Fakes {
 impl Fakes {
     /// The first validators behave as given, and the rest are honest. Account `a` prefers validator `a`.
     pub fn start(conducts: &[Conduct]) -> Self {
-        let chain = SharedChain::default();
+        Self::on(Chain::in_version(FormatVersion::V2), conducts)
+    }
+
+    pub fn on(chain: Chain, conducts: &[Conduct]) -> Self {
+        let chain = Arc::new(Mutex::new(chain));
         let (mut validators, mut addresses) = (Vec::new(), Vec::new());
         for place in 0..VALIDATORS {
             let conduct = Mutex::new(conducts.get(place).copied().unwrap_or(Conduct::Honest));
@@ -259,12 +263,21 @@ impl Validator for Service {
         Ok(Response::new(testimony))
     }
 
+    /// Whatever the name, it is one of version 1 that block 1 has, unless the validator omits things.
     async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
-        not_served()
+        let conduct = self.0.admit_read().await?;
+        let (_, Inclusion { height, entry, .. }) = self.0.chain.lock().receipt(Height(1));
+        let Content { id, name, .. } = entry.submission.content;
+        let (job, result) = (job_mark(&name.unwrap().job), Some(FirstResult::new(id, 0, &entry.outcomes)));
+        let first = bytes(&FirstUse { height, time: id.time(), job, result });
+        let first_uses = vec![if conduct == Conduct::Omits { Bytes::new() } else { first }];
+        Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2 }))
     }
 
     async fn get_handoffs(&self, _: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
-        not_served()
+        self.0.admit_read().await?;
+        let height = self.0.chain.lock().blocks.len() as u64;
+        Ok(Response::new(HandoffsReply { epoch: 1, height, ..HandoffsReply::default() }))
     }
 
     async fn get_height_at(&self, _: Request<HeightAtRequest>) -> Reply<HeightAtReply> {

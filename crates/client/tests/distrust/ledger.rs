@@ -22,17 +22,16 @@ pub struct Chain {
     anchor: Anchor,
 }
 
-impl Default for Chain {
-    fn default() -> Self {
+impl Chain {
+    pub fn in_version(version: FormatVersion) -> Self {
         let genesis = TEST.genesis(Committee::new(VALIDATORS), "pbft", FaultModel::Byzantine, now());
+        let genesis = Genesis { version: version as u32, ..genesis };
         let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
         let ledger = Ledger::new(&genesis, accounts, &[("pbft", FaultModel::Byzantine)]);
         let epoch = EpochChain::new(&genesis).current().clone();
         Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis }
     }
-}
 
-impl Chain {
     /// The block that holds the submission, or its first copy.
     pub fn order(&mut self, submission: Submission) -> Result<Height, Cause> {
         let batches = vec![Batch::of(&[submission]).unwrap()];

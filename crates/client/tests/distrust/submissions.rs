@@ -8,7 +8,7 @@ use tokio::task::{JoinSet, unconstrained};
 
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
-use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
+use crate::ledger::{Chain, LIARS_MAX, TEST, VALIDATORS};
 
 fn name(part: u32) -> Option<Name> {
     Some(Name { label: "payroll".into(), part, job: [7; 16] })
@@ -53,6 +53,26 @@ async fn a_refusal_stands_only_when_more_give_it_than_can_lie() {
     assert!(matches!(net.hasty().submit(&payment, None).await, Err(Error::Unknown { .. })));
     net.set(2, Refuses(Cause::Expired));
     assert!(net.client.submit(&payment, None).await.unwrap_err().is_refusal(Cause::Expired));
+}
+
+#[tokio::test]
+async fn no_liar_is_given_the_rerun_of_a_name_that_the_ledger_may_have_forgotten() {
+    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Omits; LIARS_MAX]);
+    let first = net.payment(5, name(0));
+    net.chain.lock().order(first.clone()).unwrap();
+    assert_eq!(net.client.submit(&net.payment(5, name(0)), None).await.unwrap().id(), first.content.id);
+    let other_job = name(0).map(|name| Name { job: [8; 16], ..name });
+    for other in [net.payment(6, name(0)), net.payment(5, other_job)] {
+        assert!(
+            net.client.submit_in_order(&[other], None, drop).await.unwrap_err().is_refusal(Cause::Conflict)
+        );
+    }
+    (LIARS_MAX..VALIDATORS).for_each(|honest| net.set(honest, Down));
+    assert!(matches!(
+        net.hasty().submit(&net.payment(5, name(0)), None).await,
+        Err(Error::Unavailable { .. })
+    ));
+    assert_eq!(net.received(), [0; VALIDATORS]);
 }
 
 #[tokio::test]

@@ -40,14 +40,22 @@ pub async fn handoffs(
     request: HandoffsRequest,
 ) -> Result<HandoffsReply, Refusal> {
     let _turn = context.turns.handoffs.turn(context, 1).await?;
-    let kept = context.view.handoffs();
+    // In this order, the handoffs reach as far as the height.
+    let (height, kept) = (context.view.height(), context.view.handoffs());
     let page =
         kept.after(EpochNumber(request.known_epoch)).chunks(REPLY_HANDOFFS_MAX).next().unwrap_or_default();
     let held = caller.reserve_reply(borsh::object_length(page).expect("counting cannot fail")).await;
     let _held =
         held.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the handoffs"))?;
     let handoffs = page.iter().map(|handoff| encode(handoff).into()).collect();
-    Ok(HandoffsReply { handoffs, epoch: kept.epoch().0, height: context.view.height().0 })
+    let newest_recovery = kept.recoveries().next_back().map(|newest| encode(&newest.header.hash()));
+    Ok(HandoffsReply {
+        handoffs,
+        epoch: kept.epoch().0,
+        height: height.0,
+        newest_recovery: newest_recovery.unwrap_or_default().into(),
+        unconfirmed: !context.is_confirmed(),
+    })
 }
 
 /// An answer that a later block could change is given only from a fresh state.

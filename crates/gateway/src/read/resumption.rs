@@ -27,10 +27,10 @@ pub async fn await_first_block(context: &Arc<Context>, span: &Span) -> Result<()
         if let Some(recovery) = handoffs.recoveries().next().filter(|first| first.header.height <= from)
             && (span.last_block.is_empty() || !stands(context, from, &span.last_block).await?)
         {
-            let Header { height, parent, .. } = recovery.header;
+            let height = recovery.header.height;
             let detail = format!(
-                "a recovery gave up blocks from {height} on, and last_block does not show that yours stand: undo what \
-                 you took from them, and follow from {height} with the last_block {parent}"
+                "there has been a recovery, the first at block {height}, and last_block does not show that your blocks \
+                 stand: go back to the newest whose hash is that of this chain, and undo what you took from the rest"
             );
             return Err(Refusal::new(Cause::GivenUp, height.0, detail));
         }

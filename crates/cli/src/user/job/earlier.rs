@@ -17,6 +17,8 @@ pub struct Earlier {
     provable_from: Height,
     /// Some are from so long ago that release 0.3.0 would have paid them anew.
     pub had_lapsed: bool,
+    /// Release 0.3.0 has used the name for some payer.
+    pub(super) is_old: bool,
 }
 
 impl Earlier {
@@ -42,6 +44,7 @@ impl Job {
             self.client.network().checkpoint.as_ref().map(|epochs| epochs.current().first_height);
         let provable_from = found.oldest.max(checkpoint.unwrap_or_default());
         let (mut uses, mut earlier) = (&found.uses[..], Earlier { provable_from, ..Earlier::default() });
+        earlier.is_old = found.uses.iter().flatten().any(|first| found.is_old(first));
         for payer in 0..self.payers.len() {
             let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
             let verdicts = own.iter().zip(self.parts_of(payer));

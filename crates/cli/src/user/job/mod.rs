@@ -21,7 +21,6 @@ use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 use switchyard_types::*;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use self::claim::CLAIMS_IN_TURN;
 pub use self::claim::is_claim;
 pub use self::earlier::Earlier;
 use crate::connect::refusal_code;
@@ -73,12 +72,6 @@ impl Verdict {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    Pay,
-    Claim,
-}
-
 pub struct Job {
     client: Client,
     /// That of each payer's first part.
@@ -86,7 +79,6 @@ pub struct Job {
     transfers: Vec<Transfer>,
     /// Each payer's places in `transfers`, in the order of their first lines.
     payers: Vec<Vec<usize>>,
-    purpose: Purpose,
 }
 
 /// How far one payer came.
@@ -129,17 +121,17 @@ fn finals(
 
 impl Job {
     pub fn new(client: Client, label: String, transfers: Vec<Transfer>) -> Self {
-        Self::of(client, Name::of_job(label, &Action::Transfers(transfers.clone())), transfers, Purpose::Pay)
+        Self::of(client, Name::of_job(label, &Action::Transfers(transfers.clone())), transfers)
     }
 
-    fn of(client: Client, name: Name, transfers: Vec<Transfer>, purpose: Purpose) -> Self {
+    fn of(client: Client, name: Name, transfers: Vec<Transfer>) -> Self {
         let (mut payers, mut places) = (Vec::<Vec<usize>>::new(), HashMap::new());
         for (line, transfer) in transfers.iter().enumerate() {
             let place = *places.entry(transfer.from).or_insert(payers.len());
             payers.resize_with(payers.len().max(place + 1), Vec::new);
             payers[place].push(line);
         }
-        Self { client, name, transfers, payers, purpose }
+        Self { client, name, transfers, payers }
     }
 
     pub fn label(&self) -> &str {
@@ -194,22 +186,20 @@ impl Job {
                 .zip(verdicts)
                 .for_each(|(line, known)| results.verdicts[*line] = *known);
         }
+        let client = if earlier.is_old { self.client.clone() } else { self.client.for_new_names() };
         let (mut paying, mut lines_in_flight) = (JoinSet::new(), 0);
-        let mut in_turn = if self.purpose == Purpose::Claim { CLAIMS_IN_TURN } else { 0 };
         loop {
-            let payers_max = if in_turn > 0 { 1 } else { PAYERS_IN_FLIGHT_MAX };
-            let has_room = paying.len() < payers_max && lines_in_flight < LINES_IN_FLIGHT_MAX;
+            let has_room = paying.len() < PAYERS_IN_FLIGHT_MAX && lines_in_flight < LINES_IN_FLIGHT_MAX;
             tokio::select! {
                 biased;
                 Some(paid) = paying.join_next() => {
-                    in_turn = in_turn.saturating_sub(1);
                     let paid: Paid = paid.expect("paying cannot fail");
                     lines_in_flight -= self.payers[paid.payer].len();
                     self.record(paid, &mut results);
                 }
                 Some((parts, paid)) = signed.next(), if has_room && !results.is_halted() => {
                     lines_in_flight += self.payers[paid.payer].len();
-                    paying.spawn(self.clone().pay(keys.clone(), paid, parts, progress.clone()));
+                    paying.spawn(self.clone().pay(client.clone(), keys.clone(), paid, parts, progress.clone()));
                 }
                 else => return results,
             }
@@ -233,6 +223,7 @@ impl Job {
 
     async fn pay(
         self: Arc<Self>,
+        client: Client,
         keys: Arc<Keys>,
         mut paid: Paid,
         mut parts: Vec<Submission>,
@@ -246,7 +237,7 @@ impl Job {
                 paid.verdicts.extend(finals(receipt.outcomes().iter().copied(), place, receipt.id(), repeat));
                 progress.inc(receipt.outcomes().len() as u64);
             };
-            let Err(error) = self.client.submit_in_order(&parts, None, confirmed).await else { break };
+            let Err(error) = client.submit_in_order(&parts, None, confirmed).await else { break };
             // The name makes it safe to sign anew. An id that expires while still young means a slow clock.
             let aged = switchyard_client::now() - oldest.content.id.time() > limits::ID_LATE_MAX / 2;
             paid.error = match error {
@@ -271,10 +262,8 @@ impl Job {
             Some(Error::Unknown { .. }) => Verdict::Unknown,
             _ => Verdict::NotSent,
         };
-        let concerns_one_payer = match rest {
-            Verdict::Refused(Cause::Conflict) => self.purpose == Purpose::Pay,
-            _ => matches!(rest, Verdict::Refused(Cause::UnknownPayer | Cause::Unauthorised)),
-        };
+        let concerns_one_payer =
+            matches!(rest, Verdict::Refused(Cause::Conflict | Cause::UnknownPayer | Cause::Unauthorised));
         let (reached, unreached) = self.payers[payer].split_at(verdicts.len());
         reached.iter().zip(verdicts).for_each(|(line, verdict)| results.verdicts[*line] = verdict);
         for line in unreached {

@@ -1,0 +1,112 @@
+//! Whether an answer comes from the chain that stands. A chain that a recovery gave up has true certificates, so a
+//! liar could show its receipts and blocks to a client that has not heard of that recovery.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use switchyard_api::question::Call;
+use switchyard_api::{Cause, HandoffsReply, HandoffsRequest};
+use switchyard_types::*;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::link::Link;
+use crate::race::{Kind, Plan, Verdict};
+use crate::setback::Setback;
+use crate::{Client, Error, now};
+
+/// No recovery is decided and carried out in less.
+const RECOVERY_MIN: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// When the witnesses were last asked, and the height that they had all reached. Calls take turns, and so share that.
+#[derive(Default)]
+pub(crate) struct Witnessed(Mutex<(Timestamp, Height)>);
+
+/// What a client knew when it asked for a proof.
+#[derive(Clone, Copy)]
+pub(crate) struct Asking {
+    pub at: Timestamp,
+    recovery: Option<Round>,
+}
+
+impl Client {
+    pub(crate) fn asking(&self) -> Asking {
+        Asking { at: now(), recovery: self.shared.chain.newest_recovery() }
+    }
+
+    /// Whether a proved block at `height`, which was `made` no earlier than that, stood when it was asked for. If not,
+    /// the client has learnt of a recovery since, and must ask again.
+    pub(crate) async fn stands(
+        &self,
+        height: Height,
+        made: Timestamp,
+        asking: Asking,
+    ) -> Result<bool, Error> {
+        if self.witnesses() == 1 || made + RECOVERY_MIN >= asking.at {
+            return Ok(true);
+        }
+        Box::pin(self.hear_witnesses(height, asking)).await
+    }
+
+    /// Repeats `ask` until its answer stands. `place` gives the answer's height and age.
+    pub(crate) async fn standing<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        ask: impl Fn() -> F,
+        place: impl Fn(&T) -> &Header,
+    ) -> Result<T, Error> {
+        loop {
+            let (asking, answer) = (self.asking(), ask().await?);
+            let &Header { height, time, .. } = place(&answer);
+            if self.stands(height, time, asking).await? {
+                return Ok(answer);
+            }
+        }
+    }
+
+    async fn hear_witnesses(&self, height: Height, asking: Asking) -> Result<bool, Error> {
+        let has_news = || self.shared.chain.newest_recovery() != asking.recovery;
+        let deadline = Instant::now() + self.timeout;
+        let mut witnessed = self.shared.witnessed.0.lock().await;
+        while !has_news() && (witnessed.0 + RECOVERY_MIN < asking.at || witnessed.1 < height) {
+            let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
+            let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
+            let (asked_at, mut reached) = (now(), Vec::new());
+            let judge = |its_height| {
+                reached.push(its_height);
+                match plan.width - reached.len() {
+                    0 => Verdict::Done(reached.iter().copied().min()),
+                    more => Verdict::Needs(more),
+                }
+            };
+            match client.race(plan, |validator| witness(client.link(validator).clone(), height), judge).await
+            {
+                Ok(lowest) => *witnessed = (asked_at, lowest.unwrap_or_default()),
+                Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
+                Err(error) => {
+                    let detail =
+                        format!("too few validators say that no recovery has undone block {height}: {error}");
+                    return Err(Error::Unavailable { detail });
+                }
+            }
+        }
+        Ok(!has_news())
+    }
+}
+
+/// The validator's height, if that is at least `height`. The client then knows every recovery that it does.
+async fn witness(link: Arc<Link>, height: Height) -> Result<Height, Setback> {
+    let reply: HandoffsReply =
+        link.witness(Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX })).await?;
+    let is_known = || {
+        let is_it = |known: &Header| known.hash().0 == *reply.newest_recovery;
+        reply.newest_recovery.is_empty() || link.chain.recoveries().iter().any(is_it)
+    };
+    if !is_known() && !(link.chain.take_recovery(&link.api).await.is_ok() && is_known()) {
+        return Err(Setback::lie("it names a recovery that it does not prove"));
+    }
+    if reply.unconfirmed || reply.height < height.0 {
+        return Err(Setback::refused(Cause::Behind, "it does not know that block to stand"));
+    }
+    Ok(Height(reply.height))
+}
