@@ -87,6 +87,20 @@ impl Client {
     /// Up to 1,000 accounts, in a state no older than any acknowledged to anyone before the call. A proof
     /// cannot show that a state is the latest, so this takes the newest from more validators than can lie.
     pub async fn latest_accounts(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
+        let newest = loop {
+            // One of the witnesses is honest, and its proof shows any recovery that has undone another's answer.
+            let (asking, newest) = (self.asking(), self.newest_answer(accounts).await?);
+            if !self.has_news(asking) {
+                break newest;
+            }
+        };
+        match newest {
+            opening if !opening.proved => self.page(accounts, Some(opening.height), Proofs::Witnessed).await,
+            proved => Ok(proved),
+        }
+    }
+
+    async fn newest_answer(&self, accounts: &[AccountId]) -> Result<Accounts, Error> {
         let question = self.question(accounts, None, Proofs::Checked, true);
         let mut answers = Vec::new();
         let judge = |answer: Accounts| {
@@ -98,13 +112,25 @@ impl Client {
                 more => Verdict::Needs(more),
             }
         };
-        match self.put(question, self.witnesses(), judge).await? {
-            opening if !opening.proved => self.page(accounts, Some(opening.height), Proofs::Witnessed).await,
-            proved => Ok(proved),
-        }
+        self.put(question, self.witnesses(), judge).await
     }
 
     async fn page(
+        &self,
+        accounts: &[AccountId],
+        height: Option<Height>,
+        proofs: Proofs,
+    ) -> Result<Accounts, Error> {
+        loop {
+            let (asking, page) = (self.asking(), self.page_of_any_chain(accounts, height, proofs).await?);
+            let made = self.shared.chain.header(page.height).map_or(Timestamp(0), |header| header.time);
+            if !page.proved || page.height == Height(0) || self.stands(page.height, made, asking).await? {
+                return Ok(page);
+            }
+        }
+    }
+
+    async fn page_of_any_chain(
         &self,
         accounts: &[AccountId],
         mut height: Option<Height>,

@@ -35,6 +35,10 @@ impl Client {
         Asking { at: now(), recovery: self.shared.chain.newest_recovery() }
     }
 
+    pub(crate) fn has_news(&self, asking: Asking) -> bool {
+        self.shared.chain.newest_recovery() != asking.recovery
+    }
+
     /// Whether a proved block at `height`, which was `made` no earlier than that, stood when it was asked for. If not,
     /// the client has learnt of a recovery since, and must ask again.
     pub(crate) async fn stands(
@@ -65,7 +69,7 @@ impl Client {
     }
 
     async fn hear_witnesses(&self, height: Height, asking: Asking) -> Result<bool, Error> {
-        let has_news = || self.shared.chain.newest_recovery() != asking.recovery;
+        let has_news = || self.has_news(asking);
         let deadline = Instant::now() + self.timeout;
         let mut witnessed = self.shared.witnessed.0.lock().await;
         while !has_news() && (witnessed.0 + RECOVERY_MIN < asking.at || witnessed.1 < height) {
@@ -102,7 +106,10 @@ async fn witness(link: Arc<Link>, height: Height) -> Result<Height, Setback> {
         let is_it = |known: &Header| known.hash().0 == *reply.newest_recovery;
         reply.newest_recovery.is_empty() || link.chain.recoveries().iter().any(is_it)
     };
-    if !is_known() && !(link.chain.take_recovery(&link.api).await.is_ok() && is_known()) {
+    if !is_known() {
+        link.chain.take_recovery(&link.api).await?;
+    }
+    if !is_known() {
         return Err(Setback::lie("it names a recovery that it does not prove"));
     }
     if reply.unconfirmed || reply.height < height.0 {

@@ -7,6 +7,7 @@ from .encoding import ProofError, account_number, decode, require
 from .genesis import Account, Genesis
 from .link import Link
 from .race import Race, agreed, in_tasks
+from .standing import Asking, Standing
 from .state import check_account
 from .v1 import validator_pb2 as api
 from .validators import Validators
@@ -16,10 +17,20 @@ class Reading(NamedTuple):
     place: tuple[int, int]
     account: Account | None
     """None at block 0, which has no state root."""
+    time_us: int = 0
 
 
-async def read_account(reads: Validators, genesis: Genesis, number: int, latest: bool) -> Account:
+async def read_account(reads: Validators, standing: Standing, genesis: Genesis, number: int, latest: bool) -> Account:
     """If `latest`, the newest from more validators than can lie, and otherwise one validator's."""
+    while True:
+        asking, newest = Asking.now(reads.home.proved), await _newest(reads, number, latest)
+        if newest.account is None:
+            return genesis.account(number) or await _opening(reads, number)
+        if await standing.holds(newest.place[1], newest.time_us, asking):
+            return newest.account
+
+
+async def _newest(reads: Validators, number: int, latest: bool) -> Reading:
     request = api.AccountsRequest(accounts=[account_number(number)])
     seen, width = reads.home.proved.furthest, reads.witnesses if latest else 1
 
@@ -34,8 +45,7 @@ async def read_account(reads: Validators, genesis: Genesis, number: int, latest:
     readings = await Race(reads, in_tasks(attempt), lambda heard, _: max(0, width - len(heard))).run(
         width=width
     )
-    newest = max(readings, key=lambda reading: reading.place)
-    return newest.account or genesis.account(number) or await _opening(reads, number)
+    return max(readings, key=lambda reading: reading.place)
 
 
 async def _check(link: Link, reply: api.AccountsReply, number: int) -> Reading:
@@ -46,7 +56,7 @@ async def _check(link: Link, reply: api.AccountsReply, number: int) -> Reading:
     account = check_account(header, number, reply.accounts[0].proof)
     if account is None:
         raise ProofError(f"the reply has account {number}, and its proof has not")
-    return Reading(header.place(), account)
+    return Reading(header.place(), account, header.time_us)
 
 
 async def _opening(reads: Validators, number: int) -> Account:

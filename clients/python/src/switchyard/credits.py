@@ -76,7 +76,7 @@ class Feed:
     async def _member_of(self, number: int) -> int:
         member = self._genesis.member_of(number)
         if member is None and (member := self._members.get(number)) is None:
-            account = await read_account(self._reads, self._genesis, number, latest=False)
+            account = await read_account(self._reads, self._standing, self._genesis, number, latest=False)
             member = self._members[number] = account.member
         return member
 

@@ -357,22 +357,19 @@ fn a_feed_goes_back_to_the_first_recovery_if_newer_backups_give_that_up() {
 fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
     let mut doomed = Doomed::start();
     let undone = doomed.pay(500);
-    // A later seal takes that payment's certificate to the disk.
-    doomed.await_height(&doomed.pay(1)["height"]);
+    doomed.await_height(&doomed.pay_each(1..4)["height"]);
     doomed.net.processes.kill_all();
     let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     spec.test = Network::load(&doomed.net.folder.path("")).unwrap().genesis.test.unwrap();
     let mut old = Net::write(&spec);
     for its in ALL {
-        let data = format!("validator-{its}/data");
-        std::fs::remove_dir_all(old.folder.path(&data)).unwrap();
-        copy(&doomed.net.folder, &data, old.folder.path(&data).to_str().unwrap());
+        std::fs::remove_dir_all(old.folder.path(format!("validator-{its}/data"))).unwrap();
+        for file in ["data", "mark"].map(|file| format!("validator-{its}/{file}")) {
+            copy(&doomed.net.folder, &file, old.folder.path(&file).to_str().unwrap());
+        }
     }
     std::fs::copy(doomed.net.folder.path("genesis.json"), old.folder.path("genesis.json")).unwrap();
-    ALL.iter()
-        .for_each(|its| std::fs::remove_file(old.folder.path(format!("validator-{its}/mark"))).unwrap());
-    ALL.iter().for_each(|its| old.processes.start(ValidatorId(*its)).unwrap());
-    old.folder.await_status(|status| status["height"].as_u64() >= undone["height"].as_u64());
+    old.start_all();
     doomed.restore_and_recover(&ALL);
     let apis =
         [&doomed.net, &old].map(|net| Network::load(&net.folder.path("")).unwrap().validators.remove(0).api);
@@ -387,6 +384,8 @@ fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
     let verified = doomed.run("verify --genesis genesis.json r500").done();
     assert_eq!(verified["not_checked"], "recoveries");
     for _ in 0..8 {
+        assert_eq!(doomed.run("balance 0").done()["balance"], 999);
+        assert_eq!(doomed.run(&format!("balance 0 --height {}", undone["height"])).done()["balance"], 999);
         let feed = format!("credits --account 1 --from-height 1 --until-height {}", undone["height"]);
         assert_eq!(doomed.run(&feed).done()["credits"].as_array().unwrap().len(), 1);
     }
