@@ -20,7 +20,9 @@ class Reading(NamedTuple):
     time_us: int = 0
 
 
-async def read_account(reads: Validators, standing: Standing, genesis: Genesis, number: int, latest: bool) -> Account:
+async def read_account(
+    reads: Validators, standing: Standing, genesis: Genesis, number: int, latest: bool
+) -> Account:
     """If `latest`, the newest from more validators than can lie, and otherwise one validator's."""
     while True:
         asking, newest = Asking.now(reads.home.proved), await _newest(reads, number, latest)

@@ -146,7 +146,9 @@ class AsyncClient:
 
     async def account(self, number: int) -> Account:
         """The account in a certified state that is no older than any that this client has seen."""
-        return await read_account(self._reader(number), self._witnesses(), self._genesis, number, latest=False)
+        return await read_account(
+            self._reader(number), self._witnesses(), self._genesis, number, latest=False
+        )
 
     async def latest_account(self, number: int) -> Account:
         """The newest from more validators than can lie, so it covers every receipt that anyone holds."""
