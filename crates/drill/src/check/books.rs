@@ -113,12 +113,8 @@ impl<'a> Books<'a> {
         for (key, (height, entry)) in
             self.entries.iter().filter(|((scope, _), _)| matches!(scope, Scope::Account(_)))
         {
-            let content = &entry.submission.content;
-            let is_junk_of = |liar: &ValidatorId| {
-                let junk = junk_of(*liar);
-                content.name.is_none() && content.transfers().iter().all(|transfer| *transfer == junk)
-            };
-            let is_junk = || record.setup.liars.iter().any(is_junk_of);
+            let is_junk =
+                || record.setup.liars.iter().any(|liar| is_junk_of(*liar, &entry.submission.content));
             findings.require(Promise::Ledger, sent.contains(key) || is_junk(), || {
                 format!("nobody sent {}, in block {height}", key.1)
             });
@@ -126,8 +122,9 @@ impl<'a> Books<'a> {
     }
 }
 
-/// The one transfer that a liar sends, from the account that has its own number. No client of a drill does.
-fn junk_of(liar: ValidatorId) -> Transfer {
+/// A liar sends one kind of transfer, from the account that has its own number.
+fn is_junk_of(liar: ValidatorId, content: &Content) -> bool {
     let reference = "x".repeat(limits::REFERENCE_BYTES_MAX);
-    Transfer { from: AccountId(liar.0.into()), to: AccountId(1), amount: 0, reference }
+    let junk = Transfer { from: AccountId(liar.0.into()), to: AccountId(1), amount: 0, reference };
+    content.name.is_none() && content.transfers().iter().all(|transfer| *transfer == junk)
 }

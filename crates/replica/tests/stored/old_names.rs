@@ -175,6 +175,19 @@ fn a_majority_with_lesser_copies_does_not_speak_for_a_silent_holder() {
 }
 
 #[test]
+fn whole_copies_that_differ_in_their_pages_need_no_word_from_a_silent_peer() {
+    // A start within version 1 closes a page early.
+    let other = Machine::new(&CHAIN, SETTINGS);
+    other.follow(&mut other.start().unwrap(), 15).unwrap();
+    other.follow(&mut other.start().unwrap(), usize::MAX).unwrap();
+    let machine = ignorant();
+    let mut process = machine.start().unwrap();
+    talk(&mut process, 30, &[reader_of(&WHOLE), reader_of(&other), None], honestly);
+    assert!(["old-names-from-1-0", "old-names-from-2-0"].iter().all(|file| !machine.files(file).is_empty()));
+    assert_eq!((knowledge(&process), new_name(&process)), ((USES.len(), 0), Ok(None)));
+}
+
+#[test]
 fn a_network_that_left_version_1_within_a_week_has_lost_no_name() {
     let chain = Chain::with_names_of_version_1(5, 20, 40, Duration::from_secs(3 * 24 * 3600));
     let (mut machine, _) = Machine::at_tip(&chain, SETTINGS);

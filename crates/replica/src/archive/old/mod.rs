@@ -168,12 +168,16 @@ impl OldNames {
         }
     }
 
-    /// A whole edition that rests on few words will do once every peer has been heard, since none has more.
+    /// Whole editions may differ in their bytes. Among those of more peers than can lie, one is true. Fewer will do once
+    /// every peer has been heard, since none has more.
     fn knowledge(&self, upgrade: &Upgrade) -> Knowledge {
         let is_whole = |edition: &Edition| edition.reach(upgrade).is_some_and(|from| from <= Height(1));
+        let sources = self.editions.iter().filter(|its| is_whole(its)).flat_map(|its| &its.source);
+        let vouchers: ValidatorSet = sources.flat_map(|source| source.witnesses.iter().copied()).collect();
         match self.fetcher.heard {
             _ if self.is_whole(upgrade) => Knowledge::Enough,
             Heard::TooFew => Knowledge::Coming,
+            _ if vouchers.len() >= self.shelves.witnesses => Knowledge::Enough,
             Heard::All if self.editions.iter().any(is_whole) => Knowledge::Enough,
             _ if upgrade.may_lack_names => Knowledge::Enough,
             _ => Knowledge::Partial,
