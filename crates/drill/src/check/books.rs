@@ -128,3 +128,19 @@ fn is_junk_of(liar: ValidatorId, content: &Content) -> bool {
     let junk = Transfer { from: AccountId(liar.0.into()), to: AccountId(1), amount: 0, reference };
     content.name.is_none() && content.transfers().iter().all(|transfer| *transfer == junk)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_other_transfer_of_zero_from_a_liars_account_is_excused() {
+        let is_excused = |to, reference: String| {
+            let transfer = Transfer { from: AccountId(2), to: AccountId(to), amount: 0, reference };
+            let action = Action::Transfers(vec![transfer]);
+            is_junk_of(ValidatorId(2), &Content { id: SubmissionId([0; 16]), name: None, action })
+        };
+        assert!(is_excused(1, "x".repeat(35)));
+        assert!(!is_excused(3, "x".repeat(35)) && !is_excused(1, String::new()));
+    }
+}

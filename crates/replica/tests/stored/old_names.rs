@@ -177,9 +177,11 @@ fn a_majority_with_lesser_copies_does_not_speak_for_a_silent_holder() {
 #[test]
 fn whole_copies_that_differ_in_their_pages_need_no_word_from_a_silent_peer() {
     // A start within version 1 closes a page early.
-    let other = Machine::new(&CHAIN, SETTINGS);
-    other.follow(&mut other.start().unwrap(), 15).unwrap();
-    other.follow(&mut other.start().unwrap(), usize::MAX).unwrap();
+    let mut other = Machine::new(&CHAIN, SETTINGS);
+    for turns in [15, usize::MAX] {
+        let mut process = other.start().unwrap();
+        other.follow(&mut process, turns).unwrap();
+    }
     let machine = ignorant();
     let mut process = machine.start().unwrap();
     talk(&mut process, 30, &[reader_of(&WHOLE), reader_of(&other), None], honestly);
