@@ -30,6 +30,8 @@ pub struct Plan {
     /// By default, as soon as the signing ahead is done.
     pub start_at: Option<Timestamp>,
     pub routing: Routing,
+    /// Each submission takes its id as its name.
+    pub is_named: bool,
     pub extras: Option<Extras>,
     pub with_timeline: bool,
     /// Replay blocks during the run, which costs processor time but works however soon they are pruned.
@@ -47,6 +49,7 @@ impl Plan {
             members: committee.validators().collect(),
             start_at: None,
             routing: Routing::Holder,
+            is_named: false,
             extras: None,
             with_timeline: false,
             replay_live: false,
@@ -77,7 +80,7 @@ impl Bench {
         let checker = Checker::open(client, plan.test).await?;
         client.connect().await;
         let network = client.network().genesis.id();
-        let signer = Signer::new(network, plan.test);
+        let signer = Signer::new(network, plan.test, plan.is_named);
         let forecast = signer.forecast(&*plan.schedule);
         let planned = plan.start_at.unwrap_or(now() + forecast.time);
         let signed = signer.start(plan.schedule.clone(), planned, forecast);

@@ -25,14 +25,15 @@ pub struct Signed {
 pub struct Signer {
     network: NetworkId,
     test: TestNetwork,
+    is_named: bool,
     /// Each slot goes to the first account that needs it, which tends to be a busy one.
     keys: Vec<OnceLock<Box<(AccountId, SecretKey)>>>,
 }
 
 impl Signer {
-    pub fn new(network: NetworkId, test: TestNetwork) -> Self {
+    pub fn new(network: NetworkId, test: TestNetwork, is_named: bool) -> Self {
         let slots = (test.accounts as usize).clamp(1, CACHED_KEYS_MAX);
-        Self { network, test, keys: std::iter::repeat_with(OnceLock::new).take(slots).collect() }
+        Self { network, test, is_named, keys: std::iter::repeat_with(OnceLock::new).take(slots).collect() }
     }
 
     /// `start` is when the run starts. An id holds the time at which its submission is first due.
@@ -41,7 +42,9 @@ impl Signer {
         let [a, b, c, d, e, f, g, h] = planned.serial.to_be_bytes();
         let id = SubmissionId::new(start + planned.first_due, &[0, a, 0, b, c, d, e, f, g, h]);
         let payer = planned.transfers[0].from;
-        let content = Content { id, name: None, action: Action::Transfers(planned.transfers) };
+        let action = Action::Transfers(planned.transfers);
+        let name = self.is_named.then(|| Name::of_job(id.to_string(), &action));
+        let content = Content { id, name, action };
         let derive = || self.test.key(TestKey::Account(payer));
         let slot = &self.keys[payer.0 as usize % self.keys.len()];
         let network = if planned.forged { &Digest::ZERO } else { &self.network };

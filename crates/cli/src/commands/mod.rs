@@ -83,7 +83,7 @@ impl Command {
             Self::Validator(args) => block_on(validator::run(args)),
             Self::Operator(args) => block_on(operator::run(args)),
             Self::Order(args) => block_on(order::run(args)),
-            Self::Submit(args) => block_on(submit::run(args)),
+            Self::Submit(args) => block_on_threads(submit::threads(), submit::run(args)),
             Self::Statement(args) => block_on(statement::run(args, json)),
             Self::Credits(args) => block_on(credits::run(args, json)),
             Self::Switch(args) => block_on(switch::run(args)),

@@ -13,7 +13,7 @@ fn every_option_at_once_checks_out_on_a_network_that_has_been_used() {
     assert!(number(&first["settled"]) > 0 && number(&first["declined"]) > 0, "{first}");
 
     let options = "--per-signature 10 --dominant-member 0.5 --hot-account 0.3 --burst 3 --burst-period 0.5 \
-                   --reads 50 --file-lines 4500 --spread --replay-live \
+                   --reads 50 --file-lines 4500 --spread --replay-live --named \
                    --retries 0.3 --retry-after 0.2 --overdrafts 0.1 --bad-signatures 0.2 --timeline timeline.csv";
     let second = net.folder.run(&format!("bench --rate 500 --seconds 1 {options}")).done();
     assert_eq!((&second["wrong"], &second["largest_block"]), (&json!(0), &json!(2000)));
@@ -22,6 +22,17 @@ fn every_option_at_once_checks_out_on_a_network_that_has_been_used() {
     let timeline = net.folder.read("timeline.csv");
     let receipts = timeline.lines().skip(1).map(|row| row.split(',').nth(1).unwrap().parse::<u64>().unwrap());
     assert_eq!(receipts.sum::<u64>(), number(&second["sent"]));
+}
+
+#[test]
+fn a_named_run_leaves_its_names_on_the_chain() {
+    let net = Net::start(1 << 40);
+    net.folder.run("bench --rate 100 --seconds 0.5 --named").done();
+    net.folder.run("statement --member 0 --since 2020-01-01 --until now --out rows.csv").done();
+    let rows = net.folder.read("rows.csv");
+    let cells: Vec<_> = rows.lines().nth(2).unwrap().split(',').collect();
+    let receipt = net.folder.run(&format!("receipt --from {} --name {}", cells[5], cells[4])).done();
+    assert_eq!(receipt["id"], cells[4]);
 }
 
 #[test]

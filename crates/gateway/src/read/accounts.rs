@@ -16,8 +16,8 @@ use crate::stored::{self, behind};
 
 /// This many accounts count as one read.
 const ACCOUNTS_PER_TURN: usize = 16;
-/// Or this many, if they are founding accounts in a row, as an auditor reads them. Those lie together on the disk.
-const OPENING_RUN_PER_TURN: usize = 128;
+/// Or this many, if they are in a row and need no proofs, as in an audit or a member's statement. Those lie together.
+const RUN_PER_TURN: usize = 128;
 
 pub async fn accounts(
     context: &Arc<Context>,
@@ -31,9 +31,8 @@ pub async fn accounts(
         return Err(context.refusal(Cause::TooLarge, detail));
     }
     let _ids = caller.charge(2 * count * size_of::<AccountId>());
-    let is_opening_run =
-        request.height == Some(0) && request.accounts.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
-    let per_turn = if is_opening_run { OPENING_RUN_PER_TURN } else { ACCOUNTS_PER_TURN };
+    let is_run = !proofs && request.accounts.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
+    let per_turn = if is_run { RUN_PER_TURN } else { ACCOUNTS_PER_TURN };
     let _turn = context.turns.reads.turn(context, 1 + count / per_turn).await?;
     let ids: Arc<[_]> = request.accounts.into_iter().map(AccountId).collect();
     let height = match request.height.map(Height) {

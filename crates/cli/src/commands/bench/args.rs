@@ -82,6 +82,9 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "N", default_value_t = 1)]
     #[arg(value_parser = value_parser!(u16).range(1..=SUBMISSION_TRANSFERS_MAX as i64))]
     per_signature: u16,
+    /// Give every submission a new name, as payers do. Validators keep names for good
+    #[arg(long)]
+    pub named: bool,
     /// The share of transfers that the busiest member sends, such as 0.5
     #[arg(long, value_name = "SHARE", value_parser = within(0.0..=1.0))]
     dominant_member: Option<f64>,

@@ -79,6 +79,7 @@ fn plan(args: &Args, network: &Network) -> Result<(Plan, Option<Arc<Trace>>, usi
         return Err(Failure::input("usage", format!("--start-at passed {:.1?} ago", now() - start)));
     }
     plan.members = members;
+    plan.is_named = args.workload.named;
     plan.with_timeline = args.files.paths().next().is_some();
     plan.replay_live = args.replay_live;
     Ok((plan, trace, threads))

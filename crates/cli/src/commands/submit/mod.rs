@@ -20,6 +20,9 @@ use crate::user::payment_file::PaymentFile;
 use crate::user::signing::test_keys;
 use crate::user::values;
 
+/// With more, the validators set the pace.
+const THREADS_MAX: usize = 4;
+
 /// Pay every line of a CSV file, each exactly once
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,6 +47,11 @@ pub struct Args {
     checks: Checks,
     #[command(flatten)]
     net: NetOptions,
+}
+
+/// Each payer costs two receipts, and one thread cannot check them as fast as a network makes them.
+pub fn threads() -> usize {
+    switchyard_harness::cores().min(THREADS_MAX)
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
