@@ -3,6 +3,8 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use switchyard_types::*;
 use tokio::sync::mpsc;
 
@@ -38,9 +40,9 @@ impl Signer {
 
     /// `start` is when the run starts. An id holds the time at which its submission is first due.
     fn sign(&self, planned: Planned, start: Timestamp) -> Signed {
-        // A UUID overwrites bits of the first and third bytes.
-        let [a, b, c, d, e, f, g, h] = planned.serial.to_be_bytes();
-        let id = SubmissionId::new(start + planned.first_due, &[0, a, 0, b, c, d, e, f, g, h]);
+        // As in a real client's id, every free bit is random, so that compression gains nothing from it.
+        let random = ChaCha8Rng::seed_from_u64(planned.serial).random();
+        let id = SubmissionId::new(start + planned.first_due, &random);
         let payer = planned.transfers[0].from;
         let action = Action::Transfers(planned.transfers);
         let name = self.is_named.then(|| Name::of_job(id.to_string(), &action));
