@@ -45,9 +45,9 @@ const SPARE_PARTS: usize = 6;
 pub const PEER_STATE_BYTES_MAX: usize = 224 << 10;
 /// Each peer's requests that wait to be served.
 pub const REQUESTS_BYTES_PER_PEER_MAX: usize = 24 << 10;
-/// What each peer has this validator keep about each validator: a distance, a place in a plan that may be a circle
+/// What each peer has this validator keep about each validator: two distances, a place in a plan that may be a circle
 /// of its own, and a signature in the quorum behind a claim.
-const PAIR_BYTES: usize = size_of::<Option<u16>>() + 80 + SIGNATURE_BYTES;
+const PAIR_BYTES: usize = size_of::<(Option<u16>, u16)>() + 80 + SIGNATURE_BYTES;
 /// Checked quorums that are remembered, and certificates that are recent or wait to be committed.
 pub const KNOWN_QUORUMS_MAX: usize = 128;
 pub const RECENT_CERTIFICATES_MAX: usize = 256;

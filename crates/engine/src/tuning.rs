@@ -13,6 +13,9 @@ pub const LAG_SLACK: Duration = ms(2);
 pub const LAG_SAMPLE_MAX: Duration = ms(25);
 /// Between two pings of one peer. A distance is the least of four, so it follows a longer route within 4 s.
 pub const PING_INTERVAL: Duration = ms(1000);
+/// The least distance that has been seen rises by a tenth of a millisecond in this time. So a lie takes an hour to
+/// move a validator across a continent, and validators that started before and after a true change come to agree.
+pub const DISTANCE_FORGETTING: Duration = ms(6000);
 
 /// The wall clocks are followed as far as this past the time that is trusted. Ids outlive so small an error.
 pub const CLOCK_LEAP_MAX: Duration = ms(10_000);

@@ -231,7 +231,7 @@ pub trait Host {
 
     /// The round trip between two validators without queueing: the longer of what its two ends say that they have
     /// measured. A liar can lengthen its own, and shorten only those to other liars. It outlasts a validator's death.
-    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration>;
+    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance>;
 
     /// The measured round trip within which a quorum answers this validator, queueing included.
     fn round_trip(&self) -> Duration;
@@ -239,6 +239,14 @@ pub trait Host {
     /// Present while work that any honest leader could order has long been uncertified. No proposal, round or epoch
     /// hides such work. It is how long an honest leader may need to take over and certify it: see [`backstop`].
     fn overdue(&self) -> Option<Duration>;
+}
+
+/// A round trip between two validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Distance {
+    pub now: Duration,
+    /// The least that it has been, which follows a longer one only very slowly.
+    pub least: Duration,
 }
 
 /// A note that no honest validator sends.

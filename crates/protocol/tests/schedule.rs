@@ -69,6 +69,17 @@ fn small_networks_and_networks_in_one_place_stay_wide() {
     assert_eq!(best(49, |_| true, |_, _| Some(Duration::from_millis(1))).1.panel, None);
 }
 
+/// Three quarters of a wait are those of the remotest member, since one member can make the 99th percentile.
+#[test]
+fn the_remotest_member_counts() {
+    let wait = |detour: u64| {
+        let is_remote = |pair: [ValidatorId; 2]| u64::from(pair.contains(&ValidatorId(0)));
+        let distance = |one, other| Some(Duration::from_millis(50 + detour * is_remote([one, other])));
+        best(16, |_| false, distance).1.wait
+    };
+    assert!(wait(40) >= wait(0) + Duration::from_millis(30), "{:?}, {:?}", wait(40), wait(0));
+}
+
 #[test]
 fn one_member_cannot_move_its_site_by_lengthening_its_round_trips() {
     let liar = ValidatorId(CHICAGO as u16);

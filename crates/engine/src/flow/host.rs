@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_protocol::{Host, Note, PIPELINE_DEPTH_MAX, Recipient, Release, Standing};
+use switchyard_protocol::{Distance, Host, Note, PIPELINE_DEPTH_MAX, Recipient, Release, Standing};
 use switchyard_types::limits::MEMO_BYTES_MAX;
 
 use super::*;
@@ -102,8 +102,8 @@ impl Host for Core {
         }
     }
 
-    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {
-        self.peers.distances.between(one, other)
+    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance> {
+        self.peers.distances.with_least(one, other)
     }
 
     fn round_trip(&self) -> Duration {

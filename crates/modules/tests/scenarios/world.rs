@@ -207,10 +207,11 @@ impl Host for World {
         self.standings[validator.index()]
     }
 
-    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Duration> {
+    fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance> {
         (self.round_trip_ms)(one.index(), other.index())
             .filter(|_| self.unmapped != Some(self.me))
             .map(Duration::from_millis)
+            .map(|now| Distance { now, least: now })
     }
 
     fn round_trip(&self) -> Duration {

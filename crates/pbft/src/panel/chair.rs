@@ -83,7 +83,7 @@ impl Replica {
     /// Notes who is missing from a quorum that the leader has seen form.
     pub fn take_attendance(&mut self, now: Time, quorum: &Quorum, host: &dyn Host) {
         let Some(members) = rules::panel_of(quorum) else { return };
-        let distance = |member| host.distance(self.me, member).unwrap_or_default();
+        let distance = |member| host.distance(self.me, member).map_or(Duration::ZERO, |its| its.now);
         let signers: ValidatorSet = quorum.signatures.iter().map(|(signer, _)| *signer).collect();
         let furthest =
             quorum.signatures.iter().map(|(signer, _)| distance(*signer)).max().unwrap_or_default();

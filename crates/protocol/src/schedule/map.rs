@@ -18,9 +18,9 @@ const SITE_RADIUS: Duration = Duration::from_millis(6);
 const DISTANCE_MAX: Duration = Duration::from_millis(400);
 /// The distance between two sites is taken among so many members of each.
 const WITNESSES_PER_SITE: usize = 7;
-/// The remotest validators may all be liars, who cannot be told from a remote site. So a third as many as can lie
-/// do not count towards the longest wait, and no wait counts for more than this share of a sure honest one.
-const OUTLIER_PERCENT: u64 = 150;
+/// The remotest validators may all be liars, who cannot be told from a remote site. So no wait counts for more
+/// than this share of a sure honest one.
+const OUTLIER_PERCENT: u64 = 160;
 /// Panels are tried on the way to so many sites. The first sites of a map are its outermost.
 const DIRECTIONS_MAX: usize = 7;
 
@@ -195,17 +195,13 @@ impl Map {
         });
         let waits = &mut waits[..self.sites.len()];
         waits.sort_unstable();
-        let longest_but = |ignored: usize| {
-            let mut passed = 0;
-            let slowest = waits.iter().rfind(|(_, size)| {
-                passed += size;
-                passed > ignored as u64
-            });
-            slowest.expect("a map holds a quorum").0
-        };
-        let liars_max = self.committee.liars_max();
-        let believed = longest_but(liars_max) * OUTLIER_PERCENT / 100;
-        let longest = longest_but((liars_max + 1) / 3).min(believed);
+        let mut passed = 0;
+        let sure = waits.iter().rfind(|(_, size)| {
+            passed += size;
+            passed > self.committee.liars_max() as u64
+        });
+        let believed = sure.expect("a map holds a quorum").0 * OUTLIER_PERCENT / 100;
+        let longest = believed.min(waits[waits.len() - 1].0);
         let sum: u64 = waits.iter().map(|(wait, size)| believed.min(*wait) * size).sum();
         let count: u64 = waits.iter().map(|(_, size)| size).sum();
         Duration::from_micros((3 * longest + sum / count) / 4)
