@@ -18,6 +18,8 @@ pub const REQUEST_BYTES_MAX: usize = 256 << 10;
 pub const REPLY_BYTES_MAX: usize = 64 << 20;
 /// How many of a stream's newest finalities both of its ends remember.
 pub const STREAM_FINALITIES_KEPT: usize = 256;
+/// The header of a stream of submissions that asks for [`Answers::pulse`].
+pub const PULSES_HEADER: &str = "switchyard-pulses";
 /// The most handoffs in one reply.
 pub const REPLY_HANDOFFS_MAX: usize = 128;
 /// The most accounts in one read.

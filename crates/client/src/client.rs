@@ -13,6 +13,7 @@ use crate::line::{TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
+use crate::silence::Lookout;
 use crate::standing::Witnessed;
 use crate::submit::IN_FLIGHT_MAX;
 use crate::{Confirmation, Error, Network, channel};
@@ -80,20 +81,27 @@ impl Client {
     pub fn new(network: Network, options: Options) -> Result<Self, Error> {
         let committee = network.committee();
         let chain = Arc::new(Chain::new(&network));
-        let link = |(validator, api)| Arc::new(Link::new(validator, api, chain.clone()));
-        let links =
-            || channel::open_all(&network).map(|apis| committee.validators().zip(apis).map(link).collect());
+        let submissions = Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED));
+        let links = |is_watched: bool| {
+            let channels = channel::open_all(&network)?;
+            let apis: Arc<[_]> = channels.iter().map(|(api, _)| api.clone()).collect();
+            let lookout = || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone()));
+            let link =
+                |(validator, channel)| Arc::new(Link::new(validator, channel, chain.clone(), lookout()));
+            Ok::<_, Error>(committee.validators().zip(channels).map(link).collect())
+        };
         let shared = Shared {
             id: network.genesis.id(),
-            links: links()?,
-            bulk_links: links()?,
+            links: links(options.only.is_none())?,
+            // Pulses would pass for a long message that is still arriving.
+            bulk_links: links(false)?,
             chain,
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
             witnessed: Witnessed::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
-            submissions: Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED)),
+            submissions,
             network,
         };
         let Options { only, timeout } = options;

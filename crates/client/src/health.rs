@@ -34,6 +34,8 @@ pub(crate) struct Health {
     standings: Vec<Standing>,
     answers: AtomicU64,
     normal_wait_ns: AtomicU64,
+    /// When a validator last fell silent, by [`Health::clock_ns`].
+    silence_ns: AtomicU64,
     hedges: Mutex<Bucket>,
     retries: Mutex<Bucket>,
 }
@@ -45,6 +47,8 @@ struct Standing {
     wait_ns: AtomicU64,
     /// When it was first asked after its last answer, by [`Health::clock_ns`]; zero if it has not been.
     asked_ns: AtomicU64,
+    /// When it last answered or stood in, by the same clock.
+    heard_ns: AtomicU64,
     suspicion: Mutex<Option<Suspicion>>,
 }
 
@@ -62,6 +66,7 @@ impl Health {
             standings: committee.validators().map(|_| Standing::default()).collect(),
             answers: AtomicU64::new(0),
             normal_wait_ns: AtomicU64::new(assumed_wait.as_nanos() as u64),
+            silence_ns: AtomicU64::new(0),
             hedges: Mutex::new(Bucket::new(HEDGES)),
             retries: Mutex::new(Bucket::new(RETRIES)),
         }
@@ -91,9 +96,21 @@ impl Health {
         self.normal_wait_ns
             .store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
         self.standings[validator.index()].asked_ns.store(0, Relaxed);
+        self.record_sign_of_life(validator);
         let its = &self.standings[validator.index()].wait_ns;
         let before = Some(its.load(Relaxed)).filter(|&wait| wait > 0).unwrap_or(sample);
         its.store(((before * 7 + sample) / 8).max(1), Relaxed);
+    }
+
+    fn record_sign_of_life(&self, validator: ValidatorId) {
+        self.standings[validator.index()].heard_ns.store(self.clock_ns(Instant::now()), Relaxed);
+    }
+
+    /// `silent` had stopped by the time `silent_by`, and `stand_in` has been heard just now.
+    pub fn replace(&self, silent: ValidatorId, silent_by: Instant, stand_in: ValidatorId) {
+        self.record_sign_of_life(stand_in);
+        self.silence_ns.fetch_max(self.clock_ns(silent_by), Relaxed);
+        self.suspect(silent);
     }
 
     pub fn is_suspected(&self, validator: ValidatorId) -> bool {
@@ -123,6 +140,7 @@ impl Health {
 
     /// The most promising validator not in `asked`; among equals, a random one, which spreads the load.
     /// Those that have gone quiet come late: when many freeze, the others slow down, so theirs are the best waits.
+    /// So do those not heard since a validator fell silent, as its whole region may have.
     pub fn pick(&self, asked: &ValidatorSet, now: Instant) -> Option<ValidatorId> {
         let overdue_ns = self.clock_ns(now).saturating_sub(self.patience().as_nanos() as u64 / 2);
         let rank = |validator: &ValidatorId| {
@@ -131,6 +149,7 @@ impl Health {
             let is_quiet = (1..overdue_ns).contains(&standing.asked_ns.load(Relaxed));
             (
                 standing.suspected.load(Relaxed),
+                standing.heard_ns.load(Relaxed) < self.silence_ns.load(Relaxed),
                 is_quiet,
                 wait_ns == 0,
                 wait_ns / EQUAL_WAITS.as_nanos() as u64,

@@ -25,6 +25,7 @@ mod network;
 mod old_names;
 mod race;
 mod setback;
+mod silence;
 mod standing;
 mod status;
 mod stream;

@@ -30,9 +30,14 @@ pub(crate) struct Line {
 }
 
 impl Line {
+    /// When bytes last came, if that was after `since`.
+    pub fn heard_since(&self, since: Instant) -> Option<Instant> {
+        self.heard_at.lock().filter(|heard_at| *heard_at > since)
+    }
+
     /// Until when the bytes so far show that an answer is on its way, for at most `longest` after it was asked for.
     pub fn excuse(&self, asked_at: Instant, longest: Duration) -> Instant {
-        let heard_at = self.heard_at.lock().filter(|heard_at| *heard_at > asked_at);
+        let heard_at = self.heard_since(asked_at);
         let until = heard_at.map_or(asked_at, |at| at + (at - asked_at).clamp(PAUSE_MIN, PAUSE_MAX));
         until.min(asked_at + longest)
     }

@@ -9,13 +9,15 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use switchyard_api::{REQUEST_BYTES_MAX, Submissions};
 use switchyard_types::ValidatorId;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::chain::Chain;
 use crate::channel::Api;
 use crate::line::Line;
 use crate::setback::Setback;
+use crate::silence::Lookout;
 use crate::{Confirmation, stream};
 
 /// What Protocol Buffers add to a submission, at most.
@@ -38,7 +40,10 @@ pub(crate) struct Link {
     pub api: Api,
     pub line: Arc<Line>,
     pub chain: Arc<Chain>,
+    /// Without one, the stream has no pulses.
+    pub lookout: Option<Lookout>,
     outbox: Mutex<Outbox>,
+    debt_began: Notify,
 }
 
 #[derive(Default)]
@@ -47,6 +52,8 @@ struct Outbox {
     /// By number on the stream.
     sent: HashMap<u64, oneshot::Sender<Answer>>,
     next_number: u64,
+    /// When a copy was last added while there was none.
+    debt_since: Option<Instant>,
     /// Counts streams, so that one that has ended takes nothing more.
     generation: u64,
     reader: Option<AbortHandle>,
@@ -55,14 +62,23 @@ struct Outbox {
 }
 
 impl Link {
-    pub fn new(validator: ValidatorId, (api, line): (Api, Arc<Line>), chain: Arc<Chain>) -> Self {
-        Self { validator, api, line, chain, outbox: Mutex::default() }
+    pub fn new(
+        validator: ValidatorId,
+        (api, line): (Api, Arc<Line>),
+        chain: Arc<Chain>,
+        lookout: Option<Lookout>,
+    ) -> Self {
+        Self { validator, api, line, chain, lookout, outbox: Mutex::default(), debt_began: Notify::new() }
     }
 
     /// Copies reach the validator in the order of these calls.
     pub fn send(self: &Arc<Self>, submission: Bytes) -> Ticket {
         let (sender, receiver) = oneshot::channel();
         let mut outbox = self.outbox.lock();
+        if outbox.is_empty() {
+            outbox.debt_since = Some(Instant::now());
+            self.debt_began.notify_one();
+        }
         outbox.sweep();
         outbox.queued.push_back((submission, sender));
         self.ensure_stream(&mut outbox);
@@ -72,6 +88,21 @@ impl Link {
             writer.wake();
         }
         Ticket(receiver)
+    }
+
+    /// Since when the validator has owed an answer without a break, if it owes one.
+    pub fn debt_since(&self) -> Option<Instant> {
+        let outbox = self.outbox.lock();
+        outbox.debt_since.filter(|_| !outbox.is_empty())
+    }
+
+    pub async fn await_debt(&self) -> Instant {
+        loop {
+            match self.debt_since() {
+                Some(since) => return since,
+                None => self.debt_began.notified().await,
+            }
+        }
     }
 
     pub fn open(self: &Arc<Self>) {
@@ -149,6 +180,10 @@ impl Link {
 }
 
 impl Outbox {
+    fn is_empty(&self) -> bool {
+        self.queued.is_empty() && self.sent.is_empty()
+    }
+
     /// Forgets copies that were given up, or a validator that never answers would make them pile up.
     fn sweep(&mut self) {
         if self.queued.len() + self.sent.len() >= self.sweep_at_entries {

@@ -2,22 +2,36 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures_util::Stream;
-use switchyard_api::{STREAM_FINALITIES_KEPT, Submissions, answer};
+use switchyard_api::{Answers, PULSES_HEADER, STREAM_FINALITIES_KEPT, Submissions, answer};
+use tokio::time::Instant;
+use tonic::metadata::MetadataValue;
+use tonic::{Request, Streaming};
 
 use crate::Confirmation;
 use crate::link::Link;
 use crate::setback::{Setback, decode};
 
-/// Runs until the stream breaks or brings a false certificate.
+/// Runs until the stream breaks, falls silent or brings a false certificate.
 pub(crate) async fn run(
     link: &Link,
     requests: impl Stream<Item = Submissions> + Send + 'static,
 ) -> Result<Infallible, Setback> {
-    let mut replies = link.api.clone().submit_stream(requests).await?.into_inner();
+    let (opened_at, mut request) = (Instant::now(), Request::new(requests));
+    if link.lookout.is_some() {
+        request.metadata_mut().insert(PULSES_HEADER, MetadataValue::from_static("1"));
+    }
+    let mut replies = link.api.clone().submit_stream(request).await?.into_inner();
+    // The shortest wait for a first sign of life. There is none until the validator has shown that it sends pulses.
+    let mut round_trip: Option<Duration> = None;
     let mut newest_first = VecDeque::new();
-    while let Some(reply) = replies.message().await? {
+    while let Some(reply) = next(link, &mut replies, round_trip).await? {
+        round_trip = round_trip.or(reply.pulse.then(|| opened_at.elapsed()));
+        if let (Some(shortest), Some(since)) = (&mut round_trip, link.debt_since()) {
+            *shortest = since.elapsed().min(*shortest);
+        }
         for finality in &reply.finalities {
             newest_first.push_front(link.chain.prove_for_receipts(decode(finality)?, &link.api).await?);
             newest_first.truncate(STREAM_FINALITIES_KEPT);
@@ -33,4 +47,19 @@ pub(crate) async fn run(
         }
     }
     Err(Setback::unreachable("it ended the stream"))
+}
+
+async fn next(
+    link: &Link,
+    replies: &mut Streaming<Answers>,
+    round_trip: Option<Duration>,
+) -> Result<Option<Answers>, Setback> {
+    let (Some(lookout), Some(round_trip)) = (&link.lookout, round_trip) else {
+        return Ok(replies.message().await?);
+    };
+    tokio::select! {
+        biased;
+        reply = replies.message() => Ok(reply?),
+        () = lookout.await_silence(link, round_trip) => Err(Setback::unreachable("it has fallen silent")),
+    }
 }

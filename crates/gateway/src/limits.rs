@@ -42,6 +42,8 @@ pub const UNSENT_BYTES_MAX: u32 = 128 << 10;
 /// While so many bytes of submissions arrive in each interval, an empty message of answers tells their client so.
 pub const ARRIVING_BYTES_MIN: usize = 1 << 10;
 pub const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest that a stream with pulses is silent while it owes an answer.
+pub const PULSE_INTERVAL: Duration = Duration::from_millis(25);
 /// How often a large reply looks for room.
 pub const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 

@@ -35,7 +35,7 @@ impl Validator for Service {
     }
 
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
-        reply(submit::call::stream(&self.0, caller(&request), request.into_inner()))
+        reply(submit::call::stream(&self.0, caller(&request), request))
     }
 
     async fn witness(&self, request: Request<WitnessRequest>) -> Reply<Testimony> {

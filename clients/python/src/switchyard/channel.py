@@ -20,9 +20,11 @@ from .setback import Setback, Unreachable, Word
 R = TypeVar("R", bound=Message)
 
 REPLY_BYTES_MAX = 64 << 20
-# Progress is a whole message or this many bytes, so that pings and a trickle are none.
+# Progress is a whole message or this many bytes, so that pings, pulses and a trickle are none.
 PROGRESS_BYTES = 4096
 MESSAGE_PREFIX_BYTES = 5
+# With its frame of HTTP/2.
+PULSE_BYTES = 16
 # A stream that nobody reads must not use up the window of the others.
 CONFIGURATION = Configuration(http2_connection_window_size=1 << 30)
 
@@ -36,6 +38,8 @@ class Channel(grpclib.client.Channel):
         self._scheme = "http" if network.tls_folder is None else "https"
         self._uncounted_bytes = 0
         self.progress_at = 0.0
+        self.heard_at = 0.0
+        """When any bytes last came."""
         self.arriving = 0
         """How many messages have begun to arrive and are not whole yet."""
 
@@ -48,6 +52,7 @@ class Channel(grpclib.client.Channel):
 
         class Metered(H2Protocol):
             def data_received(self, data: bytes) -> None:
+                channel.heard_at = monotonic()
                 channel._uncounted_bytes += len(data)
                 if channel._uncounted_bytes >= PROGRESS_BYTES:
                     channel.note_progress()
@@ -62,10 +67,11 @@ class Channel(grpclib.client.Channel):
 class Call(Generic[R]):
     """One gRPC call, of any kind. Whatever goes wrong in it is a `Setback`. It must be closed."""
 
-    def __init__(self, channel: Channel, method: str, reply: type[R]) -> None:
+    def __init__(self, channel: Channel, method: str, reply: type[R], with_pulses: bool = False) -> None:
         self._channel = channel
         path = f"/switchyard.v1.Validator/{method}"
-        self._stream: Any = channel.request(path, Cardinality.STREAM_STREAM, Message, reply)
+        headers = {"switchyard-pulses": "1"} if with_pulses else None
+        self._stream: Any = channel.request(path, Cardinality.STREAM_STREAM, Message, reply, metadata=headers)
         self._is_open = False
 
     async def open(self, only_request: Message | None = None) -> None:
@@ -87,7 +93,10 @@ class Call(Generic[R]):
             if reply is None:
                 await self._stream.recv_trailing_metadata()
                 raise Unreachable("it ended the call")
-        self._channel.note_progress()
+        if getattr(reply, "pulse", False):
+            self._channel._uncounted_bytes -= PULSE_BYTES
+        else:
+            self._channel.note_progress()
         return reply
 
     async def finish(self) -> None:

@@ -1,7 +1,7 @@
 """Puts one request to as many validators as it takes, and to no more.
 
 1. The first attempt goes to the client's home validator, or to a stand-in while the home is a suspect.
-2. A validator that is down, behind or lying becomes a suspect, and another is asked at once.
+2. A validator that is down, silent, behind or lying becomes a suspect, and another is asked at once.
 3. After `busy`, and after all have been asked, the request pauses. It then needs a retry token.
 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token, unless it
    waits on suspects only: an overloaded network is slow everywhere, and must get no copies.

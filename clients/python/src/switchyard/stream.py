@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from math import inf
 from time import monotonic
 from typing import Any
 
@@ -12,6 +13,7 @@ from .epochs import BeforeCheckpoint
 from .link import Link
 from .receipt import Confirmation, Inclusion, Sealed
 from .setback import SETBACKS, Hearsay, Unreachable, Word
+from .silence import Lookout
 from .submission import Submission
 from .v1 import validator_pb2 as api
 
@@ -36,15 +38,20 @@ class Ticket:
 
 
 class Stream:
-    """It runs until it breaks or brings a false certificate, and then fails all that waited on it."""
+    """Once it breaks, falls silent or brings a false certificate, it fails all that waited on it."""
 
-    def __init__(self, link: Link) -> None:
-        self._link = link
+    def __init__(self, link: Link, lookout: Lookout) -> None:
+        self._link, self._lookout = link, lookout
         self._loop = asyncio.get_running_loop()
         self._queued: deque[Ticket] = deque()
         self._sent: dict[int, Ticket] = {}
         self._sweep_at_entries = SWEEP_ENTRIES_MIN
         self._has_queued = asyncio.Event()
+        self._debt_since = 0.0
+        """Since when the validator has owed an answer without a break, if it owes one."""
+        self._debt_began = asyncio.Event()
+        self._round_trip = inf
+        """The shortest wait for a first sign of life, once the validator has shown that it sends pulses."""
         self._newest_first: deque[Sealed | None] = deque(maxlen=FINALITIES_KEPT)
         self._recovery_round = link.proved.recovery_round
         self.task = self._loop.create_task(self._run())
@@ -55,6 +62,9 @@ class Stream:
         ticket = Ticket(submission, monotonic(), self._loop.create_future())
         if not self._queued:
             self._has_queued.set()
+            if not self._sent:
+                self._debt_since = ticket.sent_at
+                self._debt_began.set()
         self._queued.append(ticket)
         if len(self._queued) + len(self._sent) >= self._sweep_at_entries:
             self._sweep()
@@ -67,12 +77,12 @@ class Stream:
         self._sweep_at_entries = max(SWEEP_ENTRIES_MIN, 2 * (len(self._queued) + len(self._sent)))
 
     async def _run(self) -> None:
-        call = Call(self._link.channel, "SubmitStream", api.Answers)
+        call = Call(self._link.channel, "SubmitStream", api.Answers, with_pulses=True)
         try:
             await call.open()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._write(call))
-                tasks.create_task(self._read(call))
+                tasks.create_task(self._read(call, tasks))
         finally:
             call.close()
 
@@ -103,9 +113,23 @@ class Stream:
             if submissions:
                 await call.send(api.Submissions(submissions=submissions))
 
-    async def _read(self, call: Call[api.Answers]) -> None:
+    async def _watch(self) -> None:
+        while True:
+            if not (self._queued or self._sent):
+                self._debt_began.clear()
+                await self._debt_began.wait()
+            await self._lookout.listen(self._quiet_since, self._round_trip)
+
+    def _quiet_since(self) -> float:
+        return max(self._debt_since, self._link.channel.heard_at) if self._queued or self._sent else inf
+
+    async def _read(self, call: Call[api.Answers], tasks: asyncio.TaskGroup) -> None:
         while True:
             reply = await call.receive()
+            if reply.pulse:
+                if self._round_trip == inf:
+                    tasks.create_task(self._watch())
+                self._round_trip = min(self._round_trip, monotonic() - self._debt_since)
             self._forget_given_up()
             for finality in reply.finalities:
                 try:

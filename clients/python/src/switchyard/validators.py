@@ -13,6 +13,7 @@ from .genesis import liars_max
 from .link import Link
 from .network import Network
 from .proved import Proved
+from .silence import Lookout
 from .stream import Stream
 
 PATIENCE_MIN_SECONDS = 0.15
@@ -36,8 +37,9 @@ RATION_TICK_SECONDS = 0.02
 class Validator(Link):
     """A link, with how it has served lately."""
 
-    def __init__(self, network: Network, validator: int, proved: Proved) -> None:
+    def __init__(self, network: Network, validator: int, proved: Proved, among: "Validators") -> None:
         super().__init__(network, validator, proved)
+        self._lookout = Lookout(self, among)
         self.is_suspect = False
         self.relapses = -1
         self.suspected_at = self.probe_at = -RELAPSE_MEMORY_SECONDS
@@ -51,7 +53,7 @@ class Validator(Link):
 
     def stream(self) -> Stream:
         if self._stream is None or self._stream.task.done():
-            self._stream = Stream(self)
+            self._stream = Stream(self, self._lookout)
         return self._stream
 
     def note_request(self, now: float) -> None:
@@ -135,7 +137,7 @@ class Validators:
     """Requests start at one validator, since its answers then share messages and certificates."""
 
     def __init__(self, network: Network, proved: Proved, home: int | None, timeout_seconds: float) -> None:
-        self.all = [Validator(network, number, proved) for number in range(len(network.addresses))]
+        self.all = [Validator(network, number, proved, self) for number in range(len(network.addresses))]
         self.home = random.choice(self.all) if home is None else self.all[home]
         random.shuffle(self.all)
         self.favourite = self.home
@@ -166,7 +168,7 @@ class Validators:
         self.patience = min(max(2 * self._normal_wait, PATIENCE_MIN_SECONDS), PATIENCE_MAX_SECONDS)
         validator.wait += (wait - validator.wait) / 8 if validator.wait else wait
 
-    def suspect(self, validator: Validator) -> None:
+    def suspect(self, validator: Validator, stand_in: Validator | None = None) -> None:
         if validator.is_suspect:
             return
         now = monotonic()
@@ -175,7 +177,7 @@ class Validators:
         validator.is_suspect, validator.suspected_at = True, now
         self._put_off_probe(validator, now)
         if validator is self.favourite:
-            self.favourite = min(self.all, key=lambda other: self._rank(other, now))
+            self.favourite = stand_in or min(self.all, key=lambda other: self._rank(other, now))
         # Going round a suspect needs no token.
         self.loop.call_soon(self.hedges.wake_all)
 

@@ -1,7 +1,7 @@
 //! Puts one request to as many validators as it takes, and to no more.
 //!
 //! 1. The first attempt goes to the preferred validator, unless that is a suspect.
-//! 2. A validator that is down, behind or lying becomes a suspect, and another is asked at once.
+//! 2. A validator that is down, [silent](crate::silence), behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
 //!    oldest requests get those first.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,

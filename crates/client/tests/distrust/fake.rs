@@ -127,7 +127,7 @@ impl Fake {
             }
             Err(cause) => (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, "so I say"))),
         };
-        Some(Ok(Answers { finalities, answers: vec![Answer { number, result: Some(result) }] }))
+        Some(Ok(Answers { finalities, answers: vec![Answer { number, result: Some(result) }], pulse: false }))
     }
 
     async fn admit_read(&self) -> Result<Conduct, Status> {
@@ -236,7 +236,7 @@ impl Validator for Service {
         let Some(answers) = self.0.answer(0, &request.get_ref().submission) else {
             return std::future::pending().await;
         };
-        let Answers { finalities, mut answers } = answers?;
+        let Answers { finalities, mut answers, .. } = answers?;
         match answers.remove(0).result.unwrap() {
             answer::Result::Refusal(refusal) => Err(refusal.into()),
             answer::Result::Inclusion(inclusion) => {

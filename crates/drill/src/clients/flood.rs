@@ -117,7 +117,7 @@ impl Exchange {
             scene.recorder.note(Event::Write(Write { submission, route, span, answer }));
         };
         let mut blocks = HashMap::default();
-        for (arrived, Answers { finalities, answers }) in self.replies {
+        for (arrived, Answers { finalities, answers, .. }) in self.replies {
             for finality in finalities.iter().flat_map(|bytes| scene.take_finality(bytes)) {
                 blocks.extend(finality.headers.iter().map(|header| (header.height, header.hash())));
             }

@@ -9,7 +9,8 @@ use switchyard_api::*;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::{EpochNumber, Height};
 use tokio::sync::mpsc::{self, UnboundedSender};
-use tonic::{Status, Streaming};
+use tokio::time::{Instant, sleep_until};
+use tonic::{Request, Status, Streaming};
 
 use super::door::StreamId;
 use super::ticket::{Reply, Ticket};
@@ -36,25 +37,29 @@ pub async fn one(
 pub fn stream(
     context: &Arc<Context>,
     caller: Arc<Caller>,
-    requests: Streaming<Submissions>,
+    request: Request<Streaming<Submissions>>,
 ) -> Result<Replies<Answers>, Refusal> {
     let place = context.submit_streams.clone().try_acquire_owned();
     let place = place.map_err(|_| context.refusal(Cause::Busy, "too many streams are open"))?;
-    Ok(Outlet::spawn(caller, place, |outlet| serve(context.clone(), requests, outlet)))
+    Ok(Outlet::spawn(caller, place, |outlet| serve(context.clone(), request, outlet)))
 }
 
 /// Reads nothing while answers wait to be sent, so a client that does not read cannot add to them.
 async fn serve(
     context: Arc<Context>,
-    mut requests: Streaming<Submissions>,
+    request: Request<Streaming<Submissions>>,
     outlet: Outlet<Answers>,
 ) -> Result<(), Status> {
+    let (has_pulses, mut requests) = (request.metadata().contains_key(PULSES_HEADER), request.into_inner());
     let (replies, mut received) = mpsc::unbounded_channel();
     let mut entrance = Some(Entrance::new(&context, &outlet.caller, replies));
-    let mut writer =
-        Writer { outlet: &outlet, carried: VecDeque::new(), message: Answers::default(), bytes: 0 };
+    let mut writer = Writer::new(&outlet);
+    if has_pulses {
+        writer.pulse().await?;
+    }
+    let mark = || (Instant::now(), outlet.caller.read_bytes.load(Relaxed));
+    let (mut idle_since, mut read_before) = mark();
     loop {
-        let read_before = outlet.caller.read_bytes.load(Relaxed);
         tokio::select! {
             biased;
             reply = received.recv() => {
@@ -65,20 +70,28 @@ async fn serve(
                 }
                 writer.flush().await?;
             }
+            () = sleep_until(writer.sent_at + PULSE_INTERVAL), if has_pulses && writer.owed > 0 => {
+                writer.pulse().await?;
+                continue;
+            }
             request = requests.message(), if entrance.is_some() => match (request?, &mut entrance) {
                 (Some(request), _) if request.submissions.len() > MESSAGE_SUBMISSIONS_MAX => {
                     let detail = format!("a message holds up to {MESSAGE_SUBMISSIONS_MAX} submissions");
                     return Err(context.refusal(Cause::TooLarge, detail).into());
                 }
-                (Some(request), Some(entrance)) => entrance.admit(request.submissions),
+                (Some(request), Some(entrance)) => {
+                    writer.owed += request.submissions.len();
+                    entrance.admit(request.submissions);
+                }
                 _ => entrance = None,
             },
-            () = tokio::time::sleep(ARRIVING_INTERVAL) => {
+            () = sleep_until(idle_since + ARRIVING_INTERVAL) => {
                 if outlet.caller.read_bytes.load(Relaxed) - read_before >= ARRIVING_BYTES_MIN {
-                    outlet.send(vec![Answers::default()]).await?;
+                    writer.send(Answers::default()).await?;
                 }
             }
         }
+        (idle_since, read_before) = mark();
     }
 }
 
@@ -144,9 +157,17 @@ struct Writer<'a> {
     carried: VecDeque<Height>,
     message: Answers,
     bytes: usize,
+    /// How many submissions have no answer yet.
+    owed: usize,
+    sent_at: Instant,
 }
 
-impl Writer<'_> {
+impl<'a> Writer<'a> {
+    fn new(outlet: &'a Outlet<Answers>) -> Self {
+        let (carried, message) = Default::default();
+        Self { outlet, carried, message, bytes: 0, owed: 0, sent_at: Instant::now() }
+    }
+
     async fn write(&mut self, reply: Reply) -> Result<(), Status> {
         let result = match reply.result {
             Ok(proof) => {
@@ -167,6 +188,7 @@ impl Writer<'_> {
                 answer::Result::Refusal(refusal)
             }
         };
+        self.owed -= 1;
         self.message.answers.push(Answer { number: reply.number, result: Some(result) });
         if self.bytes >= ANSWERS_BYTES_TARGET { self.flush().await } else { Ok(()) }
     }
@@ -176,6 +198,17 @@ impl Writer<'_> {
             return Ok(());
         }
         self.bytes = 0;
-        self.outlet.send(vec![std::mem::take(&mut self.message)]).await
+        let message = std::mem::take(&mut self.message);
+        self.send(message).await
+    }
+
+    async fn pulse(&mut self) -> Result<(), Status> {
+        self.send(Answers { pulse: true, ..Answers::default() }).await
+    }
+
+    async fn send(&mut self, message: Answers) -> Result<(), Status> {
+        self.outlet.send(vec![message]).await?;
+        self.sent_at = Instant::now();
+        Ok(())
     }
 }

@@ -1,0 +1,89 @@
+//! Tells a validator that has fallen silent from a network that is slow.
+//!
+//! While a validator owes answers on a stream, it sends pulses. When they stop, the client calls a few other
+//! validators. If one of those replies first, the fault is not in this process or on its line, and that one stands in.
+//! A stalled network keeps its pulses, so it gets no copies this way.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use futures_util::stream;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use switchyard_api::Submissions;
+use switchyard_types::ValidatorId;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::channel::Api;
+use crate::health::Health;
+use crate::link::Link;
+
+/// Beyond a round trip. In this time TCP mends the loss of two or three pulses.
+const SILENCE_MIN: Duration = Duration::from_millis(120);
+/// Each alarm doubles the silence that a link is allowed, so a bad line causes few.
+const ALARMS_MAX: u32 = 5;
+/// One alarm is forgotten in each such time without another.
+const ALARM_MEMORY: Duration = Duration::from_secs(15);
+/// With a third of the validators frozen, fewer than one call in 700 finds no other.
+const CALLED_MAX: usize = 6;
+
+/// Watches one link.
+pub(crate) struct Lookout {
+    /// Of all validators, in order.
+    apis: Arc<[Api]>,
+    health: Arc<Health>,
+    /// How many there were at the last one, and when that was.
+    alarms: Mutex<(u32, Instant)>,
+}
+
+impl Lookout {
+    pub fn new(apis: Arc<[Api]>, health: Arc<Health>) -> Self {
+        Self { apis, health, alarms: Mutex::new((0, Instant::now())) }
+    }
+
+    /// Returns once the link's validator is found silent, and is a suspect. Drop it when a message comes.
+    pub async fn await_silence(&self, link: &Link, round_trip: Duration) {
+        let mut listening_since = Instant::now();
+        loop {
+            let quiet_since = listening_since.max(link.await_debt().await);
+            let quiet_since = link.line.heard_since(quiet_since).unwrap_or(quiet_since);
+            let allowed = (SILENCE_MIN + round_trip) * (1 << self.alarms());
+            sleep_until(quiet_since + allowed).await;
+            let is_quiet = || link.line.heard_since(quiet_since).is_none();
+            if !is_quiet() || link.debt_since().is_none_or(|since| since > quiet_since) {
+                continue;
+            }
+            // A suspect is asked as a probe or for want of anyone else, and must get the time to answer.
+            if self.health.is_suspected(link.validator) {
+                return pending().await;
+            }
+            let alarms = ALARMS_MAX.min(self.alarms() + 1);
+            *self.alarms.lock() = (alarms, Instant::now());
+            listening_since = Instant::now();
+            if let Ok(Some(stand_in)) = timeout(2 * allowed, self.call_others(link.validator)).await
+                && is_quiet()
+            {
+                return self.health.replace(link.validator, quiet_since + SILENCE_MIN / 2, stand_in);
+            }
+        }
+    }
+
+    fn alarms(&self) -> u32 {
+        let (alarms, last) = *self.alarms.lock();
+        alarms.saturating_sub(last.elapsed().div_duration_f64(ALARM_MEMORY) as u32)
+    }
+
+    /// The first to accept an empty stream, which is likely to be a near one.
+    async fn call_others(&self, silent: ValidatorId) -> Option<ValidatorId> {
+        let others = (0..).map(ValidatorId).zip(self.apis.iter());
+        let others = others.filter(|(other, _)| *other != silent && !self.health.is_suspected(*other));
+        let call = |(other, api): (ValidatorId, &Api)| {
+            let mut api = api.clone();
+            Box::pin(async move { api.submit_stream(stream::empty::<Submissions>()).await.map(|_| other) })
+        };
+        let calls: Vec<_> = others.sample(&mut rand::rng(), CALLED_MAX).into_iter().map(call).collect();
+        if calls.is_empty() { None } else { select_ok(calls).await.ok().map(|(first, _)| first) }
+    }
+}
