@@ -44,6 +44,18 @@ def test_thousands_in_flight_settle_once_although_their_validator_fails(cluster:
     asyncio.run(scenario())
 
 
+def test_a_frozen_validator_is_left_without_waiting_for_a_payment_to_be_late(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for limit in ("PATIENCE_MIN_SECONDS", "PATIENCE_MAX_SECONDS", "WAIT_ASSUMED_SECONDS"):
+        monkeypatch.setattr(f"switchyard.validators.{limit}", 3600)
+    with Client(cluster.network, validator=1) as client:
+        assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))
+        cluster.nodes[1].send_signal(signal.SIGSTOP)
+        os.waitpid(cluster.nodes[1].pid, os.WUNTRACED)
+        assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))
+
+
 def test_a_cancelled_call_disturbs_no_other_and_its_bytes_can_be_sent_again(network: Network) -> None:
     async def scenario() -> None:
         async with AsyncClient(network) as client:

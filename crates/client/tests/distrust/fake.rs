@@ -20,6 +20,10 @@ pub enum Conduct {
     Honest,
     /// Takes requests and never answers.
     Frozen,
+    /// Sends pulses, and answers no submission.
+    Stalled,
+    /// Sends the first pulse of a stream, and nothing more.
+    FallsSilent,
     /// Breaks its streams.
     Down,
     Refuses(Cause),
@@ -107,7 +111,7 @@ impl Fake {
         let (conduct, chain) = (*self.conduct.lock(), &mut *self.chain.lock());
         let submission: Submission = borsh::from_slice(submission).unwrap();
         let proof = match conduct {
-            Conduct::Frozen => return None,
+            Conduct::Frozen | Conduct::Stalled | Conduct::FallsSilent => return None,
             Conduct::Down => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
@@ -177,11 +181,21 @@ impl Validator for Service {
 
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
         let fake = self.0.clone();
+        let pulses = match *fake.conduct.lock() {
+            _ if !request.metadata().contains_key(PULSES_HEADER) => 0,
+            Conduct::Stalled => usize::MAX,
+            Conduct::FallsSilent => 1,
+            _ => 0,
+        };
+        let pulses = stream::iter(0..pulses).then(|number| async move {
+            tokio::time::sleep(Duration::from_millis(25) * u32::from(number > 0)).await;
+            Ok(Answers { pulse: true, ..Answers::default() })
+        });
         let submissions =
             request.into_inner().flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
         let answer =
             move |(number, submission): (usize, Bytes)| stream::iter(fake.answer(number as u64, &submission));
-        Ok(Response::new(submissions.enumerate().flat_map(answer).boxed()))
+        Ok(Response::new(stream::select(pulses, submissions.enumerate().flat_map(answer)).boxed()))
     }
 
     /// Gives proofs for the latest state only.

@@ -33,7 +33,8 @@ async fn no_conduct_of_the_liars_changes_an_outcome_or_pays_twice() {
         Cause::Behind,
     ];
     let refusing = refusals.into_iter().flat_map(|cause| [Refuses(cause), SettlesAndRefuses(cause)]);
-    for conduct in [Frozen, Down, Alters, Replays, Invents].into_iter().chain(refusing) {
+    for conduct in [Frozen, Stalled, FallsSilent, Down, Alters, Replays, Invents].into_iter().chain(refusing)
+    {
         let net = Fakes::start(&[conduct; LIARS_MAX]);
         net.client.only(ValidatorId(6)).submit(&net.payment(5, None), None).await.unwrap();
         let payment = net.payment(5, None);
@@ -118,12 +119,30 @@ async fn later_submissions_avoid_a_frozen_validator_until_it_recovers() {
 }
 
 #[tokio::test]
+async fn all_that_wait_on_a_silent_validator_move_although_the_network_is_stalled() {
+    // Tokens would allow fewer copies than this before the timeout.
+    const SUBMISSIONS: usize = 5000;
+    let net = Fakes::start(&[Stalled; VALIDATORS]);
+    net.set(0, FallsSilent);
+    let (client, payment) = (net.client.with_timeout(Duration::from_secs(15)), net.payment(1, None));
+    let all_moved = async {
+        while net.received()[1..].iter().all(|&received| received < SUBMISSIONS) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = all_moved => {}
+        _ = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))) => panic!("{:?}", net.received()),
+    }
+}
+
+#[tokio::test]
 async fn a_network_that_is_stalled_or_busy_everywhere_gets_few_copies() {
     const SUBMISSIONS: usize = 10_000;
     // Copies are rationed by time, and a slow machine takes seconds just to start all these.
     const COPIES_AT_ONCE: f64 = 6700.0;
     const COPIES_PER_SECOND: f64 = 1200.0;
-    for conduct in [Frozen, Refuses(Cause::Busy)] {
+    for conduct in [Frozen, Stalled, Refuses(Cause::Busy)] {
         let (began, net) = (Instant::now(), Fakes::start(&[conduct; VALIDATORS]));
         let (client, payment) = (net.hasty(), net.payment(1, None));
         let results = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))).await;

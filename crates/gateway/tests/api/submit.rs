@@ -58,6 +58,28 @@ async fn a_batch_cut_short_by_a_switch_is_answered_in_two_epochs() {
 }
 
 #[tokio::test]
+async fn pulses_come_only_to_a_stream_that_asks_and_only_while_it_is_owed_an_answer() {
+    let mut validator = Validator::new();
+    let (mut plain, mut pulsed) =
+        (validator.stream().await, validator.stream_with_headers(&[PULSES_HEADER]).await);
+    let pulse = Some(Answers { pulse: true, ..Answers::default() });
+    assert_eq!(pulsed.replies.message().await.unwrap(), pulse);
+    plain.send(&[validator.chain.pay(1, 2, 5)]);
+    let first = validator.next_batch().await;
+    pulsed.send(&[validator.chain.pay(3, 4, 5)]);
+    let second = validator.next_batch().await;
+    for _ in 0..3 {
+        assert_eq!(pulsed.replies.message().await.unwrap(), pulse);
+    }
+
+    validator.commit(vec![vec![first, second]]).await;
+
+    assert_eq!(plain.replies.message().await.unwrap().unwrap().answers.len(), 1);
+    pulsed.answers(1).await;
+    assert!(tokio::time::timeout(Duration::from_millis(200), pulsed.replies.message()).await.is_err());
+}
+
+#[tokio::test]
 async fn a_retry_gets_the_first_receipt_and_its_certificate_is_not_sent_again() {
     let mut validator = Validator::new();
     let payment = [validator.chain.pay(1, 2, 5)];

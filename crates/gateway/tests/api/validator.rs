@@ -131,9 +131,16 @@ impl Validator {
     }
 
     pub async fn stream(&self) -> Stream {
+        self.stream_with_headers(&[]).await
+    }
+
+    pub async fn stream_with_headers(&self, headers: &[&'static str]) -> Stream {
         let (requests, sent) = mpsc::unbounded_channel();
-        let replies =
-            self.api().submit_stream(UnboundedReceiverStream::new(sent)).await.unwrap().into_inner();
+        let mut request = tonic::Request::new(UnboundedReceiverStream::new(sent));
+        for header in headers {
+            request.metadata_mut().insert(*header, 1.into());
+        }
+        let replies = self.api().submit_stream(request).await.unwrap().into_inner();
         Stream { requests, replies, finalities: Vec::new() }
     }
 }
