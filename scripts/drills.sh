@@ -13,14 +13,17 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 lies=(equivocate silent mute shy censor slow tardy usurp withhold-from-followers withhold-from-leader forge
-    flood-future flood-hashes flood-bytes hoard deaf boast mislead cheat-clients
+    flood-future flood-hashes flood-bytes hoard deaf boast nearby mislead cheat-clients
     pad+censor-all+junk+late+rejoin slow+junk+rekey two-faced+usurp+withhold-from-leader shy+parrot+rejoin scheme)
 # These need a network that is large enough for relays and panels.
-neighbourly_lies=(dead-relay fickle-relay forging-relay withhold-prepares gerrymander)
+neighbourly_lies=(dead-relay fickle-relay forging-relay echo beg short-deal misdeal false-plan
+    withhold-prepares gerrymander)
 mixed=equivocate,forge,censor,slow,flood-future,flood-hashes,flood-bytes,withhold-from-followers
 mixed+=,withhold-from-leader,hoard,deaf,boast,mislead,cheat-clients,usurp,mute
 full="--validators 49 --accounts 2000000 --rate 20000 --wan wan5.toml --compare-last 200"
 sites="--validators 19 --wan wan5.toml --needs-relays --needs-panel --lead-in-seconds 5"
+export OUT=${OUT:-target/drills}
+lossy="--validators 16 --wan $OUT/lossy.toml --lead-in-seconds 5"
 
 list() {
     for protocol in panel pbft hotstuff raft; do
@@ -30,6 +33,7 @@ list() {
         echo "small/$protocol-disks $small --faults wipe,restore,restore-with-mark,flip,full-disk,kill-all-and-wipe"
         echo "small/$protocol-silence --protocol $protocol --validators 10 --faults silent-every-third,silent-in-a-row"
         echo "small/$protocol-mix $small --faults mix --mix-seconds 40"
+        echo "small/$protocol-loss --protocol $protocol $lossy --faults kill-leader,pause-most,kill-all,wipe"
         echo "small/$protocol-overload --protocol $protocol --validators 10 --cpus 0 --faults overload"
         echo "small/$protocol-busy --protocol $protocol --cpus 0 --faults overload --overload-ratio-min 2"
     done
@@ -103,9 +107,10 @@ if [[ -z ${BIN:-} ]]; then
     cargo build --release -p switchyard -p switchyard-drill
     BIN=target/release
 fi
-export BIN OUT=${OUT:-target/drills}
+export BIN
 export -f drill
 mkdir -p "$OUT"
+{ cat wan5.toml; echo "loss_percent = 1"; } >"$OUT/lossy.toml"
 
 failed=0
 run() { xargs -r -L 1 -P "$1" bash -c 'drill "$@"' drill || failed=1; }
