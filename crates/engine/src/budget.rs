@@ -150,6 +150,7 @@ mod tests {
 
     #[test]
     fn the_terms_add_up_to_no_more_than_the_cap() {
+        assert_eq!([1, 4, 49].map(|size| usual_cap_bytes(Committee::new(size))), [256 << 20; 3]);
         for committee in (1..=VALIDATORS_MAX).map(Committee::new) {
             let cap_bytes = usual_cap_bytes(committee);
             let budget = Budget::new(cap_bytes, committee).unwrap();

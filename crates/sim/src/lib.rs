@@ -11,7 +11,7 @@ mod network;
 pub mod suite;
 mod trace;
 
-pub use check::{Books, Chain, Violation, Witness};
+pub use check::{Books, Chain, PEER_MESSAGES_BYTES_MAX, Violation, Witness};
 pub use cluster::*;
 pub use map::Map;
 use network::Network;

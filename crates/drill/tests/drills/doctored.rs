@@ -200,6 +200,13 @@ fn a_stall_or_an_unanswered_transfer_with_no_fault_to_excuse_it() {
 }
 
 #[test]
+fn a_turn_of_the_backstop_with_no_liar() {
+    breaks(Promise::Progress, "the backstop took 1 turns", |record| {
+        record.samples.iter_mut().filter_map(metrics).next_back().unwrap().backstop_turns += 1
+    });
+}
+
+#[test]
 fn a_receipt_or_a_claim_of_readiness_with_no_quorum() {
     let stalled = incident(&TRUE_RECORD, IncidentKind::Paused).span.ended + Duration::from_secs(4);
     let span = Span { began: stalled, ended: stalled };

@@ -11,7 +11,7 @@ fn pbft_survives_its_leader_and_the_death_of_all() {
 #[test]
 fn hotstuff_stalls_without_a_quorum_and_resumes() {
     let report = report(&drill("--protocol hotstuff --faults kill-too-many,kill-all-and-wipe"));
-    assert!(report.checked(Promise::Stalls) > 0, "{report}");
+    assert!(report.checked(Promise::Stalls) > 0 && report.figures.rounds_lost > 0, "{report}");
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 
 pub use books::Books;
 pub use chain::Chain;
+pub use memory::PEER_MESSAGES_BYTES_MAX;
 pub(crate) use memory::check_buffers;
 pub(crate) use saved::Saved;
 use switchyard_engine::wire::Message;

@@ -60,15 +60,17 @@ impl Plan {
 
 pub(super) fn run(cluster: &mut Cluster, plan: &Plan, operators: &mut Operators) {
     turmoil::run(cluster, plan, operators);
-    cluster.set_load(None);
+    // This ends a rush that is under way.
+    cluster.set_load(Some(plan.load_gap));
     cluster.heal_network();
     cluster.everyone().into_iter().for_each(|machine| cluster.revive(machine));
     let honest = cluster.honest();
     leave_crash_epoch(cluster, &honest, operators);
     if !plan.standstill.is_zero() {
+        cluster.set_load(None);
         suffer_outage(cluster, &honest, plan.standstill);
+        cluster.set_load(Some(plan.load_gap));
     }
-    cluster.set_load(Some(plan.load_gap));
     cluster.expect_voting(&honest, ID_LATE_MAX);
     cluster.longest_wait = cluster.serve(&honest, plan.siege, ID_LATE_MAX);
 }

@@ -1,6 +1,6 @@
 //! Liars and clients that try to fill an honest validator's memory.
 
-use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT, PEER_STATE_BYTES_MAX};
+use switchyard_engine::budget::{Budget, CAP_BYTES_DEFAULT};
 use switchyard_engine::wire::{Message, Request, WireNote};
 use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 
@@ -43,7 +43,7 @@ fn a_flood_of_future_votes_stays_within_its_senders_share() {
                 cluster.inject(LIAR, id(0), &vote);
             }
             cluster.run_for(millis(100));
-            assert!(buffered_bytes(cluster, 0) <= before + PEER_STATE_BYTES_MAX);
+            assert!(buffered_bytes(cluster, 0) <= before + PEER_MESSAGES_BYTES_MAX);
             cluster.settle(0, &[0, 1, 2], SOON);
         }
         assert!(cluster.status(0).unwrap().counters.frames_dropped > 0);

@@ -1,6 +1,5 @@
 //! Weighs a flooded engine with the allocator, so that nothing rests on the engine's own count of its buffers.
 
-use switchyard_engine::budget::PEER_STATE_BYTES_MAX;
 use switchyard_engine::wire::{Message, WireNote};
 
 use crate::fixture::*;
@@ -57,7 +56,7 @@ fn a_flood_of_any_kind_leaves_no_more_in_memory_than_its_senders_share() {
     ];
     for protocol in ["pbft", "hotstuff"] {
         let budget = Setup { is_cramped: true, ..lean(protocol, 4) }.budget();
-        let allowed = weight_after(protocol, None) + budget.pool_bytes_per_peer + PEER_STATE_BYTES_MAX;
+        let allowed = weight_after(protocol, None) + budget.pool_bytes_per_peer + PEER_MESSAGES_BYTES_MAX;
         for (name, flood) in floods {
             let weight = weight_after(protocol, Some(flood));
             assert!(
