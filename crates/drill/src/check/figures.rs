@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use super::timeline::FOR_EVER;
 use super::{Case, machines, progress, recovery};
-use crate::record::{Answer, Metrics, Route, Write};
+use crate::record::{Answer, Metrics, Route, Span, Write};
 
 /// How long after a fault, or the start, the network counts as steady.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
@@ -67,9 +67,11 @@ impl Figures {
         let gaps = progress::gaps(case).into_iter().map(|gap| case.timeline.counted(gap));
         let metrics = || case.record.samples.iter().filter_map(|sample| sample.metrics.as_ref());
         let levels = case.honest.iter().filter_map(|validator| machines::levels(case, *validator));
-        let most = |counter: fn(&Metrics) -> Option<u64>| {
-            case.honest.iter().map(|validator| increase(case, *validator, counter)).max().unwrap_or(0)
+        let most_during = |span, counter: fn(&Metrics) -> Option<u64>| {
+            case.honest.iter().map(|validator| increase(case, *validator, span, counter)).max().unwrap_or(0)
         };
+        let most = |counter| most_during(case.end.load, counter);
+        let to_the_end = Span { ended: FOR_EVER, ..case.end.load };
         Self {
             seconds: case.end.load.length().as_secs_f64(),
             blocks: case.chain.height().0,
@@ -82,7 +84,7 @@ impl Figures {
             steady_p99_ms: quantile(&steady, 0.99),
             longest_gap_ms: milliseconds(gaps.max().unwrap_or_default()),
             view_changes: most(|metrics| Some(metrics.leader_changes).filter(|_| !rotates(metrics))),
-            backstop_turns: most(|metrics| Some(metrics.backstop_turns)),
+            backstop_turns: most_during(to_the_end, |metrics| Some(metrics.backstop_turns)),
             rounds_lost: most(|metrics| Some(metrics.view_changes).filter(|_| rotates(metrics))),
             quorums_relayed: most(|metrics| Some(metrics.quorums_relayed)),
             narrow_quorums: most(|metrics| Some(metrics.narrow_quorums)),
@@ -142,25 +144,29 @@ fn is_steady(case: &Case, due: Time) -> bool {
         .any(|(began, ended)| (began..ended + STEADY_AFTER).contains(&due))
 }
 
-/// How much a counter rose under load, over restarts.
-fn increase(case: &Case, validator: ValidatorId, counter: impl Fn(&Metrics) -> Option<u64>) -> u64 {
-    let load = case.end.load.began..case.end.load.ended;
+/// How much a counter rose during `span`, over restarts.
+fn increase(
+    case: &Case,
+    validator: ValidatorId,
+    span: Span,
+    counter: impl Fn(&Metrics) -> Option<u64>,
+) -> u64 {
+    let span = span.began..span.ended;
     let samples = case
         .record
         .samples
         .iter()
-        .filter(|sample| sample.validator == validator && load.contains(&sample.span.began));
+        .filter(|sample| sample.validator == validator && span.contains(&sample.span.began));
     let values: Vec<_> = samples.filter_map(|sample| sample.metrics.as_ref()).map(counter).collect();
     values.windows(2).filter_map(|pair| pair[1]?.checked_sub(pair[0]?)).sum()
 }
 
 fn per_block(case: &Case, counter: fn(&Metrics) -> u64) -> u64 {
     let ratio = |validator: &ValidatorId| {
-        increase(case, *validator, |metrics| Some(counter(metrics))).checked_div(increase(
-            case,
-            *validator,
-            |metrics| Some(metrics.blocks),
-        ))
+        let rise = |counter: fn(&Metrics) -> u64| {
+            increase(case, *validator, case.end.load, |metrics| Some(counter(metrics)))
+        };
+        rise(counter).checked_div(rise(|metrics| metrics.blocks))
     };
     let mut ratios: Vec<_> = case.honest.iter().filter_map(ratio).collect();
     ratios.sort_unstable();
