@@ -22,7 +22,7 @@ pub struct Support {
     pub able: ValidatorSet,
     /// Live, and with a release that lacks it.
     pub lacking: ValidatorSet,
-    /// The larger of the two epochs' quorums, which the last block before the switch needs.
+    /// The seals that the last block before the switch needs.
     pub needed: usize,
 }
 
