@@ -23,7 +23,7 @@ use switchyard_types::link::Lane;
 
 use self::inflow::{Held, Inflow};
 use self::outflow::Outflow;
-use self::pace::Pace;
+use self::pace::{Pace, RoundTrip};
 use self::packet::{Head, Receipt, Reliable, take_item};
 pub(crate) use self::packet::{ITEM_OVERHEAD_BYTES, Packet};
 use self::passage::{Passage, Tally};
@@ -173,11 +173,12 @@ impl Flow {
         &mut self,
         now: Instant,
         (number, body): (u64, &[u8]),
+        unread: Duration,
         held_bytes_max: usize,
         deliver: &mut impl FnMut(&[u8]),
     ) -> Result<(), LinkError> {
         let (stamp, mut items) = body.split_first_chunk().ok_or(LinkError::BadPacket)?;
-        self.tally.count(now, number, u32::from_le_bytes(*stamp), body.len() + ENVELOPE_BYTES);
+        self.tally.count(now, number, u32::from_le_bytes(*stamp), body.len() + ENVELOPE_BYTES, unread);
         while !items.is_empty() {
             let (head, payload) = take_item(&mut items)?;
             let has_room = self.held_bytes() + payload.len() + 4 * ENTRY_BYTES <= held_bytes_max;
@@ -198,7 +199,7 @@ impl Flow {
                 }
                 Head::Part { .. } | Head::Parity { .. } | Head::Call => {}
                 Head::Ack { .. } | Head::Receipt(_) | Head::Whole { .. } => {
-                    self.take_report(now, head, payload)?;
+                    self.take_report(now, head, payload, unread)?;
                     continue;
                 }
             }
@@ -217,7 +218,7 @@ impl Flow {
                     return Ok(frame);
                 }
                 (Head::Whole { .. }, _) => {}
-                (head, payload) => self.take_report(now, head, payload)?,
+                (head, payload) => self.take_report(now, head, payload, Duration::ZERO)?,
             }
         }
         Ok(&[])
@@ -276,7 +277,8 @@ impl Flow {
             }
         }
         if body.bytes.len() > unpaced {
-            self.pace.spend(now, body.bytes.len() - unpaced + STAMP_BYTES + ENVELOPE_BYTES);
+            let more_waits = !self.pieces.is_empty() || self.outflows.iter().any(Outflow::has_unsent);
+            self.pace.spend(now, body.bytes.len() - unpaced + STAMP_BYTES + ENVELOPE_BYTES, more_waits);
         }
         body.bytes.len() > start
     }
@@ -296,19 +298,27 @@ impl Flow {
         }
     }
 
-    fn take_report(&mut self, now: Instant, head: Head, payload: &[u8]) -> Result<(), LinkError> {
+    fn take_report(
+        &mut self,
+        now: Instant,
+        head: Head,
+        payload: &[u8],
+        unread: Duration,
+    ) -> Result<(), LinkError> {
         match head {
             Head::Ack { lane, next } => self.outflows[lane as usize].on_ack(now, next, payload),
             Head::Receipt(receipt) if receipt.end <= self.confirmed.end => {}
-            Head::Receipt(receipt) if receipt.end <= self.sent => self.take_receipt(now, receipt),
+            Head::Receipt(receipt) if receipt.end <= self.sent => self.take_receipt(now, receipt, unread),
             _ => return Err(LinkError::BadPacket),
         }
         Ok(())
     }
 
-    fn take_receipt(&mut self, now: Instant, receipt: Receipt) {
+    fn take_receipt(&mut self, now: Instant, receipt: Receipt, unread: Duration) {
         let age = Duration::from_micros(self.stamp(now).wrapping_sub(receipt.stamp).into());
-        let round_trip = age.saturating_sub(Duration::from_micros(receipt.held_us.into()));
+        let whole = age.saturating_sub(Duration::from_micros(receipt.held_us.into()));
+        let on_line = whole.saturating_sub(unread + Duration::from_micros(receipt.unread_us.into()));
+        let round_trip = RoundTrip { whole, on_line };
         self.reached = now - age.min(now - self.began);
         let receipts = [std::mem::replace(&mut self.confirmed, receipt), receipt];
         if !self.passage.is_open() {

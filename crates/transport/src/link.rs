@@ -174,18 +174,21 @@ impl OpenLink {
         counters: &mut Counters,
         deliver: &mut impl FnMut(&[u8]),
     ) -> Result<bool, LinkError> {
-        let (now, flow, stream) = (Instant::now(), &mut self.flow, &mut self.streams[class as usize]);
+        let (flow, stream) = (&mut self.flow, &mut self.streams[class as usize]);
         let mut udp = self.udp.as_mut().filter(|_| class == Class::Urgent);
         if let Some(udp) = udp.as_mut().filter(|udp| udp.readable && !flow.has_work()) {
             let mut frames = 0..FRAMES_PER_SLOT_MAX * slots.len() / SLOT_BYTES;
             let mut deliver = |frame: &[u8]| frames.next().into_iter().for_each(|_| deliver(frame));
-            for sealed in udp.receive(slots) {
+            // The clock is read last, since a round trip that seems too short would pass for the empty line's.
+            let (datagrams, now) = (udp.receive(slots), Instant::now());
+            for (sealed, unread) in datagrams {
                 counters.bytes_received += sealed.len() as u64;
                 let Some(datagram) = self.opener.open(sealed) else { continue };
                 (self.datagram_heard, counters.datagrams_received) = (now, counters.datagrams_received + 1);
-                flow.take_datagram(now, datagram, held_bytes_max, &mut deliver)?;
+                flow.take_datagram(now, datagram, unread, held_bytes_max, &mut deliver)?;
             }
         }
+        let now = Instant::now();
         counters.bytes_received += stream.read(now, &mut slots[..TURN_BYTES])? as u64;
         let end = Instant::now() + TURN;
         loop {

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use mio::net::UdpSocket;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -73,8 +73,11 @@ impl Udp {
         self.crossing.front().map(|(due, _)| *due)
     }
 
-    /// Reads once into `slots`, and returns the datagrams.
-    pub fn receive<'a>(&mut self, slots: &'a mut [u8]) -> impl Iterator<Item = &'a mut [u8]> + use<'a> {
+    /// Reads once into `slots`, and returns each datagram with the time that it lay unread, if the kernel tells that.
+    pub fn receive<'a>(
+        &mut self,
+        slots: &'a mut [u8],
+    ) -> impl Iterator<Item = (&'a mut [u8], Duration)> + use<'a> {
         let (wanted, mut metas) = (slots.len() / SLOT_BYTES, [RecvMeta::default(); SLOTS]);
         let mut chunks = slots.chunks_mut(SLOT_BYTES);
         let mut buffers = [(); SLOTS].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
@@ -85,7 +88,11 @@ impl Udp {
             Err(error) => error.kind() != ErrorKind::WouldBlock,
         };
         let filled = slots.chunks_mut(SLOT_BYTES).zip(metas).take(read.unwrap_or(0));
-        filled.flat_map(|(slot, meta)| slot[..meta.len.min(SLOT_BYTES)].chunks_mut(meta.stride.max(1)))
+        let wall_clock = UNIX_EPOCH.elapsed().unwrap_or_default();
+        filled.flat_map(move |(slot, meta)| {
+            let unread = wall_clock.saturating_sub(meta.timestamp.unwrap_or(wall_clock));
+            slot[..meta.len.min(SLOT_BYTES)].chunks_mut(meta.stride.max(1)).map(move |bytes| (bytes, unread))
+        })
     }
 
     fn board<'a>(&self, train: &'a mut Train, bytes: usize) -> &'a mut Vec<u8> {
@@ -110,5 +117,26 @@ impl Udp {
             self.socket.send(&train.bytes).ok();
         }
         train.bytes.clear();
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_comes_with_the_time_that_it_lay_unread() {
+        const WAIT: Duration = Duration::from_millis(20);
+        let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut udp =
+            Udp::open(([127, 0, 0, 1], 0).into(), peer.local_addr().unwrap(), Path::default()).unwrap();
+        let mut slots = vec![0; SLOT_BYTES];
+        // The kernel starts to stamp a moment after the first socket asks for it.
+        assert!((0..500).any(|_| {
+            let start = Instant::now();
+            peer.send_to(b"vote", udp.socket.local_addr().unwrap()).unwrap();
+            std::thread::sleep(WAIT);
+            udp.receive(&mut slots).any(|(_, unread)| (WAIT..start.elapsed()).contains(&unread))
+        }));
     }
 }

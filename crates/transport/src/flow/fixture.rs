@@ -25,6 +25,10 @@ pub struct Weather {
     /// From the first end: its bytes a second, and the longest queue before it.
     pub bottleneck: Option<(f64, Duration)>,
     pub held_bytes_max: usize,
+    /// Each end waits up to this long for a processor between its turns.
+    pub absence_max: Duration,
+    /// Datagrams lie at least this long in the receiver's socket.
+    pub backlog: Duration,
 }
 
 pub const OCEAN: Weather = Weather {
@@ -34,6 +38,8 @@ pub const OCEAN: Weather = Weather {
     datagram_bytes_max: usize::MAX,
     bottleneck: None,
     held_bytes_max: 4 << 20,
+    absence_max: ms(0),
+    backlog: ms(0),
 };
 
 type Connection = VecDeque<(Instant, Message<Bytes>)>;
@@ -51,6 +57,7 @@ pub struct Pair {
     /// For how long the bottleneck has had no datagram to send.
     pub bottleneck_idle: Duration,
     bottleneck_free: Instant,
+    next_turns: [Instant; 2],
     /// By arrival, receiver and number.
     flying: BTreeMap<(Instant, usize, u64), Vec<u8>>,
     /// By receiver and class.
@@ -72,6 +79,7 @@ impl Pair {
             bytes_by_tcp: 0,
             bottleneck_idle: Duration::ZERO,
             bottleneck_free: now,
+            next_turns: [now; 2],
             flying: BTreeMap::new(),
             streams: Default::default(),
             dice: StdRng::seed_from_u64(seed),
@@ -98,8 +106,14 @@ impl Pair {
     pub fn run(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {
-            self.receive();
-            (0..2).for_each(|end| self.transmit(end));
+            let present = self.next_turns.map(|turn| turn <= self.now);
+            self.receive(present);
+            for end in (0..2).filter(|&end| present[end]) {
+                self.transmit(end);
+                if !self.weather.absence_max.is_zero() {
+                    self.next_turns[end] = self.now + self.weather.absence_max.mul_f64(self.dice.random());
+                }
+            }
             self.now += STEP;
             self.bottleneck_idle += STEP.min(self.now - self.bottleneck_free);
         }
@@ -146,7 +160,7 @@ impl Pair {
         passes.then(|| leaves + one_way + jitter.mul_f64(self.dice.random()))
     }
 
-    fn receive(&mut self) {
+    fn receive(&mut self, present: [bool; 2]) {
         let Self { now, ends, arrived, sent, flying, streams, weather, .. } = self;
         let mut deliver = |bytes: &[u8]| {
             let Some(serial) = bytes.first_chunk().map(|serial| usize::from_le_bytes(*serial)) else {
@@ -156,11 +170,14 @@ impl Pair {
             assert!(bytes == frame(serial, length));
             arrived.push((lane, serial, *now - since));
         };
-        while let Some(entry) = flying.first_entry().filter(|entry| entry.key().0 <= *now) {
-            let ((_, to, number), body) = entry.remove_entry();
-            ends[to].take_datagram(*now, (number, &body), weather.held_bytes_max, &mut deliver).unwrap();
+        for ((came, to, number), body) in
+            flying.extract_if(..(*now - weather.backlog, 2, 0), |&(_, to, _), _| present[to])
+        {
+            ends[to]
+                .take_datagram(*now, (number, &body), *now - came, weather.held_bytes_max, &mut deliver)
+                .unwrap();
         }
-        for (flow, streams) in ends.iter_mut().zip(streams) {
+        for ((flow, streams), _) in ends.iter_mut().zip(streams).zip(present).filter(|end| end.1) {
             let mut frame = Vec::new();
             loop {
                 if flow.has_work() {

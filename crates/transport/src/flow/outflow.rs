@@ -116,9 +116,13 @@ impl Outflow {
         Some(packet::whole(self.lane, self.first, &last.frame))
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.awaited(self.first_unsent).is_some() || !self.parity.is_empty()
+    }
+
     /// When it next needs a packet.
     pub fn deadline(&self, now: Instant, pace: &Pace) -> Option<Instant> {
-        if self.awaited(self.first_unsent).is_some() || !self.parity.is_empty() {
+        if self.has_unsent() {
             return Some(now);
         }
         let (copy, closing) =

@@ -1,8 +1,8 @@
 //! What receipts tell of a path: its round trip, its loss, and the rate that it can bear.
 //!
-//! A link starts at the highest rate, and idleness never lowers it. Only congestion does: loss well
-//! beyond what parity is made for, or a queue that stands for a whole round. The rate then falls below what got
-//! through and climbs back slowly, so the queue drains and TCP has its turn.
+//! A link starts at the highest rate, and idleness never lowers it. Only congestion does: loss well beyond what
+//! parity is made for, or a standing queue on the line. The rate then falls below what got through and climbs back
+//! slowly, so the queue drains and TCP has its turn.
 
 use std::time::{Duration, Instant};
 
@@ -22,8 +22,12 @@ const ROUND_DATAGRAMS: f64 = 20.0;
 /// Random loss of 5% passes this share and this many datagrams in about one round of 50,000.
 const CONGESTED_LOSS: (f64, f64) = (0.12, 4.0);
 const CONGESTED_QUEUE: Duration = Duration::from_millis(50);
+/// Delay also comes in spells, from a busy hypervisor or tunnel, whereas a queue of a link's own making grows until
+/// the link slows down. So where the rate is several times what gets through, a queue counts only if it is so many
+/// times as long and stands for so many rounds, up to this.
+const HEADROOM_MAX: f64 = 5.0;
 const BACK_OFF: f64 = 0.6;
-/// One bad round may be a paused receiver, so it costs no more than this.
+/// One round of heavy loss may be a paused receiver, so it costs no more than this.
 const CUT_MAX: f64 = 4.0;
 /// Loss that so many cuts in a row have not cured may be that of every large datagram.
 const OVERFLOWS_MAX: u32 = 4;
@@ -34,6 +38,14 @@ const GROWTH: f64 = 1.05;
 const LOSS_MEMORY: f64 = 500.0;
 /// A path counts as clean once the weight of its losses has faded to this.
 const CLEAN_WEIGHT: f64 = 0.3;
+
+#[derive(Clone, Copy)]
+pub(super) struct RoundTrip {
+    /// What an answer takes.
+    pub whole: Duration,
+    /// Less the waits in both sockets, which tell of busy processors and not of the line.
+    pub on_line: Duration,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
@@ -56,6 +68,8 @@ impl Round {
 
 pub(super) struct Pace {
     pub bucket: Bucket,
+    /// Frames were left waiting at the last datagram.
+    is_behind: bool,
     bytes_per_s: f64,
     bytes_per_s_max: f64,
     round_trip: Duration,
@@ -67,8 +81,9 @@ pub(super) struct Pace {
     round: Round,
     /// Datagrams before this number say nothing of the present rate.
     judged_from: u64,
-    /// In the last rounds, without a break.
+    /// How many of the last rounds had heavy loss, and how many a long delay, without a break.
     overflows: u32,
+    delays: u32,
 }
 
 impl Pace {
@@ -78,6 +93,7 @@ impl Pace {
         let bytes_per_s_max = BYTES_PER_S_MAX.min(DATAGRAMS_PER_S_MAX * datagram_bytes as f64);
         Self {
             bucket: Bucket::full(now, BURST),
+            is_behind: false,
             bytes_per_s: bytes_per_s_max,
             bytes_per_s_max,
             round_trip: Duration::ZERO,
@@ -88,11 +104,16 @@ impl Pace {
             round: Round::new(now),
             judged_from: 0,
             overflows: 0,
+            delays: 0,
         }
     }
 
-    pub fn spend(&mut self, now: Instant, bytes: usize) {
-        self.bucket.spend(now, Duration::from_secs_f64(bytes as f64 / self.bytes_per_s));
+    /// While frames wait, a late turn makes up for lost time, by up to a burst at the highest rate.
+    pub fn spend(&mut self, now: Instant, bytes: usize, more_waits: bool) {
+        let slowdown = if self.is_behind { self.bytes_per_s_max / self.bytes_per_s } else { 1.0 };
+        let since = now.checked_sub(BURST.mul_f64(slowdown - 1.0)).unwrap_or(now);
+        self.bucket.spend(since, Duration::from_secs_f64(bytes as f64 / self.bytes_per_s));
+        self.is_behind = more_waits;
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -116,10 +137,11 @@ impl Pace {
     }
 
     /// Begins anew on a path that has just answered.
-    pub fn restart(&mut self, now: Instant, round_trip: Duration) {
+    pub fn restart(&mut self, now: Instant, round_trip: RoundTrip) {
         self.bytes_per_s = self.grown(now - self.round.began);
-        (self.round_trip, self.round) = (round_trip.min(ROUND_TRIP_MAX), Round::new(now));
-        (self.variation, self.unqueued, self.overflows) = (Duration::ZERO, self.round_trip, 0);
+        (self.round_trip, self.round) = (round_trip.whole.min(ROUND_TRIP_MAX), Round::new(now));
+        (self.variation, self.unqueued, self.overflows, self.delays) =
+            (Duration::ZERO, round_trip.on_line, 0, 0);
     }
 
     /// `sent` is the number of the next datagram. Returns whether datagrams are of any use on this path.
@@ -127,13 +149,13 @@ impl Pace {
         &mut self,
         now: Instant,
         [old, new]: [Receipt; 2],
-        round_trip: Duration,
+        RoundTrip { whole, on_line }: RoundTrip,
         sent: u64,
     ) -> bool {
-        let round_trip = round_trip.min(ROUND_TRIP_MAX);
+        let round_trip = whole.min(ROUND_TRIP_MAX);
         self.variation = (3 * self.variation + self.round_trip.abs_diff(round_trip)) / 4;
         self.round_trip = (7 * self.round_trip + round_trip) / 8;
-        self.unqueued = self.unqueued.min(round_trip);
+        self.unqueued = self.unqueued.min(on_line);
         // An overtaken datagram counts as lost, and is taken off again when it comes.
         let covered = (new.end - old.end) as f64;
         let lost = covered - f64::from(new.datagrams.wrapping_sub(old.datagrams));
@@ -147,7 +169,7 @@ impl Pace {
         let Round { began, counts, shortest } = &mut self.round;
         (counts.sent, counts.lost) = (counts.sent + covered, counts.lost + lost);
         counts.bytes += f64::from(new.bytes.wrapping_sub(old.bytes));
-        *shortest = round_trip.min(*shortest);
+        *shortest = on_line.min(*shortest);
         now < *began + ROUND * if counts.sent < ROUND_DATAGRAMS { 10 } else { 1 } || self.judge(now, sent)
     }
 
@@ -160,17 +182,21 @@ impl Pace {
         let (delivered, is_sparse) =
             (counts.bytes / (now - began).as_secs_f64(), counts.sent < ROUND_DATAGRAMS);
         let overflows = counts.lost > CONGESTED_LOSS.0 * counts.sent + CONGESTED_LOSS.1;
-        let queues = !is_sparse && shortest > self.unqueued + CONGESTED_QUEUE;
+        let headroom = (self.bytes_per_s / delivered).clamp(1.0, HEADROOM_MAX);
+        let is_delayed = !is_sparse && shortest > self.unqueued + CONGESTED_QUEUE.mul_f64(headroom);
+        self.delays = if is_delayed { self.delays + 1 } else { 0 };
+        let queues = self.delays >= headroom as u32;
         self.overflows = if overflows { self.overflows + 1 } else { 0 };
         let rate = if overflows || queues {
             self.judged_from = sent;
-            (delivered * BACK_OFF).clamp(self.bytes_per_s / CUT_MAX, self.bytes_per_s)
+            let least = if queues { 0.0 } else { self.bytes_per_s / CUT_MAX };
+            (delivered * BACK_OFF).clamp(least, self.bytes_per_s)
         } else {
             self.grown(now - began)
         };
         self.bytes_per_s = rate.clamp(BYTES_PER_S_MIN, self.bytes_per_s_max);
-        // A delay that outlasts a real cut is a longer route or somebody else's queue, and is not yielded to twice.
-        if is_sparse || queues && rate < delivered.max(BYTES_PER_S_MIN) {
+        // A delay that outlasts the cut is a longer route or somebody else's queue, and is not yielded to twice.
+        if is_sparse || queues {
             self.unqueued = shortest;
         }
         self.overflows < OVERFLOWS_MAX

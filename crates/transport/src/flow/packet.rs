@@ -73,8 +73,9 @@ pub(crate) struct Group {
 pub(crate) struct Receipt {
     /// One more than the highest number of a datagram.
     pub end: u64,
-    /// That datagram's stamp, and how long ago it came.
+    /// That datagram's stamp, how long it lay unread in the socket, and how long ago it was read.
     pub stamp: u32,
+    pub unread_us: u32,
     pub held_us: u32,
     pub datagrams: u32,
     pub bytes: u32,

@@ -35,12 +35,13 @@ impl Tally {
         Self { receipt: Receipt::default(), newest_came: now, reported: (now, 0), due: None }
     }
 
-    pub fn count(&mut self, now: Instant, number: u64, stamp: u32, bytes: usize) {
+    pub fn count(&mut self, now: Instant, number: u64, stamp: u32, bytes: usize, unread: Duration) {
         let receipt = &mut self.receipt;
         receipt.datagrams = receipt.datagrams.wrapping_add(1);
         receipt.bytes = receipt.bytes.wrapping_add(bytes as u32);
         if number >= receipt.end {
             (receipt.end, receipt.stamp, self.newest_came) = (number.saturating_add(1), stamp, now);
+            receipt.unread_us = unread.as_micros() as u32;
         }
     }
 

@@ -19,7 +19,7 @@ fn slowest(pair: &Pair) -> Duration {
 #[test]
 fn items_keep_their_layout() {
     let (lane, mut packet) = (Reliable::Batches, Packet::default());
-    let receipt = Receipt { end: 1, stamp: 2, held_us: 3, datagrams: 4, bytes: 5 };
+    let receipt = Receipt { end: 1, stamp: 2, unread_us: 3, held_us: 4, datagrams: 5, bytes: 6 };
     for (head, expected) in [
         (Head::Frame, "00"),
         (Head::Part { frame: 1, index: 2, count: 3 }, "01 01000000 02 03"),
@@ -29,7 +29,7 @@ fn items_keep_their_layout() {
             "03 01 0200000000000000 03 04 05",
         ),
         (Head::Ack { lane, next: 2 }, "04 01 0200000000000000"),
-        (Head::Receipt(receipt), "05 0100000000000000 02000000 03000000 04000000 05000000"),
+        (Head::Receipt(receipt), "05 0100000000000000 02000000 03000000 04000000 05000000 06000000"),
         (Head::Call, "06"),
     ] {
         packet.begin(100);
@@ -122,6 +122,69 @@ fn bursts_learn_a_bottleneck_and_then_take_about_its_time() {
     assert!(mean < OCEAN.one_way + ms(250) && bytes < 30 * 1_400_000);
 }
 
+/// Goes through the spells again and again, with ten times the traffic in every fifth turn, and returns the longest
+/// that a batch took.
+fn slowest_in_spells(spells: &[(Weather, usize)]) -> Duration {
+    let mut pair = Pair::new(spells[0].0, 9);
+    for turn in 1..=20 {
+        for &(weather, milliseconds) in spells {
+            pair.weather = weather;
+            pair.stream(
+                (Lane::Batches, 1_200, if turn % 5 == 0 { 30 } else { 3 }),
+                ms(10),
+                milliseconds / 10,
+            );
+        }
+    }
+    pair.weather = spells[0].0;
+    pair.run(ms(60_000));
+    pair.assert_reliable_frames_arrived_once_and_in_order();
+    println!("slowest {:?}, {} bytes by TCP", slowest(&pair), pair.bytes_by_tcp);
+    slowest(&pair)
+}
+
+#[test]
+fn waiting_for_a_processor_is_not_taken_for_congestion() {
+    for (loss, one_way) in [(0.0, ms(1)), (0.01, ms(10)), (0.01, ms(75))] {
+        let calm = Weather { loss, one_way, ..OCEAN };
+        let busy = Weather { absence_max: ms(100), ..calm };
+        assert!(slowest_in_spells(&[(calm, 300), (busy, 700)]) < one_way + ms(500));
+    }
+}
+
+#[test]
+fn a_backlog_in_the_sockets_is_not_taken_for_congestion() {
+    let behind = |backlog| Weather { backlog: ms(backlog), ..OCEAN };
+    let spells = [(OCEAN, 300), (behind(70), 300), (behind(140), 300), (behind(200), 1_000)];
+    assert!(slowest_in_spells(&spells) < OCEAN.one_way + ms(250));
+}
+
+#[test]
+fn spells_of_delay_on_the_line_are_not_taken_for_congestion() {
+    let slow = Weather { one_way: OCEAN.one_way + ms(50), ..OCEAN };
+    assert!(slowest_in_spells(&[(OCEAN, 300), (slow, 700)]) < slow.one_way + ms(50));
+}
+
+#[test]
+fn a_link_uses_a_line_with_a_deep_queue_and_keeps_it_short_on_a_busy_processor_too() {
+    for absence_max in [ms(0), ms(30)] {
+        let mut pair = Pair::new(Weather { bottleneck: Some((1e6, ms(5_000))), absence_max, ..OCEAN }, 10);
+        pair.stream(pieces(15), ms(10), 1_000);
+        let first = slowest(&pair);
+        (pair.arrived, pair.bottleneck_idle) = Default::default();
+        for _ in 0..2_000 {
+            pair.send(Lane::Signals, 100);
+            pair.stream(pieces(15), ms(10), 1);
+        }
+        pair.arrived.retain(|frame| frame.0 == Lane::Signals);
+        let (signal, used) = (slowest(&pair), 1.0 - pair.bottleneck_idle.div_duration_f64(ms(20_000)));
+        println!(
+            "absence {absence_max:?}: {first:?} at first, then {used} used and signals within {signal:?}"
+        );
+        assert!(first < ms(2_000) && used > 0.85 && signal < OCEAN.one_way + ms(350));
+    }
+}
+
 #[test]
 fn a_longer_route_is_not_taken_for_congestion() {
     let mut pair = Pair::new(Weather { one_way: ms(1), ..OCEAN }, 6);
@@ -168,8 +231,8 @@ fn weather() -> impl Strategy<Value = Weather> {
             jitter: ms(jitter),
             loss,
             datagram_bytes_max,
-            bottleneck: None,
             held_bytes_max,
+            ..OCEAN
         },
     )
 }
@@ -182,8 +245,8 @@ fn hostile_item() -> impl Strategy<Value = Vec<u8>> {
         prop_oneof![9 => 0..4u8, 1 => any::<u8>()],
     );
     let payload = prop_oneof![vec(0..3u8, 0..7), vec(any::<u8>(), 0..2_000)];
-    (0..40, lane, number, [small.clone(), small.clone(), small], any::<[u32; 4]>(), payload).prop_map(
-        |(kind, lane, number, [a, b, c], [stamp, held_us, datagrams, bytes], payload)| {
+    (0..40, lane, number, [small.clone(), small.clone(), small], any::<[u32; 5]>(), payload).prop_map(
+        |(kind, lane, number, [a, b, c], [stamp, unread_us, held_us, datagrams, bytes], payload)| {
             let mut packet = Packet::default();
             packet.begin(DATAGRAM_BYTES_MAX);
             let head = match kind {
@@ -195,7 +258,7 @@ fn hostile_item() -> impl Strategy<Value = Vec<u8>> {
                     Head::Parity { lane, group: Group { first: number, count: a, spares: b }, index: c }
                 }
                 28..33 => Head::Ack { lane, next: number },
-                33..39 => Head::Receipt(Receipt { end: number, stamp, held_us, datagrams, bytes }),
+                33..39 => Head::Receipt(Receipt { end: number, stamp, unread_us, held_us, datagrams, bytes }),
                 _ => Head::Call,
             };
             packet.put(head, &payload);
@@ -237,7 +300,7 @@ proptest! {
             if by_tcp {
                 flow.take_packet(now, &items).ok();
             } else {
-                flow.take_datagram(now, (number, &[&[0; 4], &items[..]].concat()), ROOM, &mut |_| {}).ok();
+                flow.take_datagram(now, (number, &[&[0; 4], &items[..]].concat()), ms(pause), ROOM, &mut |_| {}).ok();
             }
             while flow.has_work() {
                 flow.work(now, &mut frame).ok();
