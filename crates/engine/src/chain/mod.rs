@@ -40,7 +40,7 @@ pub struct Chain {
 impl Chain {
     pub fn new(now: Time, epochs: EpochChain, tip: Tip) -> Self {
         let (certificates, seals, executing, decision) = Default::default();
-        let (tip, tree) = (tip.header, Tree::new(tip.anchor));
+        let (tip, tree) = (tip.header, Tree::new(tip.anchor, epochs.current().config.model));
         Self { epochs, tip, tree, last_commit: now, stirred: false, certificates, seals, executing, decision }
     }
 
@@ -208,7 +208,7 @@ impl Chain {
         if let Some(handoff) = commit.handoff() {
             self.epochs.extend(&handoff).expect("its certificate and its claim were checked");
             self.tree.discard_all(pool);
-            self.tree = Tree::new(self.epochs.current().origin());
+            self.tree = Tree::new(self.epochs.current().origin(), self.epochs.current().config.model);
             (self.certificates, self.seals, self.executing) = Default::default();
         } else {
             self.tree.move_anchor(anchor, pool);

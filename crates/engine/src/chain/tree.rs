@@ -7,7 +7,7 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
-use crate::mempool::pool::Pool;
+use crate::mempool::pool::{Pool, Pooled};
 use crate::tuning::UNREADY_LIFETIME;
 use crate::wire::proposal_bytes;
 use crate::{Map, Set};
@@ -82,6 +82,7 @@ impl Want {
 
 pub struct Tree {
     pub anchor: Anchor,
+    model: FaultModel,
     nodes: Map<ProposalId, Node>,
     /// Parents come first.
     unready: BTreeSet<(Sequence, ProposalId)>,
@@ -109,12 +110,13 @@ fn node_bytes(proposal: &Proposal) -> usize {
 }
 
 impl Tree {
-    pub fn new(anchor: Anchor) -> Self {
+    pub fn new(anchor: Anchor, model: FaultModel) -> Self {
         let (nodes, unready, wants, abandoned) = Default::default();
         Self {
             final_reach: anchor.sequence,
             evicted_through: anchor.sequence,
             anchor,
+            model,
             nodes,
             unready,
             wants,
@@ -294,8 +296,14 @@ impl Tree {
                 continue;
             }
             let mut held = node.proposal.batches.iter().map(|batch| pool.get(batch.id));
-            if parent_stage == Stage::Ready && held.clone().all(|held| held.is_some_and(|held| held.checked))
-            {
+            // An honest signer of a Byzantine certificate has checked these batches. A validator that is short of
+            // processor time thus falls no further behind than the certificates, which its receipts wait for anyway.
+            let is_vouched = node.is_final() && self.model == FaultModel::Byzantine;
+            let is_sound = |held: Option<&Pooled>| held.is_some_and(|held| held.checked || is_vouched);
+            if parent_stage == Stage::Ready && held.clone().all(is_sound) {
+                for batch in node.proposal.batches.iter().filter(|_| is_vouched) {
+                    pool.get_mut(batch.id).expect("it is held").checked = true;
+                }
                 (node.stage, node.since) = (Stage::Ready, now);
                 ready.push(node.proposal.clone());
             } else if !awaits_check {

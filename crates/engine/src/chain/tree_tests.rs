@@ -14,7 +14,7 @@ fn origin() -> Anchor {
 }
 
 fn new_tree() -> (Tree, Pool) {
-    (Tree::new(origin()), Pool::new(ValidatorId(0), Committee::new(4), 1 << 20))
+    (Tree::new(origin(), FaultModel::Byzantine), Pool::new(ValidatorId(0), Committee::new(4), 1 << 20))
 }
 
 fn child(parent: &Anchor, round: u64, batches: Vec<BatchId>) -> Proposal {
@@ -53,6 +53,25 @@ fn a_proposal_is_ready_only_after_its_parent_and_with_its_batches_checked() {
     assert_eq!(tree.advance(NOW, &mut pool, false), (Vec::new(), true));
     pool.get_mut(batch.id()).unwrap().checked = true;
     assert_eq!(tree.advance(NOW, &mut pool, false).0, [first, second]);
+}
+
+#[test]
+fn only_a_byzantine_certificate_stands_in_for_the_check_of_a_batch() {
+    let is_ready_unchecked = |model, backing| {
+        let (mut tree, mut pool) = (Tree::new(origin(), model), new_tree().1);
+        let batch = Batch::new(vec![1; 100].into()).unwrap();
+        let proposal = child(&origin(), 0, vec![batch.id()]);
+        tree.want(NOW, proposal.id(), proposal.sequence, backing, ValidatorSet::default());
+        tree.insert(NOW, proposal.clone(), &mut pool);
+        assert_eq!(tree.advance(NOW, &mut pool, false).0, []);
+        pool.add(NOW, batch.clone(), None);
+        tree.advance(NOW, &mut pool, false);
+        assert_eq!(tree.is_ready(proposal.id()), pool.checked(batch.id()).is_some());
+        tree.is_ready(proposal.id())
+    };
+    assert!(is_ready_unchecked(FaultModel::Byzantine, Backing::Certificate));
+    assert!(!is_ready_unchecked(FaultModel::Byzantine, Backing::Quorum));
+    assert!(!is_ready_unchecked(FaultModel::Crash, Backing::Certificate));
 }
 
 #[test]
