@@ -8,13 +8,18 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
+use crate::peers::debt::Debt;
+
 const MEMORY: Duration = Duration::from_secs(1);
 /// About 45,000 transfers a second.
 const HEAVY_BYTES_PER_SECOND: f64 = 6.5e6;
 /// A quieter origin's batches would leave their packets half empty.
 const SPREAD_BYTES_PER_SECOND_MIN: f64 = 48e3;
-/// An origin spreads only while that costs it no more than so many times the network's load.
-const SPREAD_COPIES_MAX: f64 = 2.5;
+/// An origin's copies for everybody come to at most this many times the network's load, and the leader carries the
+/// rest of its batches. So every machine sends about what it receives, however uneven the members are.
+const SPREAD_SHARE_MAX: f64 = 1.0;
+/// A batch whose copies would take longer than this is always carried.
+const SPREAD_BURST: Duration = Duration::from_millis(200);
 
 /// The bytes a second that have lately been committed.
 #[derive(Default)]
@@ -22,23 +27,29 @@ pub struct Load {
     last_commit: Time,
     all: f64,
     own: f64,
+    spread: Debt,
 }
 
 impl Load {
     pub fn commit(&mut self, now: Time, all_bytes: usize, own_bytes: usize) {
         let fading = self.fading(now);
         let add = |rate: f64, bytes: usize| rate * fading + bytes as f64 / MEMORY.as_secs_f64();
-        *self = Self { last_commit: now, all: add(self.all, all_bytes), own: add(self.own, own_bytes) };
+        (self.last_commit, self.all, self.own) = (now, add(self.all, all_bytes), add(self.own, own_bytes));
     }
 
     fn fading(&self, now: Time) -> f64 {
         (-(now - self.last_commit).div_duration_f64(MEMORY)).exp()
     }
 
-    pub fn calls_for_spreading(&self, now: Time, committee: Committee) -> bool {
-        self.all * self.fading(now) > HEAVY_BYTES_PER_SECOND
-            && self.own > SPREAD_BYTES_PER_SECOND_MIN
-            && self.own * committee.size() as f64 <= self.all * SPREAD_COPIES_MAX
+    pub fn calls_for_spreading(&self, now: Time) -> bool {
+        self.all * self.fading(now) > HEAVY_BYTES_PER_SECOND && self.own > SPREAD_BYTES_PER_SECOND_MIN
+    }
+
+    /// Whether this validator can afford to spread one more batch, which is then charged.
+    pub fn afford_spreading(&mut self, now: Time, batch_bytes: usize, committee: Committee) -> bool {
+        let copies_bytes = (batch_bytes * (committee.size() - 1)) as f64;
+        let price = Duration::from_secs_f64(copies_bytes / (self.all * SPREAD_SHARE_MAX));
+        self.spread.try_charge(now, price, SPREAD_BURST)
     }
 
     /// Whether a leader should believe that a batch was spread. At any usual load it carries the batch anyway, so
@@ -53,18 +64,23 @@ mod tests {
     use super::*;
     use crate::ms;
 
-    #[test]
-    fn only_an_origin_with_a_fair_share_of_a_heavy_load_spreads() {
-        let spreads = |all_bytes, own_bytes| {
-            let (mut load, mut now) = (Load::default(), Time(0));
-            for _ in 0..300 {
-                now = now + ms(10);
-                load.commit(now, all_bytes, own_bytes);
-            }
-            assert!(!load.allows_spreading(now + ms(5_000)));
-            load.calls_for_spreading(now, Committee::new(49))
+    /// The share of its batches that an origin spreads, with a commit and a batch of its own every 10 ms.
+    fn spread_percent(all_bytes: usize, own_bytes: usize) -> usize {
+        let (mut load, mut now) = (Load::default(), Time(0));
+        let step = |_| {
+            now = now + ms(10);
+            load.commit(now, all_bytes, own_bytes);
+            load.calls_for_spreading(now) && load.afford_spreading(now, own_bytes, Committee::new(49))
         };
-        assert!(spreads(140_000, 3_000));
-        assert!(!spreads(28_000, 600) && !spreads(140_000, 100) && !spreads(140_000, 30_000));
+        let spread: Vec<_> = (0..600).map(step).collect();
+        assert!(!load.allows_spreading(now + ms(5_000)));
+        spread[500..].iter().filter(|is_spread| **is_spread).count()
+    }
+
+    #[test]
+    fn an_origin_spreads_no_more_than_a_fair_share_of_a_heavy_load() {
+        assert_eq!(spread_percent(140_000, 2_800), 100);
+        assert!((24..=26).contains(&spread_percent(144_000, 12_000)));
+        assert_eq!([spread_percent(28_000, 600), spread_percent(140_000, 100)], [0, 0]);
     }
 }
