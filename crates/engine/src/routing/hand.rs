@@ -85,7 +85,8 @@ impl Want {
 
 impl Held {
     fn new(now: Time, label: Label, shape: Shape, root: Node, signature: Signature) -> Self {
-        let bytes = PARCEL_COST_BYTES + shape.pieces * Lane::Pieces.frame_bytes_max() + shape.parcel_bytes;
+        let bytes =
+            PARCEL_COST_BYTES + shape.pieces * Lane::Pieces.frame_bytes_max() + shape.batch_bytes_max();
         let frames = vec![None; shape.pieces];
         Self {
             label,
@@ -149,7 +150,7 @@ impl Hand {
         let shape = Shape::of(parcel_bytes).expect("it has been cut");
         let mut held = Held::new(now, label, shape, Node::default(), Signature([0; 64]));
         (held.frames, held.count) = (pieces.iter().cloned().map(Some).collect(), pieces.len());
-        held.bytes -= parcel_bytes;
+        held.bytes -= shape.batch_bytes_max();
         self.keep(held);
     }
 
@@ -271,8 +272,8 @@ impl Hand {
     pub fn take_batches(&mut self, proposal: ProposalId) -> Option<Vec<Batch>> {
         let is_its = |held: &&mut Held| held.batches.as_ref().is_some_and(|(id, _)| *id == proposal);
         let held = self.parcels.values_mut().rfind(is_its)?;
-        held.bytes -= held.shape.parcel_bytes;
-        self.bytes -= held.shape.parcel_bytes;
+        held.bytes -= held.shape.batch_bytes_max();
+        self.bytes -= held.shape.batch_bytes_max();
         held.batches.take().map(|(_, batches)| batches)
     }
 

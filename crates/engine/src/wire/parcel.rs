@@ -13,6 +13,7 @@ use switchyard_types::limits::PROPOSAL_BYTES_MAX;
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
+use super::packing::{EXPANSION_MAX, pack, unpack};
 use super::{Message, SignedMark, WireNote};
 
 const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
@@ -31,7 +32,11 @@ const DENSE_DATA_MAX: usize = 32;
 /// parcels to different validators, which it can do anyway.
 pub type Node = [u8; 16];
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Stands in a packed proposal for the id of the parcel's next batch. No batch is empty.
+const CARRIED: BatchId = BatchId { digest: Digest::ZERO, bytes: 0 };
+
+/// Its encoding is packed, and leaves out the ids that follow from its batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Parcel {
     pub note: WireNote,
     pub mark: Option<SignedMark>,
@@ -84,6 +89,11 @@ impl Shape {
             (pieces <= 1 << depth).then_some(Self { parcel_bytes, needed, pieces, data_bytes, depth })
         };
         (1..=PARCEL_BYTES_MAX).contains(&parcel_bytes).then(|| (1..).find_map(at_depth))?
+    }
+
+    /// The most that such a parcel's batches come to.
+    pub fn batch_bytes_max(&self) -> usize {
+        PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX)
     }
 }
 
@@ -154,6 +164,37 @@ impl Piece {
     pub fn is_signed(&self, network: &NetworkId, signer: &PublicKey, root: Node) -> bool {
         let signed = signed_bytes(self.label, self.parcel_bytes, root);
         signer.verifies(&Context::new(Purpose::Parcel, network), &signed, &self.signature)
+    }
+}
+
+/// Has the note's first proposal name the next of `batches` by `new` wherever it did so by `old`.
+fn rename(note: &mut WireNote, batches: &[Batch], old: fn(&Batch) -> BatchId, new: fn(&Batch) -> BatchId) {
+    if let Some(proposal) = note.proposals.first_mut() {
+        let (mut content, mut batches) = (ProposalContent::clone(proposal), batches.iter().peekable());
+        for named in &mut content.batches {
+            named.id = batches.next_if(|batch| old(batch) == named.id).map_or(named.id, new);
+        }
+        *proposal = Proposal::new(content);
+    }
+}
+
+impl BorshSerialize for Parcel {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut note = self.note.clone();
+        rename(&mut note, &self.batches, Batch::id, |_| CARRIED);
+        pack(&encode(&(note, self.mark, &self.batches)), writer)
+    }
+}
+
+impl BorshDeserialize for Parcel {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut note, mark, batches): (WireNote, _, Vec<_>) =
+            borsh::from_slice(&unpack(reader, PARCEL_BYTES_MAX)?)?;
+        rename(&mut note, &batches, |_| CARRIED, Batch::id);
+        if note.proposals.iter().any(|proposal| proposal.batch_bytes() > PROPOSAL_BYTES_MAX) {
+            return Err(io::Error::other("the proposal exceeds a limit"));
+        }
+        Ok(Self { note, mark, batches })
     }
 }
 

@@ -100,8 +100,10 @@ impl Lie for Misdeal {
         let truth = &deal.parcel.note.proposals[0];
         let time = Timestamp(truth.time.0 + 1);
         rival.note.proposals[0] = Proposal::new(ProposalContent { time, ..(**truth).clone() });
-        let rivals = Piece::cut(&pen.network, &pen.key, deal.label, encode(&rival));
-        let shape = Shape::of(encode(&rival).len()).expect("it is as long as the truth");
+        let shape = Shape::of(encode(&deal.parcel).len()).expect("it has been cut");
+        let mut contents = encode(&rival);
+        contents.resize(shape.parcel_bytes, 0);
+        let rivals = Piece::cut(&pen.network, &pen.key, deal.label, contents);
         let mix = |pair: (&Bytes, Bytes)| pen.dice.pick(&[pair.0.clone(), pair.1]);
         let mut pieces: Vec<_> = deal.pieces.iter().zip(rivals).map(mix).collect();
         if pen.dice.percent(70) {
