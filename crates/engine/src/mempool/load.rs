@@ -20,6 +20,8 @@ const SPREAD_BYTES_PER_SECOND_MIN: f64 = 48e3;
 const SPREAD_SHARE_MAX: f64 = 1.0;
 /// A batch whose copies would take longer than this is always carried.
 const SPREAD_BURST: Duration = Duration::from_millis(200);
+/// Showing the batches of a quieter origin costs too little to be worth putting off.
+const SERVED_BYTES_PER_SECOND_MIN: f64 = 10e3;
 
 /// The bytes a second that have lately been committed.
 #[derive(Default)]
@@ -50,6 +52,13 @@ impl Load {
         let copies_bytes = (batch_bytes * (committee.size() - 1)) as f64;
         let price = Duration::from_secs_f64(copies_bytes / (self.all * SPREAD_SHARE_MAX));
         self.spread.try_charge(now, price, SPREAD_BURST)
+    }
+
+    /// Whether this validator gets at least half of an equal share of the commits. If its batches are late even so,
+    /// the network is probably full, and the leader is not passing them over.
+    pub fn is_served(&self, now: Time, committee: Committee) -> bool {
+        self.own * self.fading(now) > SERVED_BYTES_PER_SECOND_MIN
+            && self.own * 2.0 * committee.size() as f64 > self.all
     }
 
     /// Whether a leader should believe that a batch was spread. At any usual load it carries the batch anyway, so

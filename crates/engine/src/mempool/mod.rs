@@ -11,6 +11,7 @@ pub mod quarantine;
 mod reports;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod window;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use self::load::Load;
 use self::pool::{Arrival, Pool, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
+use self::throttle::Throttle;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
@@ -89,6 +91,7 @@ pub struct Mempool {
     own_window: Window,
     rations: Rations,
     pub load: Load,
+    pub throttle: Throttle,
 }
 
 impl Mempool {
@@ -106,6 +109,7 @@ impl Mempool {
             own_window: Window::new(OWN_BYTES_MIN),
             rations: Rations::new(committee),
             load: Load::default(),
+            throttle: Throttle::default(),
         }
     }
 
@@ -131,8 +135,8 @@ impl Mempool {
 
     /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
     /// the checks and the ledger, where one large one would pass each stage whole, and overflow the queues.
-    pub fn dealing_bytes_per_second(&self) -> f64 {
-        DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second()
+    pub fn dealing_bytes_per_second(&self, now: Time) -> f64 {
+        self.throttle.limit(now).min(DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second())
     }
 
     pub fn is_rationed(&self, now: Time, origin: ValidatorId) -> bool {
@@ -174,17 +178,10 @@ impl Mempool {
     }
 
     /// The batches for a proposal whose ancestors have `taken` theirs, beside `pinned_bytes` under way. A leader that
-    /// carries them gives the time that it has for `dealing`. They cannot be withheld then, so no quarantine applies.
-    pub fn select(
-        &self,
-        taken: Set<BatchId>,
-        pinned_bytes: usize,
-        dealing: Option<Duration>,
-    ) -> Vec<BatchRef> {
+    /// carries them gives the bytes that it has time for `dealing`. They cannot be withheld then, so no quarantine applies.
+    pub fn select(&self, taken: Set<BatchId>, pinned_bytes: usize, dealing: Option<usize>) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
-        let dealt_bytes = |time: Duration| (time.as_secs_f64() * self.dealing_bytes_per_second()) as usize;
-        let room_bytes =
-            dealing.map_or(room_bytes, |time| room_bytes.min(dealt_bytes(time) + BATCH_BYTES_MAX));
+        let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(bytes + BATCH_BYTES_MAX));
         self.pool.select(taken, room_bytes, |origin, queued| {
             !self.quarantine.applies(origin, queued.id, queued.since) || queued.available || dealing.is_some()
         })
