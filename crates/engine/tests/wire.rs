@@ -88,6 +88,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         blamed: [ValidatorId(24)].into_iter().collect(),
         ping: Some(Ping { nonce: 22, group: 1, distances: vec![Some(23), None] }),
         overdue: vec![Overdue { batch: BatchRef { id: overdue, source: ValidatorId(24) }, available: true }],
+        overdue_stands: false,
         withholders: [ValidatorId(21)].into_iter().collect(),
     }))
 }

@@ -68,7 +68,7 @@ pub struct Progress {
     pub ready_bytes: usize,
     /// The leader must wait for a certificate before it proposes again, or this machine's disk is slow.
     pub is_held_up: bool,
-    /// Most validators are short of processor time.
+    /// Most validators are short of processor time, or the lines to many are full.
     pub is_strained: bool,
     /// The batches that proposals are waiting for, each with whether the leader itself should have sent it.
     pub awaited: Vec<(BatchId, bool)>,
@@ -182,9 +182,16 @@ impl Mempool {
     pub fn select(&self, taken: Set<BatchId>, pinned_bytes: usize, dealing: Option<usize>) -> Vec<BatchRef> {
         let room_bytes = self.pipeline_bytes().saturating_sub(pinned_bytes).min(PROPOSAL_BYTES_MAX);
         let room_bytes = dealing.map_or(room_bytes, |bytes| room_bytes.min(bytes + BATCH_BYTES_MAX));
-        self.pool.select(taken, room_bytes, |origin, queued| {
+        let mut selected = self.pool.select(taken, room_bytes, |origin, queued| {
             !self.quarantine.applies(origin, queued.id, queued.since) || queued.available || dealing.is_some()
-        })
+        });
+        let mut left_bytes = dealing.unwrap_or(usize::MAX).max(1);
+        selected.retain(|batch| {
+            let has_time = left_bytes > 0;
+            left_bytes = left_bytes.saturating_sub(batch.id.bytes as usize);
+            has_time
+        });
+        selected
     }
 
     /// The batches that must go with a leader's `proposal`: all but those that a trusted origin has spread.
@@ -221,7 +228,9 @@ impl Mempool {
     }
 
     pub fn take_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
-        self.reports.take(from, &heartbeat.overdue, heartbeat.position.height);
+        if !(heartbeat.overdue_stands && heartbeat.overdue.is_empty()) {
+            self.reports.take(from, &heartbeat.overdue, heartbeat.position.height);
+        }
         self.quarantine.take_names(from, heartbeat.withholders);
     }
 

@@ -31,6 +31,7 @@ pub struct Throttle {
     fresh_bytes: usize,
     /// When the limit was last cut, and to what.
     cut: Option<(Time, f64)>,
+    leaders_line_full_until: Time,
 }
 
 impl Throttle {
@@ -47,9 +48,27 @@ impl Throttle {
         self.usual_queue =
             Some(usual + (queue - usual).mul_f64(elapsed.div_duration_f64(USUAL_MEMORY).min(1.0)));
         if queue > usual + QUEUE_MAX && self.cut.is_none_or(|(at, _)| now - at >= CUT_INTERVAL) {
-            let rate = self.bytes_per_second.min(self.limit(now)) * CUT_SHARE;
-            self.cut = Some((now, rate.max(BYTES_PER_SECOND_MIN)));
+            // Once the line has overflowed, few proposals get through, and their rate says little of it.
+            let rate =
+                if self.is_fresh(now) { self.limit(now) } else { self.bytes_per_second.min(self.limit(now)) };
+            self.cut = Some((now, BYTES_PER_SECOND_MIN.max(rate * CUT_SHARE)));
         }
+    }
+
+    /// Takes in how long heartbeats queue on their way from the leader's site. A few liars there can make that up.
+    pub fn note_leaders_queue(&mut self, now: Time, queue: Duration) {
+        if queue > self.usual_queue.unwrap_or_default() + QUEUE_MAX {
+            self.leaders_line_full_until = now + RECOVERY;
+        }
+    }
+
+    pub fn may_hold_leader(&self, now: Time) -> bool {
+        now < self.leaders_line_full_until
+    }
+
+    /// Whether a bottleneck has shown so lately that the limit may still be below what it carries.
+    pub fn is_fresh(&self, now: Time) -> bool {
+        self.cut.is_some_and(|(at, _)| now - at < RECOVERY)
     }
 
     /// In bytes a second.

@@ -12,7 +12,7 @@ use crate::budget::{PIECES_BYTES_MAX, PINNED_BYTES_MAX};
 use crate::peers::debt::Debt;
 use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME, PIECE_PATIENCE};
 use crate::voting::outbox::Outbox;
-use crate::wire::{Circle, Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, proposal_bytes};
+use crate::wire::{Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, proposal_bytes};
 
 /// Votes and pieces that are under way may still go by an earlier plan.
 const PLANS_KEPT: usize = 8;
@@ -51,7 +51,8 @@ struct Held {
 struct Want {
     /// When a piece last came that it may have been queued behind, or when the neighbour was asked.
     since: Time,
-    has_asked_neighbour: bool,
+    /// Once the neighbour has been asked, how long it has to answer.
+    neighbours_time: Option<Duration>,
 }
 
 pub struct Hand {
@@ -79,7 +80,8 @@ impl Want {
     /// Asking for pieces that are only late would load those that are too busy already. A later parcel that has been
     /// `rebuilt` shows that they are lost. Without one, only a long silence does.
     fn due(&self, serial: u64, rebuilt: u64) -> Time {
-        self.since + if self.has_asked_neighbour || serial < rebuilt { PIECE_GRACE } else { PIECE_PATIENCE }
+        self.since
+            + self.neighbours_time.unwrap_or(if serial < rebuilt { PIECE_GRACE } else { PIECE_PATIENCE })
     }
 }
 
@@ -191,10 +193,10 @@ impl Hand {
             return Ok(None);
         }
         let frame = Bytes::copy_from_slice(frame);
-        let onward = self.onward(&self.parcels[&serial], index);
+        let onward = self.onward(&self.parcels[&serial], index, from);
         outbox.send_frame(onward, Lane::Pieces, &frame);
         // Pieces queue behind each other, so while they keep coming no later parcel is overdue.
-        for (_, want) in self.wants.range_mut(serial..).filter(|(_, want)| !want.has_asked_neighbour) {
+        for (_, want) in self.wants.range_mut(serial..).filter(|(_, want)| want.neighbours_time.is_none()) {
             want.since = now;
         }
         let held = self.parcels.get_mut(&serial).expect("it was admitted");
@@ -249,10 +251,11 @@ impl Hand {
     }
 
     /// To whom this validator passes a piece.
-    fn onward(&self, held: &Held, index: usize) -> ValidatorSet {
+    fn onward(&self, held: &Held, index: usize, from: ValidatorId) -> ValidatorSet {
         let Some((plan, Some(own))) = self.plan_of(&held.label) else { return ValidatorSet::default() };
         let relay = |circle| plan.piece_relay(circle, held.label.serial, index, held.shape.pieces);
-        if relay(own) != self.me {
+        let is_mended = from == self.author && plan.circles[own].mender(held.label.serial) == self.me;
+        if relay(own) != self.me && !is_mended {
             return ValidatorSet::default();
         }
         let abroad = (1..plan.circles.len()).filter(|_| own == 0).map(relay);
@@ -262,7 +265,7 @@ impl Hand {
     /// Notes that the parcels up to `serial` have been dealt.
     pub fn expect(&mut self, now: Time, serial: u64) {
         let unseen = self.newest.max(self.floor).max(serial.saturating_sub(GAP_MAX))..serial;
-        self.wants.extend(unseen.map(|before| (before + 1, Want { since: now, has_asked_neighbour: false })));
+        self.wants.extend(unseen.map(|before| (before + 1, Want { since: now, neighbours_time: None })));
         self.newest = self.newest.max(serial);
         while self.wants.len() > GAP_MAX as usize {
             self.wants.pop_first();
@@ -282,8 +285,11 @@ impl Hand {
         self.idle.forgive(price(proposal.batch_bytes() + proposal_bytes(proposal)) * 2);
     }
 
-    /// Asks a neighbour for each overdue parcel, and soon afterwards the author. Returns how many were newly overdue.
-    pub fn ask(&mut self, now: Time, outbox: &mut Outbox) -> u64 {
+    /// Asks a neighbour for each overdue parcel, and afterwards the author. Returns how many were newly overdue.
+    ///
+    /// A whole circle usually lacks the same pieces. So its mender asks the author first, and passes on what comes.
+    /// The others allow for that `trip` before they ask for copies of their own.
+    pub fn ask(&mut self, now: Time, trip: Duration, outbox: &mut Outbox) -> u64 {
         let overdue: Vec<_> =
             self.wants.extract_if(.., |&serial, want| want.due(serial, self.rebuilt) <= now).collect();
         let mut missed = 0;
@@ -295,24 +301,20 @@ impl Hand {
                 parcel.map_or(Label { author, start, epoch, plan: plan.number, serial }, |its| its.label);
             let held: Vec<_> = parcel.iter().flat_map(|its| &its.frames).map(Option::is_some).collect();
             let mut asked = author;
-            if !want.has_asked_neighbour {
+            if want.neighbours_time.is_none() {
                 missed += 1;
                 if let Some((plan, Some(own))) = self.plan_of(&label) {
                     self.misses.note(&plan, own, serial, &held);
                 }
-                if let Some(neighbour) = own.and_then(|own| self.neighbour(&plan.circles[own], serial)) {
-                    self.wants.insert(serial, Want { since: now, has_asked_neighbour: true });
-                    asked = neighbour;
+                let mender = own.map(|own| plan.circles[own].mender(serial));
+                if let Some(mender) = mender.filter(|&mender| mender != self.me) {
+                    self.wants.insert(serial, Want { since: now, neighbours_time: Some(trip + PIECE_GRACE) });
+                    asked = mender;
                 }
             }
             outbox.send_to(asked, &Message::Lacking { label, held });
         }
         missed
-    }
-
-    fn neighbour(&self, circle: &Circle, serial: u64) -> Option<ValidatorId> {
-        let others: Vec<_> = circle.relays.iter().copied().filter(|&relay| relay != self.me).collect();
-        others.get(serial.wrapping_add(self.me.0.into()) as usize % others.len().max(1)).copied()
     }
 
     /// Enough pieces to complete the parcel for one who has `held` those, as far as they are here.

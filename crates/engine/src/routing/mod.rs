@@ -112,6 +112,10 @@ impl Router {
         self.plan().is_some_and(|plan| plan.carries())
     }
 
+    pub fn dealers(&self) -> &[ValidatorId] {
+        self.plan().and_then(|plan| plan.circles.first()).map_or(&[], |home| &home.relays)
+    }
+
     /// To how many relays a vote goes, unless it goes to everybody.
     pub fn fan_out(&self) -> Option<usize> {
         self.plan().map(|plan| plan.circles.len()).filter(|&circles| circles > 0)
@@ -291,8 +295,9 @@ impl Router {
     }
 
     /// Asks for the parcels that have stayed short of pieces.
-    pub fn mend(&mut self, now: Time, outbox: &mut Outbox) {
-        self.parcels_missed += self.hand.as_mut().map_or(0, |hand| hand.ask(now, outbox));
+    pub fn mend(&mut self, now: Time, trip_to: impl Fn(ValidatorId) -> Duration, outbox: &mut Outbox) {
+        let ask = |hand: &mut Hand| hand.ask(now, trip_to(hand.author), outbox);
+        self.parcels_missed += self.hand.as_mut().map_or(0, ask);
     }
 
     /// Answers with as many pieces as `from` is short of, and only with ones that were received as they are.

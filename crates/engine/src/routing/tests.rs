@@ -97,7 +97,7 @@ impl Network {
             self.now = self.now + PIECE_PATIENCE;
             for member in Committee::new(VALIDATORS).validators() {
                 let mut outbox = Outbox::default();
-                self.routers[member.index()].mend(self.now, &mut outbox);
+                self.routers[member.index()].mend(self.now, |_| ms(70), &mut outbox);
                 rebuilt.extend(self.carry(member, outbox).iter());
             }
         }

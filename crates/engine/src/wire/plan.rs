@@ -39,6 +39,11 @@ impl Circle {
     pub fn vote_relay(&self, sequence: Sequence) -> ValidatorId {
         self.relays[(sequence.0 % self.relays.len() as u64) as usize]
     }
+
+    /// Who gets from the author the pieces of a parcel that the circle lacks.
+    pub fn mender(&self, serial: u64) -> ValidatorId {
+        self.vote_relay(Sequence(serial))
+    }
 }
 
 impl Plan {
