@@ -97,7 +97,6 @@ impl Core {
         for proposal in ready {
             self.cadence.record(self.now, self.peers.round_trip());
             self.mempool.deadline.note_proposal(&proposal);
-            self.mempool.throttle.note_proposed(proposal.batch_bytes());
             if !proposal.round.is_decided() {
                 self.epoch.events.push_back(Event::Ready(proposal));
             }

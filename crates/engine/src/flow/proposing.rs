@@ -11,7 +11,7 @@ impl Core {
         let tree = &self.chain.tree;
         let taken =
             tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
-        let dealing = self.pace.proposal.as_secs_f64() * self.mempool.dealing_bytes_per_second(self.now);
+        let dealing = self.pace.proposal.as_secs_f64() * self.mempool.dealing_bytes_per_second();
         self.mempool.select(taken, tree.pinned_bytes(), self.is_carrying().then_some(dealing as usize))
     }
 

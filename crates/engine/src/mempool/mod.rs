@@ -11,7 +11,6 @@ pub mod quarantine;
 mod reports;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod window;
 
 use std::collections::BTreeMap;
@@ -28,7 +27,6 @@ use self::load::Load;
 use self::pool::{Arrival, Pool, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
-use self::throttle::Throttle;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
@@ -68,7 +66,7 @@ pub struct Progress {
     pub ready_bytes: usize,
     /// The leader must wait for a certificate before it proposes again, or this machine's disk is slow.
     pub is_held_up: bool,
-    /// Most validators are short of processor time, or the lines to many are full.
+    /// Most validators are short of processor time.
     pub is_strained: bool,
     /// The batches that proposals are waiting for, each with whether the leader itself should have sent it.
     pub awaited: Vec<(BatchId, bool)>,
@@ -91,7 +89,6 @@ pub struct Mempool {
     own_window: Window,
     rations: Rations,
     pub load: Load,
-    pub throttle: Throttle,
 }
 
 impl Mempool {
@@ -109,7 +106,6 @@ impl Mempool {
             own_window: Window::new(OWN_BYTES_MIN),
             rations: Rations::new(committee),
             load: Load::default(),
-            throttle: Throttle::default(),
         }
     }
 
@@ -135,8 +131,8 @@ impl Mempool {
 
     /// How fast a leader may deal. A backlog thus leaves in small proposals that follow each other through the wires,
     /// the checks and the ledger, where one large one would pass each stage whole, and overflow the queues.
-    pub fn dealing_bytes_per_second(&self, now: Time) -> f64 {
-        self.throttle.limit(now).min(DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second())
+    pub fn dealing_bytes_per_second(&self) -> f64 {
+        DEALING_BYTES_PER_SECOND_MIN + self.pipeline.easy_bytes_per_second()
     }
 
     pub fn is_rationed(&self, now: Time, origin: ValidatorId) -> bool {

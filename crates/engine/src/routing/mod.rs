@@ -112,10 +112,6 @@ impl Router {
         self.plan().is_some_and(|plan| plan.carries())
     }
 
-    pub fn dealers(&self) -> &[ValidatorId] {
-        self.plan().and_then(|plan| plan.circles.first()).map_or(&[], |home| &home.relays)
-    }
-
     /// To how many relays a vote goes, unless it goes to everybody.
     pub fn fan_out(&self) -> Option<usize> {
         self.plan().map(|plan| plan.circles.len()).filter(|&circles| circles > 0)
