@@ -42,7 +42,7 @@ impl Core {
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
         let amnesia = amnesia.or(saved.amnesia);
-        let pace = Pace::new(committee, None, ms(0));
+        let pace = Pace::new(committee, None, ms(0), 0.0);
         let mut core = Self {
             now,
             pace,

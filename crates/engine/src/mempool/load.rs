@@ -43,8 +43,13 @@ impl Load {
         (-(now - self.last_commit).div_duration_f64(MEMORY)).exp()
     }
 
+    /// The load as a multiple of a heavy one.
+    pub fn weight(&self, now: Time) -> f64 {
+        self.all * self.fading(now) / HEAVY_BYTES_PER_SECOND
+    }
+
     pub fn calls_for_spreading(&self, now: Time) -> bool {
-        self.all * self.fading(now) > HEAVY_BYTES_PER_SECOND && self.own > SPREAD_BYTES_PER_SECOND_MIN
+        self.weight(now) > 1.0 && self.own > SPREAD_BYTES_PER_SECOND_MIN
     }
 
     /// Whether this validator can afford to spread one more batch, which is then charged.
@@ -64,7 +69,7 @@ impl Load {
     /// Whether a leader should believe that a batch was spread. At any usual load it carries the batch anyway, so
     /// that no origin can withhold it.
     pub fn allows_spreading(&self, now: Time) -> bool {
-        self.all * self.fading(now) > HEAVY_BYTES_PER_SECOND * 0.75
+        self.weight(now) > 0.75
     }
 }
 
