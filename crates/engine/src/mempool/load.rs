@@ -20,8 +20,6 @@ const SPREAD_BYTES_PER_SECOND_MIN: f64 = 48e3;
 const SPREAD_SHARE_MAX: f64 = 1.0;
 /// A batch whose copies would take longer than this is always carried.
 const SPREAD_BURST: Duration = Duration::from_millis(200);
-/// Showing the batches of a quieter origin costs too little to be worth putting off.
-const SERVED_BYTES_PER_SECOND_MIN: f64 = 10e3;
 
 /// The bytes a second that have lately been committed.
 #[derive(Default)]
@@ -59,11 +57,10 @@ impl Load {
         self.spread.try_charge(now, price, SPREAD_BURST)
     }
 
-    /// Whether this validator gets at least half of an equal share of the commits. If its batches are late even so,
+    /// Whether this validator gets at least half of an equal share of a heavy load. If its batches are late even so,
     /// the network is probably full, and the leader is not passing them over.
     pub fn is_served(&self, now: Time, committee: Committee) -> bool {
-        self.own * self.fading(now) > SERVED_BYTES_PER_SECOND_MIN
-            && self.own * 2.0 * committee.size() as f64 > self.all
+        self.allows_spreading(now) && self.own * 2.0 * committee.size() as f64 > self.all
     }
 
     /// Whether a leader should believe that a batch was spread. At any usual load it carries the batch anyway, so
@@ -96,5 +93,16 @@ mod tests {
         assert_eq!(spread_percent(140_000, 2_800), 100);
         assert!((24..=26).contains(&spread_percent(144_000, 12_000)));
         assert_eq!([spread_percent(28_000, 600), spread_percent(140_000, 100)], [0, 0]);
+    }
+
+    #[test]
+    fn an_origin_counts_as_served_only_with_its_share_of_a_heavy_load() {
+        let is_served = |(all_bytes, own_bytes)| {
+            let mut load = Load::default();
+            load.commit(Time(0), all_bytes, own_bytes);
+            load.is_served(Time(0), Committee::new(49))
+        };
+        let loads = [(14_000_000, 150_000), (14_000_000, 140_000), (2_800_000, 600_000)];
+        assert_eq!(loads.map(is_served), [true, false, false]);
     }
 }

@@ -225,6 +225,18 @@ fn sixteen_withholders_are_made_up_for_by_asking_until_they_are_benched() {
 }
 
 #[test]
+fn the_author_mends_a_parcel_once_for_each_circle() {
+    let mut network = Network::new();
+    network.withholders = (10..26).map(ValidatorId).collect();
+    let unaided = network.deal(28_000).len();
+    assert!(unaided < VALIDATORS / 4);
+    network.withholders = ValidatorSet::default();
+    network.sent_bytes.fill(0);
+    assert_eq!(unaided + network.mend().len(), VALIDATORS - 1);
+    assert!(network.sent_bytes[LEADER.index()] < usize::from(SITES) * 28_000, "{:?}", network.sent_bytes);
+}
+
+#[test]
 fn a_damaged_piece_is_never_kept_and_never_blamed_on_its_author() {
     let mut network = Network::new();
     network.deal(1);
