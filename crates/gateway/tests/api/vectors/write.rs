@@ -55,13 +55,28 @@ fn submissions(chain: &mut Chain) -> Value {
         ("open an account", chain.order(MemberOrder::OpenAccount { key })),
         ("freeze an account", chain.order(MemberOrder::FreezeAccount { account, frozen: true })),
         ("re-key an account", chain.order(MemberOrder::RekeyAccount { account, key })),
-        ("re-key the validator", chain.order(rekey)),
+        ("re-key the validator", chain.order(rekey.clone())),
         ("switch", chain.switch("pbft")),
         ("rejoin", chain.sign(&TEST.key(TestKey::Validator(ValidatorId(1))), rejoin)),
     ];
+    let motion = OperatorChange { number: 0, member: ValidatorId(1), key };
+    let approve =
+        |member| (member, motion.approve(&chain.genesis.id(), &TEST.key(TestKey::Operator(member))));
+    let approvals = chain.genesis.committee().validators().map(approve).collect();
+    let change = MemberOrder::ChangeOperator(Box::new(Approved { motion, approvals }));
+    // These use the last order's id, so the vectors that are made after them keep theirs.
+    let id = orders[orders.len() - 1].1.content.id;
+    let sign = |(about, order)| {
+        let (member, name) = (ValidatorId(0), None);
+        let content = Content { id, name, action: Action::Member { member, order } };
+        (about, chain.sign(&TEST.key(TestKey::Operator(member)), content))
+    };
+    let newer =
+        [("change an operator", change), ("re-key the validator alone", rekey.twin().unwrap())].map(sign);
+    let case = |(about, order)| json!({"about": about, "submission": hex_of(&order)});
     json!({
         "transfers": transfers.map(|(about, one)| transfers_case(&json!(about), &chain.genesis, one.content)),
-        "orders": orders.map(|(about, order)| json!({"about": about, "submission": hex_of(&order)})),
+        "orders": orders.into_iter().chain(newer).map(case).collect::<Vec<_>>(),
     })
 }
 
