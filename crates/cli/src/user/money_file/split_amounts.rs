@@ -3,8 +3,8 @@
 
 use super::{Columns, Row};
 
-/// Whether `amount,next` reads as one amount, with a decimal comma or groups of thousands, and perhaps a unit.
-fn reads_as_one(amount: &str, next: &str) -> bool {
+/// Whether `next` reads as the rest of an amount, after a decimal comma or one between thousands, and perhaps a unit.
+fn may_end_an_amount(next: &str) -> bool {
     let is_digit = |c: char| c.is_ascii_digit();
     let word = next.split_whitespace().next().unwrap_or_default();
     let rest = word.trim_start_matches(is_digit);
@@ -17,8 +17,8 @@ fn reads_as_one(amount: &str, next: &str) -> bool {
         _ if rest.starts_with("E+") => true,
         1 | 2 => !rest.contains(is_digit) && !["st", "nd", "rd", "th"].contains(&rest),
         length => {
-            let is_group = length == 3 && amount.len() <= 3;
-            (is_group || digits.bytes().all(|digit| digit == b'0')) && !after_cents.contains(is_digit)
+            // Three digits are thousands, or the decimals of a currency such as the dinar.
+            (length == 3 || digits.bytes().all(|digit| digit == b'0')) && !after_cents.contains(is_digit)
         }
     }
 }
@@ -30,7 +30,7 @@ pub fn doubt(columns: &Columns, row: &Row) -> Option<String> {
     // A cut moves every later account one place on.
     let has_moved = |later: usize| row.cell(later + 1).parse::<u32>().is_ok();
     let is_whole_if_cut = columns.required().all(|column| column <= place || has_moved(column));
-    (reads_as_one(amount, next) && is_whole_if_cut && row.runs_into_next(place)).then(|| {
+    (may_end_an_amount(next) && is_whole_if_cut && row.runs_into_next(place)).then(|| {
         format!(
             "the amount may be {amount} or {amount},{next}: write it in minor units and digits only, or put \
              \"{next}\" in quotation marks if it is a cell of its own, or give the file's --expect-total"

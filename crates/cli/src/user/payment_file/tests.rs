@@ -105,10 +105,12 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("0,1,5,rent\n0,1,250,500\n", 3),
         ("0,1,10,25\n0,2,1200,50\n0,3,7,75\n", 2),
         ("0,1,5000,1001\n0,1,10,50\n0,1,5000,1003\n", 3),
-        ("0,1,5000,101\n0,1,250,000\n", 3),
+        ("0,1,5000,1001\n0,1,250,000\n", 3),
+        ("0,1,1234,567\n", 2),
+        ("0,1,1234,567.00 KWD\n", 2),
         ("0,1,2,100\n0,2,2,200\n0,3,2,300\n0,4,2,400\n0,5,2,500\n", 2),
         ("0,1,19,98\n0,2,49,99\n", 2),
-        ("0,1,5000,417\n0,2,1,500\n", 3),
+        ("0,1,5000,417\n0,2,1,500\n", 2),
         ("0,1,250, 000\n", 2),
         ("0,1,250 ,000\n", 2),
         ("0,1,1250,000\n", 2),
@@ -140,7 +142,7 @@ fn references_that_cannot_be_part_of_an_amount_pay() {
         assert_eq!(amounts(&format!("{HEADER}{rows}"), &Checks::default()), [250, 10]);
     }
     for file in [
-        "from,to,amount,reference\n0,1,250,x\n0,2,1000,118\n",
+        "from,to,amount,reference\n0,1,250,x\n0,2,1000,1180\n",
         "from;to;amount;reference\n0;1;250;000\n0;2;1000;50\n",
         "amount,from,to\n250,10,1\n1000,10,2\n",
         "amount,from,to,reference\n250,10,1,rent\n1000,10,2,\n",
