@@ -59,7 +59,8 @@ def test_the_service_pays_each_invoice_once_across_a_crash_and_a_lost_database(c
             assert check_receipt(cluster.network.genesis, stored("receipt")[0])
             (folder / "payments.db").unlink()
             # The second run reads the file as a spreadsheet saves it, after a run with a mistake in it.
-            (folder / "invoices.csv").write_text("to-nobody,99,-5\n")
-            assert subprocess.run(service, cwd=folder, capture_output=True).returncode == 1
+            for mistake in ("to-nobody,99,-5\n", "n" * 65 + ",2,5\n"):
+                (folder / "invoices.csv").write_text(mistake)
+                assert subprocess.run(service, cwd=folder, capture_output=True).returncode == 1
             saved = "".join(lines) + "\n to-nobody ,99,5\n"
             (folder / "invoices.csv").write_text(saved, encoding="utf-8-sig", newline="\r\n")
