@@ -22,6 +22,8 @@ Stance = bytes | str | None
 FIRST_USE_HEIGHT = 12
 SUBMITTED_TO: list[int] = []
 """The fakes whose streams have had a submission."""
+SIFTED: list[list[str]] = []
+"""The names in each `GetOldNames`. Those that begin with `new` are new, but fake 0 says the opposite."""
 
 
 def validator_key(genesis: Genesis, validator: int) -> SecretKey:
@@ -46,7 +48,7 @@ class Fake(rpc.ValidatorServicer):
                     yield api.Answers(answers=[api.Answer(number=next(numbers), refusal=self._refusal())])
 
     def Witness(self, request: Any, context: Any) -> api.Testimony:
-        reply: api.HandoffsReply | api.NamesReply | api.ReceiptReply | api.Refusal
+        reply: api.HandoffsReply | api.NamesReply | api.OldNamesReply | api.ReceiptReply | api.Refusal
         question = api.Question.FromString(request.question)
         if self._stance is not None and question.HasField("get_names"):
             mark = digest("job memo", question.get_names.job)[:8]
@@ -54,6 +56,11 @@ class Fake(rpc.ValidatorServicer):
             first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
             upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0
             reply = api.NamesReply(first_uses=[first_use], upgrade_height=upgrade_height)
+        elif self._stance is not None and question.HasField("get_old_names"):
+            names = [old.name for old in question.get_old_names.names]
+            SIFTED.append(names)
+            is_liar = self._validator == 0
+            reply = api.OldNamesReply(may_be_used=[name.startswith("new") == is_liar for name in names])
         elif self._stance is not None and question.HasField("get_handoffs"):
             reply = api.HandoffsReply(height=2**32)
         elif isinstance(self._stance, bytes):
@@ -78,6 +85,7 @@ class Fake(rpc.ValidatorServicer):
 def fakes(genesis: Genesis, stances: Sequence[Stance]) -> Iterator[Network]:
     ended, addresses = threading.Event(), []
     SUBMITTED_TO.clear()
+    SIFTED.clear()
     with ExitStack() as servers:
         for validator, stance in enumerate(stances):
             server = grpc.server(ThreadPoolExecutor(8))

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from fakes import FIRST_USE_HEIGHT, SUBMITTED_TO, Stance, fakes
+from fakes import FIRST_USE_HEIGHT, SIFTED, SUBMITTED_TO, Stance, fakes
 from test_vectors import GENESIS, vectors
 
 from switchyard import (
@@ -141,6 +141,22 @@ def test_a_name_from_version_1_is_found_and_is_no_success_after_a_week(
     with fakes(genesis, ["used"] * 4) as network, Client(network) as client, pytest.raises(UsedBeforeUpgrade):
         client.submit(rerun)
     assert not SUBMITTED_TO, "a liar could have had it ordered"
+
+
+def test_names_share_their_question_and_each_gets_its_own_answer() -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    names = ["new 1", "new 2", "old", "new 3"]
+
+    async def causes(network: Network) -> list[str]:
+        async with AsyncClient(network, 0) as client:
+            signed = [client.sign(genesis.test_account_key(1), [Transfer(1, 2, 3)], name) for name in names]
+            ends = await asyncio.gather(*map(client.submit, signed), return_exceptions=True)
+            return [end.cause for end in ends if isinstance(end, Refused)]
+
+    with fakes(genesis, ["expired"] * 4) as network:
+        # Only those that were sent get the fakes' refusal.
+        assert asyncio.run(causes(network)) == ["expired", "expired", "used_before_upgrade", "expired"]
+    assert SIFTED in ([names] * 3, [names] * 4)
 
 
 def test_an_old_receipt_stands_only_if_more_say_so_than_can_lie(monkeypatch: pytest.MonkeyPatch) -> None:

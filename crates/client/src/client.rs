@@ -13,6 +13,7 @@ use crate::line::{TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
+use crate::sieve::Sieve;
 use crate::silence::Lookout;
 use crate::standing::Witnessed;
 use crate::submit::IN_FLIGHT_MAX;
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub in_flight: Semaphore,
     pub backlog: Backlog,
     pub witnessed: Witnessed,
+    pub sieve: Sieve,
     reads: Arc<Health>,
     submissions: Arc<Health>,
 }
@@ -100,6 +102,7 @@ impl Client {
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
             witnessed: Witnessed::default(),
+            sieve: Sieve::new(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,
             network,

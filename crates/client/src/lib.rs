@@ -25,6 +25,7 @@ mod network;
 mod old_names;
 mod race;
 mod setback;
+mod sieve;
 mod silence;
 mod standing;
 mod status;

@@ -131,7 +131,7 @@ fn agreed(answers: &[FirstUses], witnesses: usize) -> FirstUses {
     FirstUses { uses: (0..).map_while(agreed).collect(), oldest, upgrade }
 }
 
-fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
+pub(crate) fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
     let scope = match scope {
         Scope::Account(account) => name_part::Scope::Account(account.0),
         Scope::Member(member) => name_part::Scope::Member(member.0.into()),

@@ -7,7 +7,7 @@ use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Confirmation, Error, FirstUses};
+use crate::{Client, Confirmation, Error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -38,7 +38,12 @@ impl Client {
 
     async fn look_up_old_name(&self, content: &Content, name: &Name) -> Result<Option<Confirmation>, Error> {
         let (scope, by_name) = (content.scope(), Lookup::Name { label: name.label.clone(), part: 0 });
-        let found = match self.await_use(scope, name).await {
+        if !self.patiently(|client| client.may_be_old(scope, name)).await? {
+            return Ok(None);
+        }
+        let uses =
+            |client: Self| async move { client.uses_by_job(&name.label, &name.job, &[(scope, 0)]).await };
+        let found = match self.patiently(uses).await {
             Ok(found) => found,
             // Too few have a record, but a receipt needs only one.
             Err(Error::Pruned { detail }) => {
@@ -64,11 +69,13 @@ impl Client {
     }
 
     /// Unlike a read, a submission waits out an outage.
-    async fn await_use(&self, scope: Scope, name: &Name) -> Result<FirstUses, Error> {
+    async fn patiently<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        ask: impl Fn(Self) -> F,
+    ) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            let client = self.with_timeout(deadline - Instant::now());
-            match client.uses_by_job(&name.label, &name.job, &[(scope, 0)]).await {
+            match ask(self.with_timeout(deadline - Instant::now())).await {
                 Err(Error::Behind { .. } | Error::Unavailable { .. })
                     if Instant::now() + RETRY_PAUSE < deadline =>
                 {

@@ -62,6 +62,11 @@ impl Validator for Service {
         reply(read::names(&self.0, &caller(&request), request.into_inner()).await)
     }
 
+    async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
+        self.0.require_confirmed().await?;
+        reply(read::old_names(&self.0, &caller(&request), request.into_inner()).await)
+    }
+
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
         reply(read::handoffs(&self.0, &caller(&request), request.into_inner()).await)
     }

@@ -26,6 +26,7 @@ from .results import (
     signed_receipt,
     witnesses_needed,
 )
+from .sieve import Sieve
 from .standing import Asking, Standing
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
 from .submitter import Submitter
@@ -56,6 +57,7 @@ class AsyncClient:
         self._submitter: Submitter | None = None
         self._reads: Validators | None = None
         self._standing: Standing | None = None
+        self._sieve: Sieve | None = None
         self._cross_check = cross_check
 
     async def __aenter__(self) -> Self:
@@ -67,7 +69,7 @@ class AsyncClient:
     async def close(self) -> None:
         """Calls that are running end as `Unanswered`. A later call opens new connections."""
         used = self._submitter.validators if self._submitter else None, self._reads
-        self._submitter = self._reads = self._standing = None
+        self._submitter = self._reads = self._standing = self._sieve = None
         for validators in filter(None, used):
             await validators.close()
 
@@ -100,9 +102,10 @@ class AsyncClient:
             self._cross_check
             and submission.content.name
             and may_have_forgotten_names(self._genesis, self._proved.epochs)
-            and (first := await receipt_of_old_name(self._reader(payer), submission.content)) is not None
         ):
-            return first
+            self._sieve = self._sieve or Sieve(self._reader(payer))
+            if (first := await receipt_of_old_name(self._sieve, submission.content)) is not None:
+                return first
         self._submitter = self._submitter or Submitter(self._connect(payer))
         return await self._submitter.submit(submission)
 

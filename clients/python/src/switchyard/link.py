@@ -31,6 +31,7 @@ QUESTIONS = {
     "GetBlock": "get_block",
     "GetReceipt": "get_receipt",
     "GetNames": "get_names",
+    "GetOldNames": "get_old_names",
     "GetHandoffs": "get_handoffs",
 }
 

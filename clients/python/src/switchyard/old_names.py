@@ -21,9 +21,9 @@ from .results import (
     signed_receipt,
     witnesses_needed,
 )
+from .sieve import Sieve
 from .submission import Content
 from .v1 import validator_pb2 as api
-from .validators import Validators
 
 
 def may_have_forgotten_names(genesis: Genesis, epochs: Epochs) -> bool:
@@ -33,10 +33,10 @@ def may_have_forgotten_names(genesis: Genesis, epochs: Epochs) -> bool:
     return last is None or last.time_us > genesis.time_us + VERSION_1_NAME_LIFETIME_US
 
 
-async def receipt_of_old_name(reads: Validators, content: Content) -> Confirmation | None:
+async def receipt_of_old_name(sieve: Sieve, content: Content) -> Confirmation | None:
     """None if it is safe to send. A later part is, since the ledger takes it only after the one before."""
-    name, payer = content.name, content.payer()
-    if name is None or name.part > 0 or payer is None:
+    name, payer, reads = content.name, content.payer(), sieve.reads
+    if name is None or name.part > 0 or payer is None or not await sieve.may_be_old(payer, name.label):
         return None
 
     async def find(request: api.ReceiptRequest) -> Confirmation:

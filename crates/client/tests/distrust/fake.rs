@@ -48,6 +48,7 @@ pub struct Fake {
     chain: SharedChain,
     conduct: Mutex<Conduct>,
     submissions: Mutex<usize>,
+    questions_on_names: Mutex<usize>,
 }
 
 pub struct Fakes {
@@ -72,6 +73,7 @@ impl Fakes {
                 chain: chain.clone(),
                 conduct,
                 submissions: Mutex::new(0),
+                questions_on_names: Mutex::new(0),
             });
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
             let api = incoming.local_addr().unwrap().to_string();
@@ -91,6 +93,11 @@ impl Fakes {
     /// How many submissions each validator has received.
     pub fn received(&self) -> Vec<usize> {
         self.validators.iter().map(|fake| *fake.submissions.lock()).collect()
+    }
+
+    /// The most that one validator has been asked.
+    pub fn questions_on_names(&self) -> usize {
+        self.validators.iter().map(|fake| *fake.questions_on_names.lock()).max().unwrap()
     }
 
     /// For a request that is meant to run out of time.
@@ -279,6 +286,7 @@ impl Validator for Service {
 
     /// Whatever the name, it is one of version 1 that block 1 has, unless the validator omits things.
     async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
+        *self.0.questions_on_names.lock() += 1;
         let conduct = self.0.admit_read().await?;
         let (_, Inclusion { height, entry, .. }) = self.0.chain.lock().receipt(Height(1));
         let Content { id, name, .. } = entry.submission.content;
@@ -286,6 +294,20 @@ impl Validator for Service {
         let first = bytes(&FirstUse { height, time: id.time(), job, result });
         let first_uses = vec![if conduct == Conduct::Omits { Bytes::new() } else { first }];
         Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2 }))
+    }
+
+    /// A name is old unless it begins with `new`.
+    async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
+        *self.0.questions_on_names.lock() += 1;
+        let conduct = self.0.admit_read().await?;
+        let may_be_used = |old: &OldName| match conduct {
+            Conduct::Omits => false,
+            Conduct::Invents => true,
+            _ => !old.name.starts_with("new"),
+        };
+        Ok(Response::new(OldNamesReply {
+            may_be_used: request.get_ref().names.iter().map(may_be_used).collect(),
+        }))
     }
 
     async fn get_handoffs(&self, _: Request<HandoffsRequest>) -> Reply<HandoffsReply> {

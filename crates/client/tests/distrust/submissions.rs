@@ -77,6 +77,21 @@ async fn no_liar_is_given_the_rerun_of_a_name_that_the_ledger_may_have_forgotten
 }
 
 #[tokio::test]
+async fn names_share_their_question_and_each_gets_its_own_answer() {
+    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Omits, Invents]);
+    let first = net.payment(5, name(0));
+    net.chain.lock().order(first.clone()).unwrap();
+    let new = |number| net.payment(1, name(0).map(|name| Name { label: format!("new {number}"), ..name }));
+    let mut payments: Vec<_> = (0..50).map(new).collect();
+    let mut ids: Vec<_> = payments.iter().map(|payment| payment.content.id).collect();
+    payments.insert(20, net.payment(5, name(0)));
+    ids.insert(20, first.content.id);
+    let submit = async |payment| net.client.submit(payment, Some(ValidatorId(3))).await.unwrap().id();
+    assert_eq!(futures_util::future::join_all(payments.iter().map(submit)).await, ids);
+    assert!(net.questions_on_names() <= 2, "one for all names, and one for the old one");
+}
+
+#[tokio::test]
 async fn one_validator_is_never_believed_on_expiry() {
     let net = Fakes::start(&[SettlesAndRefuses(Cause::Expired)]);
     let error = net.client.only(ValidatorId(0)).submit(&net.payment(5, None), None).await.unwrap_err();

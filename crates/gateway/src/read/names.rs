@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use switchyard_api::*;
-use switchyard_replica::NameError;
+use switchyard_replica::{NameError, OldUses};
 use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
@@ -24,11 +24,7 @@ pub async fn names(
     request: NamesRequest,
 ) -> Result<NamesReply, Refusal> {
     let (count, label) = (request.parts.len(), request.name);
-    if count > READ_NAMES_MAX || label.len() > NAME_BYTES_MAX {
-        let detail =
-            format!("this read takes up to {READ_NAMES_MAX} parts of a name of up to {NAME_BYTES_MAX} bytes");
-        return Err(context.refusal(Cause::TooLarge, detail));
-    }
+    check_size(context, count, label.len())?;
     let parts: Result<Vec<_>, _> = request.parts.into_iter().map(parse).collect();
     let parts = parts.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
     let job = Some(&request.job[..]).filter(|job| !job.is_empty()).map(|job| job.try_into().map(job_mark));
@@ -54,6 +50,39 @@ pub async fn names(
         })
     };
     context.read(Source::Disk, read).await
+}
+
+/// Version 1 has ended for good, so this needs no word from a quorum.
+pub async fn old_names(
+    context: &Arc<Context>,
+    caller: &Caller,
+    OldNamesRequest { names }: OldNamesRequest,
+) -> Result<OldNamesReply, Refusal> {
+    let count = names.len();
+    check_size(context, count, names.iter().map(|old| old.name.len()).max().unwrap_or(0))?;
+    let parse = |old: OldName| Ok((old.name, parse(old.part.unwrap_or_default())?));
+    let names: Result<Vec<_>, &str> = names.into_iter().map(parse).collect();
+    let names = names.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
+    let _names = caller.charge(count * (PART_BYTES + NAME_BYTES_MAX));
+    let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
+    let read = move |context: &Context| {
+        let uses =
+            names.iter().map(|(label, (scope, part))| context.sources.reader.old_uses(*scope, label, *part));
+        let may_be_used: Result<_, _> =
+            uses.map(|uses| uses.map(|uses| uses != OldUses::default())).collect();
+        let busy = |error: NameError| context.refusal(Cause::Busy, error.to_string());
+        Ok(OldNamesReply { may_be_used: may_be_used.map_err(busy)? })
+    };
+    context.read(Source::Disk, read).await
+}
+
+fn check_size(context: &Context, parts: usize, name_bytes: usize) -> Result<(), Refusal> {
+    if parts > READ_NAMES_MAX || name_bytes > NAME_BYTES_MAX {
+        let detail =
+            format!("this read takes up to {READ_NAMES_MAX} parts of names of up to {NAME_BYTES_MAX} bytes");
+        return Err(context.refusal(Cause::TooLarge, detail));
+    }
+    Ok(())
 }
 
 fn parse(NamePart { scope, part }: NamePart) -> Result<(Scope, u32), &'static str> {

@@ -88,6 +88,9 @@ async fn no_number_in_a_request_makes_a_validator_panic() {
                 assert_orderly(api.get_receipt(request).await, number);
             }
             let parts = vec![NamePart { scope: Some(name_part::Scope::Account(small)), part: small }];
+            let names =
+                vec![OldName { name: "x".repeat(small as usize % 1000), part: parts.first().copied() }];
+            assert_orderly(api.get_old_names(OldNamesRequest { names }).await, number);
             let job = vec![0; small as usize % 17].into();
             assert_orderly(api.get_names(NamesRequest { name: "x".into(), parts, job }).await, number);
             for until in [0, number.min(tip), tip] {
