@@ -18,6 +18,20 @@ fn is_restarted(status: Option<i32>) -> bool {
 }
 
 #[test]
+fn sigterm_ends_a_start_that_takes_long() {
+    let validator = Validator::among(1);
+    let genesis = validator.net.path().join("genesis.json");
+    fs::remove_file(&genesis).unwrap();
+    assert!(Command::new("mkfifo").arg(&genesis).status().unwrap().success());
+    let running = validator.start("");
+    // This succeeds once the validator has begun to read its genesis, which then never comes.
+    let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK;
+    let _unwritten = eventually(|| rustix::fs::open(&genesis, flags, rustix::fs::Mode::empty()).ok());
+    running.signal(Signal::TERM);
+    assert_eq!(running.end().0, Some(0));
+}
+
+#[test]
 fn signals_that_ask_for_a_reload_leave_it_running() {
     let validator = Validator::among(1);
     let running = validator.start("");
