@@ -1,6 +1,7 @@
 //! Whether an answer comes from the chain that stands. A chain that a recovery gave up has true certificates, so a
 //! liar could show its receipts and blocks to a client that has not heard of that recovery.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use switchyard_api::question::Call;
 use switchyard_api::{Cause, HandoffsReply, HandoffsRequest};
 use switchyard_types::*;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
@@ -18,6 +19,8 @@ use crate::{Client, Error, now};
 /// No recovery is decided and carried out in less.
 const RECOVERY_MIN: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Of a call's timeout. Were the whole spent waiting for a turn, thousands of calls would each ask as they gave up.
+const TURN_WAIT_SHARE: f64 = 0.9;
 
 /// When the witnesses were last asked, and the height that they had all reached. Calls take turns, and so share that.
 #[derive(Default)]
@@ -71,7 +74,11 @@ impl Client {
     async fn hear_witnesses(&self, height: Height, asking: Asking) -> Result<bool, Error> {
         let has_news = || self.has_news(asking);
         let deadline = Instant::now() + self.timeout;
-        let mut witnessed = self.shared.witnessed.0.lock().await;
+        let unconfirmed = |cause: &dyn Display| Error::Unavailable {
+            detail: format!("too few validators say that no recovery has undone block {height}: {cause}"),
+        };
+        let turn = timeout(self.timeout.mul_f64(TURN_WAIT_SHARE), self.shared.witnessed.0.lock()).await;
+        let mut witnessed = turn.map_err(|_| unconfirmed(&"an earlier question is still open"))?;
         while !has_news() && (witnessed.0 + RECOVERY_MIN < asking.at || witnessed.1 < height) {
             let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
             let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
@@ -87,11 +94,7 @@ impl Client {
             {
                 Ok(lowest) => *witnessed = (asked_at, lowest.unwrap_or_default()),
                 Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
-                Err(error) => {
-                    let detail =
-                        format!("too few validators say that no recovery has undone block {height}: {error}");
-                    return Err(Error::Unavailable { detail });
-                }
+                Err(error) => return Err(unconfirmed(&error)),
             }
         }
         Ok(!has_news())

@@ -9,6 +9,7 @@ import time
 from typing import NamedTuple, Self
 
 from .encoding import require
+from .errors import Unanswered
 from .link import Link
 from .proved import Proved
 from .race import Race, in_tasks
@@ -19,6 +20,8 @@ from .validators import Validators
 
 # No recovery is decided and carried out in less.
 RECOVERY_MIN_US = 1_000_000
+# Of a call's timeout. Were the whole spent waiting for a turn, thousands would each ask as they gave up.
+TURN_WAIT_SHARE = 0.9
 
 
 class Asking(NamedTuple):
@@ -63,12 +66,19 @@ class Standing:
             return 0 if has_news() else witnesses - len(heights)
 
         began = time.monotonic()
-        async with self._turn:
+        try:
+            async with asyncio.timeout(self._reads.timeout_seconds * TURN_WAIT_SHARE):
+                await self._turn.acquire()
+        except TimeoutError:
+            raise Unanswered(f"too few validators say that no recovery has undone block {height}") from None
+        try:
             if not has_news() and not (asking.is_met_by(self._heard_at_us) and height <= self._height):
                 asked_at_us, race = time.time_ns() // 1000, Race(self._reads, in_tasks(attempt), judge)
                 heights = await race.run(width=self._reads.witnesses, began=began)
                 if not has_news():
                     self._heard_at_us, self._height = asked_at_us, min(heights)
+        finally:
+            self._turn.release()
         return not has_news()
 
     async def _learn_from(self, link: Link) -> api.HandoffsReply:

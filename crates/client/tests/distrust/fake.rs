@@ -48,7 +48,7 @@ pub struct Fake {
     chain: SharedChain,
     conduct: Mutex<Conduct>,
     submissions: Mutex<usize>,
-    questions_on_names: Mutex<usize>,
+    reads: Mutex<usize>,
 }
 
 pub struct Fakes {
@@ -73,7 +73,7 @@ impl Fakes {
                 chain: chain.clone(),
                 conduct,
                 submissions: Mutex::new(0),
-                questions_on_names: Mutex::new(0),
+                reads: Mutex::new(0),
             });
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
             let api = incoming.local_addr().unwrap().to_string();
@@ -95,9 +95,9 @@ impl Fakes {
         self.validators.iter().map(|fake| *fake.submissions.lock()).collect()
     }
 
-    /// The most that one validator has been asked.
-    pub fn questions_on_names(&self) -> usize {
-        self.validators.iter().map(|fake| *fake.questions_on_names.lock()).max().unwrap()
+    /// The most reads that one validator has had.
+    pub fn reads_max(&self) -> usize {
+        self.validators.iter().map(|fake| *fake.reads.lock()).max().unwrap()
     }
 
     /// For a request that is meant to run out of time.
@@ -142,6 +142,7 @@ impl Fake {
     }
 
     async fn admit_read(&self) -> Result<Conduct, Status> {
+        *self.reads.lock() += 1;
         let conduct = *self.conduct.lock();
         match conduct {
             Conduct::Frozen => std::future::pending().await,
@@ -286,7 +287,6 @@ impl Validator for Service {
 
     /// Whatever the name, it is one of version 1 that block 1 has, unless the validator omits things.
     async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
-        *self.0.questions_on_names.lock() += 1;
         let conduct = self.0.admit_read().await?;
         let (_, Inclusion { height, entry, .. }) = self.0.chain.lock().receipt(Height(1));
         let Content { id, name, .. } = entry.submission.content;
@@ -298,7 +298,6 @@ impl Validator for Service {
 
     /// A name is old unless it begins with `new`.
     async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
-        *self.0.questions_on_names.lock() += 1;
         let conduct = self.0.admit_read().await?;
         let may_be_used = |old: &OldName| match conduct {
             Conduct::Omits => false,

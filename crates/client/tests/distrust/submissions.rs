@@ -88,7 +88,22 @@ async fn names_share_their_question_and_each_gets_its_own_answer() {
     ids.insert(20, first.content.id);
     let submit = async |payment| net.client.submit(payment, Some(ValidatorId(3))).await.unwrap().id();
     assert_eq!(futures_util::future::join_all(payments.iter().map(submit)).await, ids);
-    assert!(net.questions_on_names() <= 2, "one for all names, and one for the old one");
+    assert!(net.reads_max() <= 4, "one for all names, and the old one's use, receipt and standing");
+}
+
+#[tokio::test]
+async fn reruns_that_wait_for_silent_witnesses_do_not_each_ask_as_they_give_up() {
+    let net = Fakes::start(&[Frozen; VALIDATORS]);
+    net.set(0, Honest);
+    let payments: Vec<_> = (1..=100).map(|amount| net.payment(amount, None)).collect();
+    payments.iter().for_each(|payment| _ = net.chain.lock().order(payment.clone()).unwrap());
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    let client = net.hasty();
+    let ends =
+        futures_util::future::join_all(payments.iter().map(|payment| client.submit(payment, None))).await;
+    assert!(ends.iter().all(|end| matches!(end, Err(Error::Unknown { .. }))));
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(net.reads_max() < 10, "{}", net.reads_max());
 }
 
 #[tokio::test]
