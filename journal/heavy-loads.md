@@ -72,5 +72,5 @@ for 3 s at the reference load.
   too. Behind a line that was narrower than the traffic it did not prevent the collapse: at best 3,000 of 10,000 transfers/s
   committed, since origins resend their backlog at each change of leader. Behind a wider one it gained nothing. It is in the commits "Throttle dealing when heartbeats queue" and the next.
 - **"There is no one thing left to cut."** [dealing-pieces.md](dealing-pieces.md) said so of 100,000/s, from a flat profile. But a fifth of the processor time was the
-  fixed cost of rounds and small batches, spread over many functions. Strain should have slowed the pace, and did not: timers stay punctual on a
+  fixed cost of rounds and small batches, spread over many functions. Strain should have slowed the pace, and hardly did. Probably timers stay punctual on a
   full machine, since the consensus thread is short and wakes first.
