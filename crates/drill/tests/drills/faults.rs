@@ -41,7 +41,8 @@ fn an_equivocator_and_a_forger_break_no_promise_across_switches() {
 
 #[test]
 fn a_censor_and_a_cheat_break_no_promise() {
-    let report = report(&drill("--validators 7 --liars censor,cheat-clients --seconds 6"));
+    let report =
+        report(&drill("--validators 7 --liars censor,cheat-clients --seconds 6 --needs-view-change"));
     assert!(report.figures.view_changes > 0, "{report}");
 }
 
