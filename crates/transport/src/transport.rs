@@ -24,7 +24,7 @@ const WAKE: Token = Token(usize::MAX);
 /// Each link is inspected this often, and so many of them at a time.
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(250);
 const INSPECTED_TOGETHER: usize = 64;
-/// The longest that the thread reads or writes heavy frames before it looks for votes again.
+/// How long a thread with little else to do reads or writes heavy frames before it looks for votes again.
 const SLICE: Duration = Duration::from_micros(300);
 /// Every link begins on TCP, and returns to it for a moment when its peer pauses.
 const DIVERSION_UNREMARKED: Duration = Duration::from_secs(3);
@@ -187,7 +187,7 @@ impl Transport {
 
     /// Sends all signals and votes, and a slice of the rest. The next poll ends when more can be sent.
     pub fn flush(&mut self) {
-        self.sending.flush(&mut self.links);
+        self.sending.flush(&mut self.links, self.woke);
     }
 
     /// Judges peers by the keys of the newest epoch, and closes the links of those that were replaced.

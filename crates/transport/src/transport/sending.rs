@@ -19,13 +19,12 @@ const DATAGRAM_INTERVAL: Duration = Duration::from_micros(16);
 const BURST_DATAGRAMS: u32 = 256;
 /// The heavy datagrams of one peer's turn.
 const TURN_DATAGRAMS: u32 = 16;
-/// A large network's leader reads many links between two slices, and has many neighbours to deal to. Its slices of
-/// heavy datagrams are longer, up to this, or its pieces would queue.
+/// Heavy datagrams get as long as all else has taken since the thread woke, up to this. With a fixed slice, the busier
+/// a validator was, the less it could send.
 const HEAVY_SLICE_MAX: Duration = Duration::from_millis(5);
 
 pub(super) struct Sending {
     share_bytes: usize,
-    heavy_slice: Duration,
     urgent: Line,
     heavy: Line,
     bulk: Line,
@@ -40,7 +39,6 @@ impl Sending {
     pub fn new(now: Instant, share_bytes: usize, committee: Committee) -> Self {
         Self {
             share_bytes,
-            heavy_slice: (SLICE * crate::scale(committee).pow(2)).min(HEAVY_SLICE_MAX),
             urgent: Line::default(),
             heavy: Line::default(),
             bulk: Line::default(),
@@ -78,7 +76,7 @@ impl Sending {
         self.timers.first().map(|(due, _)| *due).into_iter().chain(paced).min()
     }
 
-    pub fn flush(&mut self, links: &mut Links) {
+    pub fn flush(&mut self, links: &mut Links, woke: Instant) {
         let by = Instant::now() + DELAY_SLACK;
         for (_, peer) in self.timers.iter().take_while(|(due, _)| *due <= by) {
             self.urgent.join(*peer);
@@ -92,7 +90,7 @@ impl Sending {
             });
         }
         let within = |end: Instant| Some(Instant::now()).filter(|now| *now < end);
-        let end = Instant::now() + self.heavy_slice;
+        let end = Instant::now() + woke.elapsed().clamp(SLICE, HEAVY_SLICE_MAX);
         while within(end).is_some_and(|now| !self.pace.is_empty(now))
             && let Some(peer) = self.heavy.next()
         {
