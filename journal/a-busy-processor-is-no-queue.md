@@ -8,8 +8,8 @@ gave that in 4% of the rounds. Each cut divided the rate by up to four, which ta
 added up. Then a second fault closed the trap. A link saves only 4 ms of its rate, so a thread that runs every 50 ms sent a
 twelfth of it, and the next cut went below that.
 
-Loss played no part: no cut was for loss. The lossy emulation uses packets of 1,460 bytes where loopback allows 32 KiB,
-and only then has a round enough datagrams to be judged. Real networks have such packets with or without loss.
+No cut was for loss. These drills probably showed it first because their packets are of 1,460 bytes, where loopback allows
+32 KiB, so that more rounds have enough datagrams to be judged. Real networks have such packets with or without loss.
 
 ## Three changes
 
@@ -40,6 +40,27 @@ run of a build that logged each judgement. Other work shared those cores, so the
 | Change 2 | 169 | 112,505 | 3.3 s | `recovery` |
 | Changes 1 and 3 | 5,108 | 63,902 | 12.0 s | `progress` |
 | All three | 0 | 31,734 | 4.8 s | |
+
+## Bursts
+
+A link starts at its highest rate and idleness does not lower it, so only false cuts made its pace hold up a burst. But the
+thread's own slice did. Heavy datagrams had 300 µs in each turn, however long the rest of the turn took, so a validator could send
+less the busier it was. They now get as long as the rest took, up to 5 ms. That replaces the longer slice of large networks.
+
+This is `examples/bursts.rs` on loopback, changed to use packets of 1,460 bytes and to spin for 2 ms in each of the sender's turns.
+One validator sent 24,000 batches of 1,300 bytes a second to 12 others. The builds ran in turn, beside other work.
+
+| One receiver's delay, p50 / p99 in ms | | | |
+|---|---|---|---|
+| 300 µs | 2.3 / 23.1 | 1.7 / 17.2 | 2.0 / 25.2 |
+| As long as the rest | 0.4 / 5.9 | 0.3 / 4.4 | 0.3 / 2.7 |
+
+Whole networks showed no gain. With 16 validators and `bench --rate 12000 --burst 10` on a machine whose load was over 100, the p99 was
+7.1, 7.9 and 5.5 s before, and 10.2, 10.4 and 6.3 s after. That machine was far too full to tell, but each later run was the worse.
+Neither separate machines nor more than 64 validators were tried.
+
+A profile of that example, with seven validators that each sent and received 9,000 datagrams a second, showed nothing to cut. The kernel
+took 64% and the cipher 8%, and no function of the transport reached 1%.
 
 ## Wrong guesses
 
