@@ -183,7 +183,9 @@ impl Pace {
             (counts.bytes / (now - began).as_secs_f64(), counts.sent < ROUND_DATAGRAMS);
         let overflows = counts.lost > CONGESTED_LOSS.0 * counts.sent + CONGESTED_LOSS.1;
         let headroom = (self.bytes_per_s / delivered).clamp(1.0, HEADROOM_MAX);
-        let is_delayed = !is_sparse && shortest > self.unqueued + CONGESTED_QUEUE.mul_f64(headroom);
+        // A line that adds less delay than the processors do is not what holds the link up.
+        let borne = CONGESTED_QUEUE.mul_f64(headroom).max(self.round_trip.saturating_sub(shortest));
+        let is_delayed = !is_sparse && shortest > self.unqueued + borne;
         self.delays = if is_delayed { self.delays + 1 } else { 0 };
         let queues = self.delays >= headroom as u32;
         self.overflows = if overflows { self.overflows + 1 } else { 0 };

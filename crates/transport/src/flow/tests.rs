@@ -160,6 +160,14 @@ fn a_backlog_in_the_sockets_is_not_taken_for_congestion() {
 }
 
 #[test]
+fn a_long_delay_on_the_line_is_not_taken_for_congestion_while_the_sockets_add_more() {
+    let starved =
+        |step: u64| Weather { one_way: OCEAN.one_way + ms(15 * step), backlog: ms(35 * step), ..OCEAN };
+    let spells = Vec::from_iter((0..=10).map(|step| (starved(step), if step == 10 { 1_500 } else { 150 })));
+    assert!(slowest_in_spells(&spells) < OCEAN.one_way + ms(550));
+}
+
+#[test]
 fn spells_of_delay_on_the_line_are_not_taken_for_congestion() {
     let slow = Weather { one_way: OCEAN.one_way + ms(50), ..OCEAN };
     assert!(slowest_in_spells(&[(OCEAN, 300), (slow, 700)]) < slow.one_way + ms(50));
