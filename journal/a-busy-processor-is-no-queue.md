@@ -41,6 +41,15 @@ run of a build that logged each judgement. Other work shared those cores, so the
 | Changes 1 and 3 | 5,108 | 63,902 | 12.0 s | `progress` |
 | All three | 0 | 31,734 | 4.8 s | |
 
+## A fourth change
+
+With two drills at once on eight shared cores, `small/raft-loss` still made about 100 cuts. Threads ran so seldom that the emulated line
+was over 250 ms late for seconds, while whole round trips took up to 2.3 s. So a queue on the line now counts only if it adds more than
+the sockets do. In virtual time, with 300 ms more on the line and 700 ms in the sockets, the slowest batch took 575 ms and not 56.8 s.
+
+`pbft-loss` and `panel-loss` broke `progress` in that trial too, with no cut at all. Validators that get too little processor time
+for their load fall behind whatever the links do.
+
 ## Bursts
 
 A link starts at its highest rate and idleness does not lower it, so only false cuts made its pace hold up a burst. But the
@@ -55,9 +64,13 @@ One validator sent 24,000 batches of 1,300 bytes a second to 12 others. The buil
 | 300 µs | 2.3 / 23.1 | 1.7 / 17.2 | 2.0 / 25.2 |
 | As long as the rest | 0.4 / 5.9 | 0.3 / 4.4 | 0.3 / 2.7 |
 
-Whole networks showed no gain. With 16 validators and `bench --rate 12000 --burst 10` on a machine whose load was over 100, the p99 was
-7.1, 7.9 and 5.5 s before, and 10.2, 10.4 and 6.3 s after. That machine was far too full to tell, but each later run was the worse.
+Whole networks gave mixed results. These are 16 validators under `bench --burst 10`, in turn, on a machine whose load was over 100.
 Neither separate machines nor more than 64 validators were tried.
+
+| p99, s | 300 µs | As long as the rest |
+|---|---|---|
+| `--rate 6000` | 4.7, 3.6, 3.6, 1.4 | 2.6, 1.5, 1.4, 0.7 |
+| `--rate 12000`, far beyond what that machine could do | 7.1, 7.9, 5.5 | 10.2, 10.4, 6.3 |
 
 A profile of that example, with seven validators that each sent and received 9,000 datagrams a second, showed nothing to cut. The kernel
 took 64% and the cipher 8%, and no function of the transport reached 1%.
