@@ -11,7 +11,7 @@ for a copy to another validator within a few hundred milliseconds; under the sec
 3. Send a rationed number of copies, and let them show who is at fault. A copy that overtakes the original marks that
    validator, and only then are its other submissions copied freely. Under overload the original still wins.
 
-**Choice.** The third. On 10 validators with `wan5.toml`, 5,000 transfers/s all sent to one of them, and a normal wait of
+**Choice.** The third; [pulses](pulses.md) were added to it later. On 10 validators with `wan5.toml`, 5,000 transfers/s all sent to one of them, and a normal wait of
 186 ms (one run each):
 
 | That validator is | Slowest transfer | Unanswered |
