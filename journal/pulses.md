@@ -30,8 +30,11 @@ within a row. The leader was in San Francisco in every run. Times are the slowes
 | The leader's region | 3 | 1,047 (897–1,167) | 780 (764–928) | 838; 786 | 1,453; 832 | 711; 1,215 |
 
 The others send more copies in a stall, probably because a rationed copy that goes to the frozen validator now moves on.
-With no fault, 15 runs of each gave a median p50 and p99 of 213 / 300 before and 231 / 333 after, with p50s from 163 to 313.
-That is too noisy to show a small cost, and no validator was wrongly left.
+
+With no fault, no validator was wrongly left. But 15 runs of each gave a median p50 and p99 of 213 / 300 before and 231 / 333 after, and
+two further series leaned the same way. The p50s ranged from 163 to 313 with the machine's load. Two clients that ran at once, one with pulses and
+one without, had the same p50 to 1 ms in four runs, and the gateways used no more processor time with pulses. A small cost on a starved machine
+is not ruled out.
 
 At 1,000 transfers/s to one validator that freezes, Python's slowest took 862 to 885 ms before and 555 to 565 after. Rust's took 467 to 484.
 
