@@ -75,6 +75,25 @@ Neither separate machines nor more than 64 validators were tried.
 A profile of that example, with seven validators that each sent and received 9,000 datagrams a second, showed nothing to cut. The kernel
 took 64% and the cipher 8%, and no function of the transport reached 1%.
 
+## The four drills again
+
+Every run of a plain build, with the seeds above, beside other work that gave the machine a load of 30 to 135. *Confined* means four
+cores, shared with four spinning processes and that other work. Each cell is the p99 in s, and any promise that was broken.
+
+| Build | | `panel` | `pbft` | `hotstuff` | `raft` |
+|---|---|---|---|---|---|
+| Three changes | As written | 1.9 | 0.8 | 0.6 | 0.7 |
+| | Confined | 2.6 | 1.5 | 2.5 | 3.8 |
+| And the longer slice | As written | 0.8 | 0.7 | 0.7 | 1.3 |
+| | Confined, and the first three beside the runs with bursts | 12.3, `progress` | 12.3, `progress` | 6.8 | 5.6, `progress` |
+| And the fourth change | As written | 1.1 | 0.7 | 0.5 | 0.6 |
+| | Confined | 2.6 | 1.9 | 0.8 | 1.6, `recovery`, `complete` |
+
+The slice did not cause those breaches of `progress`. With both slices side by side on the same cores, both broke it.
+
+**Still open.** In the last run, the wiped validator replayed about 38 blocks a second while the chain grew by 41, and stood still
+for up to 6 s at a time. It voted after 77 s, once the load had ended. The cause is not known. Its blocks come by TCP, which the pace does not govern.
+
 ## Wrong guesses
 
 - **That a busy processor always leaves some round trips short.** A thread that cannot keep up has a standing queue in its
