@@ -68,6 +68,11 @@ fn inbound_bytes_per_peer(committee: Committee) -> usize {
     Lane::Votes.frame_bytes_among(committee) + Lane::Bulk.frame_bytes_among(committee)
 }
 
+/// Broadcasts that some peers have yet to be sent. One group of validators is sent them at once.
+pub fn staggered_bytes_max(committee: Committee) -> usize {
+    (committee.groups() - 1) * (64 << 10)
+}
+
 /// All but the connections' term and the elastic ones, which grow with the cap.
 fn fixed_bytes(committee: Committee) -> usize {
     let per_peer = PEER_STATE_BYTES_MAX
@@ -75,7 +80,10 @@ fn fixed_bytes(committee: Committee) -> usize {
         + inbound_bytes_per_peer(committee)
         + committee.size() * PAIR_BYTES
         + QUORUMS_MAX * SIGNATURE_BYTES;
-    SHARED_BYTES + handshake_bytes_max(committee) + committee.size() * per_peer
+    SHARED_BYTES
+        + handshake_bytes_max(committee)
+        + staggered_bytes_max(committee)
+        + committee.size() * per_peer
 }
 
 /// Half is for frames that wait to be sent, and holds the largest beside the eighth that is kept for votes.

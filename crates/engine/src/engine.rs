@@ -67,7 +67,8 @@ impl Engine {
             self.core.start_jobs();
             self.core.save(|| self.module.as_ref().map(|module| module.checkpoint()));
         }
-        self.core.outbox.drain_into(outputs);
+        let Core { stagger, outbox, now, leader, config, .. } = &mut self.core;
+        stagger.pass(*now, *leader == Some(config.me), outbox, outputs);
     }
 
     pub fn deadline(&self) -> Time {

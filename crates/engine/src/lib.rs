@@ -12,6 +12,7 @@ mod mempool;
 mod pace;
 mod peers;
 mod routing;
+mod stagger;
 mod status;
 mod sync;
 mod tuning;

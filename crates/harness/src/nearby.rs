@@ -10,6 +10,8 @@ use tokio::time::{Instant, timeout_at};
 
 /// How much later than the first a validator may answer and still count as near.
 const GRACE: Duration = Duration::from_millis(50);
+/// Each validator that is asked probes all the others, so a large network is not asked whole.
+const ASKED_MAX: usize = 128;
 /// Blocks are fetched and checked in runs of this length, so many runs at once.
 const RUN_BLOCKS: u64 = 64;
 const RUNS_AT_ONCE: usize = 12;
@@ -28,7 +30,8 @@ impl Nearby {
             let client = client.only(validator);
             async move { client.accounts(&[], None, Proofs::Checked).await.map(|read| (validator, read.height)) }
         };
-        let mut asked: JoinSet<_> = client.network().committee().validators().map(ask).collect();
+        let mut asked: JoinSet<_> =
+            client.network().committee().validators().take(ASKED_MAX).map(ask).collect();
         let mut near = loop {
             match asked.join_next().await.expect("a network has a validator").expect("a read does not panic")
             {

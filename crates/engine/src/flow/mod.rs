@@ -28,6 +28,7 @@ use crate::mempool::Mempool;
 use crate::pace::{Cadence, Pace};
 use crate::peers::Peers;
 use crate::routing::Router;
+use crate::stagger::Stagger;
 use crate::sync::fetcher::Fetcher;
 use crate::sync::lineage::Lineages;
 use crate::sync::reads::Reads;
@@ -88,6 +89,7 @@ pub struct Core {
     pub chain: Chain,
     pub epoch: EpochState,
     pub outbox: Outbox,
+    pub stagger: Stagger,
     pub peers: Peers,
     heartbeats: heartbeats::Heartbeats,
     router: Router,

@@ -49,6 +49,7 @@ impl Core {
             cadence: Cadence::default(),
             epoch: EpochState { saved_module: saved.module, ..EpochState::new(committee) },
             outbox: Outbox::default(),
+            stagger: Stagger::new(config.me, committee),
             peers: Peers::new(now, me, committee, config.wall_clock, config.secret),
             heartbeats: Default::default(),
             router: Router::new(me, committee, config.nonce as u64),

@@ -15,7 +15,7 @@ impl Core {
             ("pool", self.mempool.pool.loose_bytes()),
             ("pinned", tree.pinned_bytes()),
             ("proposals", tree.proposal_bytes()),
-            ("votes", self.epoch.tally.bytes()),
+            ("votes", self.epoch.tally.bytes() + self.stagger.bytes()),
             ("next_epoch", self.early.iter().map(|(_, bytes)| bytes).sum()),
             ("pieces", self.router.bytes()),
             ("serving", self.server.bytes()),

@@ -41,7 +41,8 @@ impl Reads {
 
     pub fn due(&self) -> Option<Time> {
         let after = |gap| self.last_sent.map_or(Time(0), |sent| sent + gap);
-        self.unprobed.map(|_| after(self.spacing)).or(self.probes.back().map(|_| after(PROBE_REPEAT)))
+        let repeat = after(PROBE_REPEAT.max(self.spacing));
+        self.unprobed.map(|_| after(self.spacing)).or(self.probes.back().map(|_| repeat))
     }
 
     /// The nonce of a probe to send now, if one is due.
