@@ -95,7 +95,12 @@ mod tests {
     const ME: ValidatorId = ValidatorId(7);
 
     /// What leaves when these frames are sent on the lane of votes, each as its one byte.
-    fn pass(stagger: &mut Stagger, now: Time, leads: bool, frames: &[(Recipient, u8)]) -> Vec<(Recipient, u8)> {
+    fn pass(
+        stagger: &mut Stagger,
+        now: Time,
+        leads: bool,
+        frames: &[(Recipient, u8)],
+    ) -> Vec<(Recipient, u8)> {
         let (mut outbox, mut outputs) = (Outbox::default(), Vec::new());
         for &(to, byte) in frames {
             outbox.push(Output::Send { to, lane: Lane::Votes, frame: vec![byte].into() });
@@ -124,7 +129,8 @@ mod tests {
             sent.extend(turn);
         }
         for peer in committee.validators() {
-            let its: Vec<_> = sent.iter().filter(|sent| sent.0 == Recipient::One(peer)).map(|sent| sent.1).collect();
+            let its: Vec<_> =
+                sent.iter().filter(|sent| sent.0 == Recipient::One(peer)).map(|sent| sent.1).collect();
             let count = if peer == ME { 0 } else { 2 + usize::from(Recipient::One(peer) == next_leader) };
             assert_eq!(its, [1, 2, 3][..count]);
         }
@@ -132,7 +138,9 @@ mod tests {
 
     #[test]
     fn nothing_waits_in_a_small_network_or_at_a_leader_or_beyond_its_room() {
-        for (size, leads, frames, sends) in [(256, false, 1, 1), (1000, true, 1, 999), (257, false, 500, 500 * 256)] {
+        for (size, leads, frames, sends) in
+            [(256, false, 1, 1), (1000, true, 1, 999), (257, false, 500, 500 * 256)]
+        {
             let mut stagger = Stagger::new(ME, Committee::new(size));
             let sent = pass(&mut stagger, Time(0), leads, &vec![(Recipient::Others, 0); frames]);
             assert_eq!((sent.len(), stagger.due()), (sends, None));

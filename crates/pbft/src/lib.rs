@@ -66,6 +66,7 @@ mod notes;
 mod ordering;
 pub mod panel;
 mod replica;
+mod rota;
 mod rules;
 mod view_change;
 

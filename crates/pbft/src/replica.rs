@@ -9,6 +9,7 @@ use crate::backlog::Backlog;
 use crate::complaints::Complaints;
 use crate::notes::{Body, PREPARE, Saved};
 use crate::panel::{Chair, Narrow};
+use crate::rota::Rota;
 use crate::view_change::ViewChange;
 
 /// Generous, because the core reports a dead or idle leader sooner.
@@ -33,6 +34,7 @@ pub struct Replica {
     pub summons: Vec<Verified<Vote>>,
     /// The last view that each validator says it has entered.
     pub entered: Vec<Round>,
+    pub rota: Rota,
     pub backstop: Backstop,
     pub change: Option<(Round, Reason)>,
 
@@ -92,6 +94,7 @@ impl Replica {
             wished: saved.wished,
             summons: note.votes,
             entered: vec![Round(0); start.committee.size()],
+            rota: Rota::new(start.me, start.committee),
             backstop,
             change: None,
             offers: BTreeMap::new(),

@@ -247,12 +247,13 @@ impl Replica {
     }
 
     /// A summons is large, so it goes only to those that may need it. The backstop repeats its own.
-    pub fn send_summons(&self, host: &mut dyn Host) {
+    pub fn send_summons(&mut self, host: &mut dyn Host) {
+        let turn = self.rota.next_turn(self.summons.len());
         let may_need = |peer: &ValidatorId| {
             *peer != self.me && self.entered[peer.index()] < self.view && !self.summons.is_empty()
         };
         let note = Note { votes: self.summons.clone(), ..Note::of(&Body::Summons { view: self.view }) };
-        for peer in self.committee.validators().filter(may_need) {
+        for peer in turn.iter().filter(may_need) {
             host.send(Recipient::One(peer), note.clone(), Release::Now);
         }
     }

@@ -23,6 +23,9 @@ const WITNESSES_PER_SITE: usize = 7;
 const OUTLIER_PERCENT: u64 = 160;
 /// Panels are tried on the way to so many sites. The first sites of a map are its outermost.
 const DIRECTIONS_MAX: usize = 7;
+/// Among hundreds of members, several are always slow or out of touch. Each group of validators after the first adds
+/// this to the fewest that a panel must be able to spare.
+const SPARES_PER_GROUP: usize = 5;
 
 /// Microseconds or validators, for each site.
 type BySite = [u32; SITES_MAX];
@@ -164,6 +167,7 @@ impl Map {
     /// The least sizes of panels that can spare 1, 2, 3, 5, 8 and more members.
     fn panel_sizes(&self, available: usize) -> impl Iterator<Item = usize> {
         let spares = std::iter::successors(Some(1), |spares: &usize| Some((spares * 3).div_ceil(2)));
+        let spares = spares.skip_while(|spares| *spares < SPARES_PER_GROUP * (self.committee.groups() - 1));
         let sizes = spares.map(|spares| self.committee.liars_max() + 2 * spares + 1);
         sizes.take_while(move |size| *size <= available && *size < self.committee.size())
     }
