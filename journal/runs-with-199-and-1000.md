@@ -1,11 +1,72 @@
-# Runs with 199 and 1,000 validators
+# Runs with 199 to 1,000 validators
 
-**Result.** Among 199 validators at 20,000 transfers a second, p99 fell from 3,629 ms to 312 and 321 ms. With the leader killed,
-the slowest transfer took 584 ms. The goal of 220 ms for p99 is missed. **No network of 1,000 has been run**: the time set aside
-for it went into mending the faults below. All that is known of that size comes from the simulator, in
-[a-thousand-validators.md](a-thousand-validators.md), and predates these changes.
+**Result. The aim for 1,000 validators is missed.** In the only try, they started cold and agreed on empty proposals. Then the idle
+network flooded itself during a change of view, and never recovered. It carried no transfer. The faults that were found are mended
+below, but there was no machine time left for a second try, so **the cures are unproved at that size**.
 
-## Method
+The largest network that has worked had 520 validators, with those cures. At 20,000 transfers a second and with the leader killed, its
+p99 was 784 ms. Among 199, p99 fell from 3,629 ms to 312 and 321 ms, which misses the goal of 220.
+
+## From 400 to 1,000
+
+Eight validators shared each virtual machine of eight cores, and each region had a client machine. The network had 2 million
+accounts, `panel`, the round trips of `wan5.toml` and packets of 60,000 bytes. The settings were those that `testnet` writes, which
+gives each validator one verifier on such a machine. Traffic went through tunnels that use the machines' own cores, and machines
+differ in speed by up to a factor of two. Each row is one run. The last two used builds with more lines in their logs.
+
+| Validators | Changes | Seconds | Fault | p50 | p99 | Slowest | Checked | Cores in use of 8, median and most | Most memory |
+|---|---|---|---|---|---|---|---|---|---|
+| 400 | None | 12 | | 373 | 509 | 608 | 339,081, all right | 4.5, 5.9 | 300 MB |
+| 400 | None | 10 | Leader killed | | | | The clients' results were lost | 5.2, 6.9 | 349 MB |
+| 1,000 | E, F | | | | | | **No transfer was sent** | 5.3, 6.0 | 1,190 MB |
+| 520 | E to J | 22 | Leader killed | 438 | **784** | 1,511 | 519,194, all right | 4.7, 5.8 | 335 MB |
+
+Among 520, each second's p99 was about 590 ms, and 1,085 at the kill. There was one change of view, and the new leader had a
+certificate 0.5 s after the kill. The slowest transfers came in the last two seconds, when all metrics were read; the cause was not
+found. A follower used 0.41 cores: 0.18 for consensus, 0.12 for signatures and 0.04 for the ledger. It sent 1,200 datagrams a second.
+
+An earlier start of the 1,000 is left out. A time limit of the script killed 456 of them, so all were started afresh.
+
+### How the 1,000 failed
+
+| Seconds | What happened |
+|---|---|
+| 7 to 10 | Validators began to vote. At 30 s the median one was in touch with 978. About 146,000 dials had timed out by then |
+| 19 to 28 | The idle leader made five empty proposals, which only its panel calls for. With each burst of votes, a machine's interface dropped thousands of packets |
+| 30 | A typical validator had heard hundreds of complaints, from peers that had found the working leader absent |
+| 48 | The view changed, because the panel had not prepared in time |
+| 52 to 82 | Six more changes followed. The median validator received 2,600 summonses of 67 KB |
+| 80 to 95 | The median validator sent 20 MB/s, and each interface dropped 26,000 packets a second. Links closed, and 384 peers were in touch |
+
+A validator that has left a view sends its summons to every peer that has not said that it has left too, every second. Once those
+words were late, the summonses kept them from ever arriving. The processors were not full. The flood is measured, but that lost
+votes stalled the panel is an inference. Eight validators behind one interface make each burst eight times as large as one would.
+
+None of these changes does anything up to 64 validators, and E, H and I nothing up to 256. They were not timed apart.
+
+| | Change | Reason |
+|---|---|---|
+| E | A follower's reliable broadcasts go to 32 peers every 8 ms | When the leader of 400 was killed, some machines dropped 3,000 to 5,000 packets. It did not save the 1,000 |
+| F | A probe is repeated no sooner than a new one may be sent, and `bench` asks only 128 validators for the latest height | A read at every validator costs a packet for every pair. Every validator is still compared |
+| G | One validator's summonses hold at most 3,072 complaints a time, so 9 go out among 1,000. Peers take turns round a ring | The flood: at most 0.6 MB/s in place of 67. Picking among the silent would send all copies to the last few |
+| H | Votes go by relay after a quiet spell too | The bursts |
+| I | A panel can spare at least 5 members for each 256 validators after the first 256 | One of 336 members could be chosen that spared one |
+| J | A peer is live until a second heartbeat is missing, as among 49 | Among 1,000, one lost heartbeat made a leader absent |
+
+One guess was wrong: that the danger would be the kill, or the cores. The network failed while idle.
+
+### What is left
+
+- The backstop still sends its summons to every peer that it has not heard from, since its bound on time rests on that. Among 1,000,
+  one of its turns could start the same flood. Laggards should ask for a summons instead. HotStuff's timeouts were not looked at.
+- A cold start is slow and changes view without need: four times among 520. Dials probably queue behind full lobbies.
+- A heartbeat with news or with overdue batches still goes to all at once.
+- From 199 to 520, p99 grew by about 0.85 ms for each validator. That would give about 1,000 ms among 1,000, so the goal of 600 needs
+  another pace.
+
+## Among 199
+
+### Method
 
 Each validator had a virtual machine with two cores, and each region a client machine with four. The round trips were those of
 `wan5.toml`, and packets held 60,000 bytes. Traffic went through tunnels that use the machines' own cores: about 0.3 of a
@@ -17,7 +78,7 @@ after the validators, and its first 5 s are not counted. From run 9 on, the clie
 Runs 1 to 4 used commit 9ad699e or release 0.4.0. The others used later commits of the same day with the changes below, and read
 their intervals from the environment. The last three had the values that are now in the code. That code itself has not been timed.
 
-## Every run
+### Every run
 
 Times are in ms. *Pace* is the interval between proposals, and then between one origin's batches. No run had a wrong, refused or
 unanswered transfer. In the two marked runs the validators were stopped before every client had finished its check.
@@ -49,7 +110,7 @@ Three further runs gave no figures, because the validators started after the loa
 
 In the last three, the median machine used 0.8 cores and the busiest 1.3. No validator held more than 302 MB.
 
-## What was wrong
+### What was wrong
 
 The leader took up to 16,000 packets a second, and both its cores were full. Origins found it late and showed their batches to
 everybody, which made more work. Each successor inherited the backlog, and was replaced in half a second. The simulator had given
@@ -67,10 +128,9 @@ None of these changes does anything up to 64 validators.
 
 One guess was wrong: that fewer batches would be enough. Runs 10 to 14 still had bursts of slow transfers until D.
 
-## What it costs, and what is left
+### What it costs, and what is left
 
 - A lying leader can delay batches 430 ms longer among 199 validators before it is replaced, and 3 s longer among 1,000.
 - A frozen leader is found no sooner than that. Only a killed one was tried.
 - A large network's link mends its first loss by resending, which takes up to 160 ms longer than it did. No run had added loss.
 - Runs 6 to 8, 11 and 12 were slowest about 11 s into the load, and the cause was not found. The last runs do not show it.
-- A follower uses 0.8 cores here, so 1,000 validators on one core each may not carry this load.
