@@ -31,7 +31,7 @@ pub const CLOCK_DISSENT_SPAN: Duration = ms(15_000);
 /// Between two heartbeats, for each 64 validators. It bounds how soon a frozen leader is noticed.
 pub const HEARTBEAT_STEP: Duration = ms(100);
 
-/// How late a heartbeat may be, beside a round trip. That outlasts the repair of one lost packet.
+/// The least by which a heartbeat may be late, beside a round trip. That outlasts the repair of one lost packet.
 pub const SILENCE_SLACK: Duration = ms(150);
 
 /// How late the heartbeat of a leader may be that has work and proposes nothing. It outlasts a pause of 100 ms.

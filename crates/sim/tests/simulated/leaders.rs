@@ -214,3 +214,13 @@ fn a_flood_of_private_batches_does_not_hide_from_the_leader_one_that_a_quorum_ho
         });
     }
 }
+
+/// From this size on, complaints leave a few at a time, and even a first vote goes by relay.
+#[test]
+fn a_network_of_more_than_one_group_replaces_a_killed_leader() {
+    let mut cluster = evenly_spread("panel", limits::VALIDATORS_PER_GROUP + 1, millis(1));
+    let leader = cluster.leader().unwrap();
+    let rest = cluster.others(&[leader]);
+    cluster.kill(leader);
+    cluster.settle(rest[9], &rest, millis(500));
+}
