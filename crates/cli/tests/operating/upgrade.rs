@@ -3,6 +3,7 @@
 
 use std::ops::RangeInclusive;
 
+use switchyard_api::{NamePart, OldName, OldNamesRequest, name_part};
 use switchyard_client::{Client, Error, Network, Options};
 use switchyard_types::*;
 
@@ -119,6 +120,14 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         for answer in [alone, client.submit_in_order(&rerun, None, drop).await] {
             assert!(matches!(answer, Err(Error::UsedBeforeUpgrade { first }) if first.height() == Height(1)));
         }
+        // Honest validators refuse the rerun themselves, so only this shows that a liar would not have been sent it.
+        let name = |(payer, name): (u32, &str)| {
+            let part = NamePart { scope: Some(name_part::Scope::Account(payer)), part: 0 };
+            OldName { name: name.into(), part: Some(part) }
+        };
+        let names = [(2, "unused"), (2, "first"), (4, "first")].map(name).into();
+        let reply = client.api(ValidatorId(0)).unwrap().get_old_names(OldNamesRequest { names }).await;
+        assert_eq!(reply.unwrap().into_inner().may_be_used, [false, true, false]);
     });
     assert_keeps_its_receipts(&net.folder);
 
