@@ -10,11 +10,13 @@ fn may_end_an_amount(next: &str) -> bool {
     let rest = word.trim_start_matches(is_digit);
     let after_cents = rest.strip_prefix('.').map_or(rest, |cents| cents.trim_start_matches(is_digit));
     let digits = &word[..word.len() - rest.len()];
+    let exponent = rest.strip_prefix(['E', 'e']).unwrap_or_default();
     match digits.len() {
         // A dash stands for no cents, as in `250,-`.
         0 => !word.is_empty() && word.chars().all(|c| "-–—=".contains(c)),
-        // A spreadsheet shows a large amount as `1,23E+06`.
-        _ if rest.starts_with("E+") => true,
+        // Programs show a large amount as `1,23E+06` or `1,23e6`. Longer numbers with a bare `e` are hexadecimal ids.
+        _ if exponent.starts_with('+') => true,
+        1 | 2 if exponent.len() <= 3 && exponent.parse::<i8>().is_ok() => true,
         1 | 2 => !rest.contains(is_digit) && !["st", "nd", "rd", "th"].contains(&rest),
         length => {
             // Three digits are thousands, or the decimals of a currency such as the dinar.

@@ -119,6 +119,8 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("0,1,250,0000\n", 2),
         ("0,1,250,-\n", 2),
         ("0,1,1,23E+06\n", 2),
+        ("0,1,1,230000e+06\n", 2),
+        ("0,1,1,23E6\n", 2),
         ("0,1,250,-- kr\n", 2),
     ] {
         assert_refused(format!("{HEADER}{rows}"), &Checks::default(), line, "the amount may be");
@@ -135,6 +137,7 @@ fn references_that_cannot_be_part_of_an_amount_pay() {
         "0,1,250,\"117\"\n0,2,\"10\",50\n",
         "0,1,250,12/01/2027\n0,2,10,2027-01\n",
         "0,1,250,3fa94c\n0,2,10,-x\n",
+        "0,1,250,12e45678\n0,2,10,1234567e-89ab\n",
         "0,1,250,13th salary\n0,2,10,1st\n",
         "0,1,250\n0,2,10\n",
         "0,1,250\n0,2,10",
