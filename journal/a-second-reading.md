@@ -30,7 +30,7 @@ a killed process but not a loss of power. Three tests had waited a second or del
 | Case | Why it is no wrong answer |
 |---|---|
 | A survivor halts, and one of the other three loses its disk | Two voters of four are no quorum. If the survivor is first wiped as the runbook says, payments go on. If not, a recovery loses nothing. |
-| `1234,567` pays 1,234 with the reference `567` | No grouping of thousands writes it, and three decimals are rare |
+| `1234,567` pays 1,234 with the reference `567` | No grouping of thousands writes it, and three decimals are rare. It was [refused later](a-third-reading.md). |
 
 ## Tests that had changed
 

@@ -29,7 +29,7 @@ again, and its operators must choose that risk with `accept_lost_names`. A versi
 |---|---|
 | Put the names in the ledger | Validators hold different copies, and the state root cannot check them. |
 | Peers refuse a batch that holds such a name | Honest validators with different copies would disagree on a proposal, and a disk read would precede a vote. |
-| **The client asks f + 1 validators, and sends no rerun** | Chosen. A named payment costs a round trip and 17 signed answers more, on such a network only. A file asks once for all its payers. |
+| **The client asks f + 1 validators, and sends no rerun** | Chosen. A named payment costs a round trip and 17 signed answers more, on such a network only. A file asks once for all its payers, and single payments [now share the question](a-third-reading.md) too. |
 
 **What is left.**
 
