@@ -1,6 +1,6 @@
 use switchyard_drill::check::Promise;
 
-use crate::fixture::{drill, report};
+use crate::fixture::{drill, drill_alone, report};
 
 #[test]
 fn pbft_survives_its_leader_and_the_death_of_all() {
@@ -64,7 +64,7 @@ fn a_narrow_panel_and_its_relays_survive_liars_among_them_and_the_death_of_the_l
     let regions = "regions = ['a', 'b', 'c']\nround_trip_ms = [[1, 8, 100], [8, 1, 100], [100, 100, 1]]\n";
     std::fs::write(&map, regions).unwrap();
     let network = format!("--validators 13 --wan {} --needs-relays --needs-panel", map.path().display());
-    drill(&format!(
+    drill_alone(&format!(
         "{network} --liars dead-relay+withhold-prepares --liar-count 1 --lead-in-seconds 5 --faults kill-leader"
     ));
 }
