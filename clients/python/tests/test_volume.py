@@ -44,13 +44,20 @@ def test_thousands_in_flight_settle_once_although_their_validator_fails(cluster:
     asyncio.run(scenario())
 
 
+@pytest.mark.parametrize("after_an_outage", [False, True])
 def test_a_frozen_validator_is_left_without_waiting_for_a_payment_to_be_late(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, after_an_outage: bool
 ) -> None:
     for limit in ("PATIENCE_MIN_SECONDS", "PATIENCE_MAX_SECONDS", "WAIT_ASSUMED_SECONDS"):
         monkeypatch.setattr(f"switchyard.validators.{limit}", 3600)
     with Client(cluster.network, validator=1) as client:
         assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))
+        if after_an_outage:
+            # Nothing clears a suspect until it is asked again, and only the home is probed.
+            validators = client._connected()._submitter.validators
+            for validator in validators.all:
+                validator.is_suspect = validator is not validators.home
+            validators.favourite = validators.home
         cluster.nodes[1].send_signal(signal.SIGSTOP)
         os.waitpid(cluster.nodes[1].pid, os.WUNTRACED)
         assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))

@@ -58,7 +58,9 @@ class Lookout:
 
     async def _call_others(self, seconds: float) -> "Validator | None":
         """The first to accept an empty stream, which is likely to be a near one."""
-        others = [one for one in self._validators.all if one is not self._watched and not one.is_suspect]
+        others = [one for one in self._validators.all if one is not self._watched]
+        # After an outage all others may still be suspects, since only the home is probed.
+        others = [one for one in others if not one.is_suspect] or others
         first: asyncio.Future[Validator] = self._validators.loop.create_future()
 
         async def call(other: "Validator") -> None:
