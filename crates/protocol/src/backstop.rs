@@ -14,8 +14,9 @@
 //! 4. **Turns outlive the epoch.** While work is overdue in a new epoch, demand your last turn again for the rest of its wait.
 //! 5. **Agree again.** A restart forgets the turns of earlier epochs, so honest demands may differ. If yours has gone
 //!    unanswered for a wait, demand the furthest turn that more validators than can lie have demanded or passed.
-//! 6. **One turn in f + 1 gets longer** after more than f + 1 have failed in a row, in case the wait is too short. If all
-//!    did, an outage would leave long waits for the liars' turns that follow it.
+//! 6. **One turn in k gets longer** after more than k have failed in a row, in case the wait is too short. If all did,
+//!    an outage would leave long waits for the liars' turns that follow it. Here k is the least number above f that
+//!    shares no factor with n, so that the long turns come to every validator, and not to a few that may all lie.
 //!
 //! # What they give
 //!
@@ -103,14 +104,17 @@ pub fn turn_of(round: Round) -> u64 {
 /// Who leads `round`, if it is among the first `rounds` of a turn.
 pub fn holder_of(committee: Committee, round: Round, rounds: u64) -> Option<ValidatorId> {
     let (turn, size) = (turn_of(round), committee.size() as u64);
-    // Validators with neighbouring numbers tend to fail together. A stride that shares no factor with their count
-    // keeps them apart, and still comes to each once.
+    // Validators with neighbouring numbers tend to fail together, so a long stride keeps them apart.
+    (turn > 0 && round.0 % ROUNDS_PER_TURN < rounds)
+        .then(|| ValidatorId((turn % size * stride_from(size * 5 / 13, committee) % size) as u16))
+}
+
+/// The first number from `least` on whose multiples come to every validator.
+fn stride_from(least: u64, committee: Committee) -> u64 {
+    let size = committee.size() as u64;
     let is_coprime =
         |stride: &u64| (2..=*stride).all(|by| !stride.is_multiple_of(by) || !size.is_multiple_of(by));
-    (turn > 0 && round.0 % ROUNDS_PER_TURN < rounds).then(|| {
-        let stride = (size * 5 / 13..).find(|stride| *stride > 0 && is_coprime(stride));
-        ValidatorId((turn % size * stride.expect("one less than the size will do") % size) as u16)
-    })
+    (least.max(1)..).find(is_coprime).expect("one more than the size will do")
 }
 
 fn opening(turn: u64) -> Round {
@@ -215,7 +219,7 @@ impl Backstop {
 
     /// Rules 1, 4, 5 and 6.
     fn make_demand(&mut self, now: Time, wait: Duration, rotation: Rotation, host: &mut dyn Host) {
-        let span = self.committee.liars_max() as u32 + 1;
+        let span = stride_from(self.committee.liars_max() as u64 + 1, self.committee) as u32;
         let doublings = DOUBLINGS_MAX.min(rotation.failures.saturating_sub(1) / span);
         let wait = if rotation.turn.is_multiple_of(span.into()) { wait * (1 << doublings) } else { wait };
         let turn = rotation.turn + u64::from(rotation.began.is_none_or(|began| now - began >= wait));

@@ -71,6 +71,23 @@ fn only_one_turn_in_three_gets_longer_and_only_after_three_have_failed() {
     });
 }
 
+/// Of twelve validators three may lie, and every fourth turn falls to one of the same three.
+#[test]
+fn long_turns_come_to_more_holders_than_can_lie_although_f_plus_one_divides_n() {
+    for protocol in switchyard_modules::all().into_iter().filter(|its| its.model == FaultModel::Byzantine) {
+        let (mut network, mut holders) = (Network::new(protocol, 12), ValidatorSet::default());
+        stall(&mut network);
+        for _ in 0..50 {
+            let turn = turns(&network)[0];
+            network.run(1000);
+            if turns(&network)[0] == turn {
+                holders.insert(holder_of(Committee::new(12), Round(turn * ROUNDS_PER_TURN), 1).unwrap());
+            }
+        }
+        assert!(holders.len() > 3, "only {holders:?} had more than one wait");
+    }
+}
+
 #[test]
 fn an_absent_holder_is_passed_over_at_once() {
     on_byzantine_protocols(|mut network| {
