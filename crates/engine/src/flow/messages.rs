@@ -121,6 +121,7 @@ impl Core {
         self.router.on_link(peer, up, &mut self.outbox);
         if up {
             self.outbox.send_to(peer, &Message::Hello { nonce: self.config.nonce });
+            self.heartbeats.take_link();
             self.send_own_batches(peer);
             self.repeat_votes(Recipient::One(peer));
         } else {
