@@ -1,0 +1,145 @@
+//! Validators watch only an origin's oldest few batches. So a lying leader serves each of a long queue just inside its
+//! grace, and never the last. Its accomplices hold the turns that follow, and every other member crowds the reports.
+//! No module hears that its leader is late, so the backstop alone bounds the wait.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use switchyard_engine::wire::Message;
+use switchyard_protocol::backstop;
+
+use crate::fixture::*;
+
+const LEADER: MachineId = 0;
+const STEP: Duration = millis(5);
+/// The victim pays in each of so many steps, which is for as long as it makes batches at its full pace.
+const QUEUE_STEPS: usize = 130;
+/// When the victim makes its last payment.
+const LAST_STEP: usize = 400;
+/// The reference network's longest round trip to a quorum, between any two.
+const ONE_WAY: Duration = millis(67);
+/// How long the leader can hold a small batch once a liar calls it available, and still certify it within its grace.
+const HOLD: Duration = millis(300);
+
+/// The first leader and the holders of the first turns lie, and report nothing. Returns what one of them finds available.
+fn conspire(cluster: &mut Cluster) -> Rc<RefCell<Vec<BatchRef>>> {
+    let committee = cluster.genesis.committee();
+    let holders =
+        (1..).filter_map(|turn| backstop::holder_of(committee, Round(turn * backstop::ROUNDS_PER_TURN), 1));
+    let accomplices: Vec<_> = holders.map(ValidatorId::index).take(committee.liars_max() - 1).collect();
+    let available = Rc::new(RefCell::new(Vec::new()));
+    for (index, liar) in accomplices.into_iter().chain([LEADER]).enumerate() {
+        let heard = (index == 0).then(|| available.clone());
+        lie_with(cluster, liar, move |_, message| match message {
+            Message::Heartbeat(mut heartbeat) => {
+                let reports = std::mem::take(&mut heartbeat.overdue).into_iter().filter(|its| its.available);
+                if let Some(heard) = heard.as_ref().filter(|_| !heartbeat.overdue_stands) {
+                    *heard.borrow_mut() = reports.map(|report| report.batch).collect();
+                }
+                Some(vec![Message::Heartbeat(heartbeat)])
+            }
+            _ => matches!(message, Message::Note { .. } | Message::Vote { .. }).then(Vec::new),
+        });
+    }
+    available
+}
+
+/// The lying leader, which serves each origin's batches in order.
+struct Trickle {
+    available: Rc<RefCell<Vec<BatchRef>>>,
+    due: BTreeMap<BatchId, Time>,
+    served: BTreeSet<BatchId>,
+    tip: (ProposalId, Sequence),
+}
+
+impl Trickle {
+    fn take_due(&mut self, now: Time) -> Vec<BatchRef> {
+        let (mut batches, mut blocked) = (Vec::new(), ValidatorSet::default());
+        for &batch in self.available.borrow().iter() {
+            let due = *self.due.entry(batch.id).or_insert(now + HOLD);
+            if now < due {
+                blocked.insert(batch.source);
+            } else if !blocked.contains(batch.source) && self.served.insert(batch.id) {
+                batches.push(batch);
+            }
+        }
+        batches
+    }
+
+    fn propose(&mut self, cluster: &mut Cluster, batches: Vec<BatchRef>) {
+        let (parent, sequence, time) = (self.tip.0, self.tip.1.next(), cluster.true_wall_clock());
+        let (round, proposer, memo) = (Round(0), id(LEADER), Vec::new());
+        let proposal =
+            Proposal::new(ProposalContent { parent, sequence, round, proposer, time, memo, batches });
+        self.tip = (proposal.id(), sequence);
+        let message = offer(cluster.epoch().config.number, &proposal);
+        cluster.others(&[LEADER]).into_iter().for_each(|to| cluster.inject(LEADER, id(to), &message));
+    }
+}
+
+fn gullible(validators: usize) -> Cluster {
+    let setup =
+        Setup { seed: seed(), is_gullible: true, segment_bytes: 16 << 20, ..lean("pbft", validators) };
+    let mut cluster = Cluster::start(setup, None);
+    let everyone = cluster.everyone();
+    cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Delay(ONE_WAY)));
+    cluster.expect_voting(&everyone, SOON);
+    cluster.settle(1, &everyone, SOON);
+    cluster.run_for(seconds(1));
+    cluster
+}
+
+fn every_payment_settles_before_it_expires(validators: usize) {
+    let mut cluster = gullible(validators);
+    let (available, seal) = (conspire(&mut cluster), last_seal(&cluster));
+    let tip = (seal.subject, seal.slot.sequence);
+    let mut trickle = Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip };
+    let (victim, last) = (cluster.honest()[0], cluster.payment(1));
+    let (began, mut open, mut longest, mut stopped) = (cluster.now(), Vec::new(), Duration::ZERO, None);
+    for step in 0.. {
+        let mut payments = Vec::new();
+        payments.extend((step < QUEUE_STEPS).then(|| (victim, cluster.payment(1))));
+        // It comes after a quiet spell, and so has a batch to itself.
+        payments.extend((step == LAST_STEP).then(|| (victim, last.clone())));
+        if stopped.is_none() && step % if step < 100 { 10 } else { 50 } == 0 {
+            payments.extend(cluster.others(&[victim]).into_iter().map(|payer| (payer, cluster.payment(1))));
+        }
+        for (payer, payment) in payments {
+            cluster.submit(payer, &payment);
+            open.extend(cluster.is_honest(payer).then_some((cluster.now(), payment)));
+        }
+        if stopped.is_none() && step % 4 == 0 {
+            let batches = trickle.take_due(cluster.now());
+            let is_deposed = cluster.status(victim).unwrap().round > Round(0);
+            if is_deposed || trickle.served.contains(&batch_of(&last).id()) {
+                stopped = Some(cluster.now() - began);
+            } else if !batches.is_empty() {
+                trickle.propose(&mut cluster, batches);
+            }
+        }
+        cluster.run_for(STEP);
+        open.retain(|(_, payment)| !cluster.is_final(payment));
+        match open.first() {
+            Some((since, _)) if longest < seconds(60) => longest = longest.max(cluster.now() - *since),
+            _ if step < LAST_STEP => {}
+            _ => break,
+        }
+    }
+    let round = cluster.status(victim).unwrap().round;
+    println!("the leader served for {stopped:?}, and a payment waited {longest:?}, until round {round}");
+    assert!(stopped > Some(seconds(5)), "the leader served for too short a time to show anything");
+    assert!(longest < seconds(60));
+}
+
+#[test]
+fn a_queue_that_is_served_a_few_batches_at_a_time_settles() {
+    every_payment_settles_before_it_expires(13);
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_queue_that_is_served_a_few_batches_at_a_time_settles_at_49() {
+    every_payment_settles_before_it_expires(49);
+}
