@@ -43,7 +43,8 @@ The cost is that round numbers jump by a million, and that a holder which is ali
 - **A fetch is not one round trip.** A lock may have one honest holder among 16 liars. The new leader and then its followers each took a second to find that
   one, so honest holders lost their turns. Now the leader asks those who claim the lock, all at once during a turn, and the followers ask the leader.
 - **The wait first doubled for all turns** after each 17 that failed. An outage that loses only votes then left waits of 10 s for the liars' turns after it.
-  Now only every 17th turn grows.
+  Now only every 17th turn grows. With 12, 15 or 48 validators, one turn in f + 1 always fell to the same three, who could all lie. So that
+  period now shares no factor with n.
 - **Owing need not latch.** A latch would let liars leave one validator blaming every leader for a batch that the others have dropped. On a stable
   network an honest origin's batch is owed without a break anyway, provided that everybody reports the origin's own first choice first.
 - **Owed batches need not go first.** Fair turns already bound what can precede them, and that bound also holds under overload.
@@ -61,14 +62,35 @@ ranking is only blunted, and progress does not rest on it.
 
 | Change | Effect on `wan5.toml` |
 |---|---|
-| The five remotest do not count towards the longest wait | Two liars no longer move the leader. With only the next row, they moved it from Chicago to New York. |
-| No wait counts for more than 1.5 times the 17th remotest | At 1.25, New York wrongly beat Chicago with no liar. At 1.5, no calm figure changed there or on a map of seven sites. |
+| The map keeps the least round trips that it has seen, unless more than 16 validators have moved | Neither two liars nor 16 move a settled leader, by detours of 40 or 300 ms or by withdrawing their figures |
+| No wait counts for more than 1.6 times the 17th remotest | At 1.25, New York wrongly beat Chicago with no liar |
 | Two validators are at least as far apart as 17 others show | 16 liars that claimed to be neighbours had made Frankfurt look twice as good as it is |
+
+At first the five remotest did not count towards the longest wait. That stopped two liars, but one honest member can make the 99th percentile, so it kept
+honest networks from their best leader. The first row replaced it. Its cost is that liars who seem remote from the start, or since most validators last
+started, count as true members.
+
+## A long queue
+
+Only an origin's oldest batches are reported, so a lying leader can serve a few at a time, each inside its grace. A lying origin that keeps its batches from an
+honest leader looks just the same, so no stricter clock can tell them apart. In `trickling.rs` such a leader holds each batch for 300 ms, and then 15 accomplices use up their turns.
+
+| The victim's payments, 5 ms apart, at 49 validators | The leader lasted | The longest wait |
+|---|---|---|
+| 15 | 3.7 s | 28.5 s |
+| 130 | 25.0 s | 48.1 s |
+
+That is one seed, and not the worst that liars could do. Lists of reports are [rationed](heavy-loads.md), so if all are full, each five batches can take three rounds of 1.4 s,
+their delays and a grace. Then 100 batches outlast a payment, and the origin's four new batches a second keep the queue from draining. The cure would be for an origin to merge
+its late batches, so that eight hold them all. It was not built: the first copies may commit too, which counts as junk against the origin, and the time allowed for their size could still pass 60 s.
+
+Reading the ration against the argument found two things. It adds up to 4.2 s before a batch is owed, and breaks nothing later, since peers keep counting the last list.
+And a peer at a new link could wait 11 s for an unchanged list, so a new link now counts as a change.
 
 ## What remains
 
 - The bound grows with f. Past about 110 validators, liars that hold all their turns in a row outlast a payment. The rotation is public, so they can choose those seats.
-- A lying leader can still serve a long queue slowly, just inside the grace. docs/promises.md counts that.
+- A payment behind a long queue can expire. docs/promises.md says when.
 - During an outage, a liar that prepares but never seals adds one proposal to the locked chain with each view. After 4,096 of those, which takes hours, the core fetches no further.
 - The wait allows for this validator's own disk, and not for its peers'.
 - The deadline's excuses stay, since they keep honest leaders in place. PBFT's timeout for certificates that drip is gone. Its rule that ranks stop
