@@ -54,7 +54,9 @@ def test_a_frozen_validator_is_left_without_waiting_for_a_payment_to_be_late(
         assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))
         if after_an_outage:
             # Nothing clears a suspect until it is asked again, and only the home is probed.
-            validators = client._connected()._submitter.validators
+            submitter = client._connected()._submitter
+            assert submitter is not None
+            validators = submitter.validators
             for validator in validators.all:
                 validator.is_suspect = validator is not validators.home
             validators.favourite = validators.home
