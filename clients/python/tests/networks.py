@@ -90,12 +90,18 @@ class Cluster:
         self.start(validators)
 
     def await_epoch(self, epoch: int) -> None:
+        self._await_everywhere("epoch", epoch)
+
+    def await_all_voting(self) -> None:
+        self._await_everywhere("voters", VALIDATORS)
+
+    def _await_everywhere(self, field: str, value: int) -> None:
         for _ in range(300):
             statuses = (self.run(f"status --validator {v}", check=False) for v in range(VALIDATORS))
-            if all(status.get("epoch") == epoch for status in statuses):
+            if all(status.get(field) == value for status in statuses):
                 return
             time.sleep(0.1)
-        pytest.fail(f"not every validator has reached epoch {epoch}")
+        pytest.fail(f"not every validator's status has shown {field} = {value}")
 
     def replace_an_operator_key(self) -> Any:
         key = self.run("keygen --out next.key")["public_key"]
