@@ -62,3 +62,10 @@ met the backstop. The longest wait was 5.8 s.
 Each planted bug was then caught. Planting also showed that the three decoy scenarios passed without the backstop. Two asked only that
 some payment settled, and the third's liar was deposed for another reason. They now ask for every payment, and that liar
 withdraws its offer to carry batches.
+
+## Before release 0.5.0
+
+Seeds 0 to 19,999 passed again on 14342f5, which rations the lists of reports. As before, 376 had 19 validators and 79 had 49. Of all the runs, 1,864 met the
+backstop, and the longest wait was 5.8 s. All 46 planted bugs were caught: 36 on that commit, and the ten of the backstop on the same changes before a rebase.
+
+The liar's clients are too quiet to build a long queue. [That attack](the-backstop.md#a-long-queue) was written by hand.

@@ -49,4 +49,6 @@ Strain under 1 ms changes nothing, and networks of over 64 validators keep their
 | 16 validators at 10,000/s | 211, 197, 195 | 221, 196, 197 |
 | 49 on `wan5.toml` at 6,000/s, which saturates the machine | 360, 283, 281 | 359, **324**, **347** |
 
+The last row is still a miss, and its cause was not looked for. The choice helped there too: on another machine, 299d2ef gave 505, 526 and 461 without it, and 14342f5 gave 394, 376 and 458.
+
 **Cost.** If most validators are short of processor time for a moment, proposals are up to 32 ms further apart afterwards, and that halves every 3.5 s.
