@@ -97,6 +97,9 @@ pub struct Tree {
     pub abandoned: Vec<ProposalId>,
     /// The module's, once it has started.
     pub lock: Option<ProposalId>,
+    /// How often [`Self::gathering`] has been called.
+    #[cfg(test)]
+    pub passes: std::cell::Cell<usize>,
 }
 
 /// The room that a proposal takes. An empty one always fits, so that a filler can end any jam; the others
@@ -124,6 +127,8 @@ impl Tree {
             lock: None,
             pinned_bytes: 0,
             proposal_bytes: 0,
+            #[cfg(test)]
+            passes: Default::default(),
         }
     }
 
@@ -176,6 +181,8 @@ impl Tree {
 
     /// Those whose batches are being gathered, parents first.
     pub fn gathering(&self) -> impl Iterator<Item = &Node> {
+        #[cfg(test)]
+        self.passes.set(self.passes.get() + 1);
         self.unready.iter().map(|(_, id)| &self.nodes[id]).filter(|node| node.stage == Stage::Pinned)
     }
 

@@ -51,9 +51,12 @@ impl Core {
                 u64::from(self.mempool.add_reported(&self.outlook(), &batch, from));
         } else if self.mempool.pool.get(id).is_none() {
             self.counters.batches_fetched += 1;
-            let awaited = self.chain.tree.gathering().flat_map(|node| &node.proposal.batches);
-            let named = awaited.copied().filter(|named| self.is_carrying() && named.id == id).last();
-            named.into_iter().for_each(|named| self.name_withholder(named));
+            // A laggard names nobody, and a search of its backlog for each batch would keep it behind.
+            if self.is_carrying() && !self.is_behind() {
+                let awaited = self.chain.tree.gathering().flat_map(|node| &node.proposal.batches);
+                let named = awaited.copied().filter(|named| named.id == id).last();
+                named.into_iter().for_each(|named| self.name_withholder(named));
+            }
             self.on_batch(from, batch, None);
         }
     }

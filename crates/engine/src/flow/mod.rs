@@ -1,6 +1,8 @@
 //! The core's parts in one place, and the paths between them: a file for each.
 
 mod batches;
+#[cfg(test)]
+mod batches_tests;
 mod chain;
 mod heartbeats;
 mod host;

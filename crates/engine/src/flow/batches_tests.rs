@@ -1,0 +1,98 @@
+//! What a fetched batch costs a validator that has a backlog.
+
+use super::*;
+use crate::budget::{Budget, CAP_BYTES_DEFAULT};
+use crate::chain::tree::Backing;
+use crate::wire::{Circle, Heartbeat, Plan, Position};
+
+const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+const NOW: Time = Time(0);
+const ME: ValidatorId = ValidatorId(0);
+const LEADER: ValidatorId = ValidatorId(1);
+const BACKLOG: usize = 100;
+
+/// One of four, at the genesis, whose peers are at `height`.
+fn laggard(height: Height) -> Core {
+    let committee = Committee::new(4);
+    let (name, model) = ("raft", FaultModel::Crash);
+    let start = |_| unreachable!("it does not vote");
+    let config = Config {
+        me: ME,
+        key: KEYS.key(TestKey::Validator(ME)),
+        protocols: vec![Protocol { name, model, votes: &[], panel_votes: &[], steady_leader: true, start }],
+        budget: Budget::new(CAP_BYTES_DEFAULT, committee).unwrap(),
+        proposal_interval_min: ms(0),
+        verifiers: 1,
+        nonce: 1,
+        secret: 2,
+        vouched: false,
+        wall_clock: Timestamp(0),
+    };
+    let genesis = KEYS.genesis(committee, name, model, Timestamp(0));
+    let epochs = EpochChain::new(&genesis);
+    let tip = Tip { header: genesis.header(), anchor: epochs.current().origin() };
+    let (checkpoint, uncertified, evidence, amnesia) = Default::default();
+    let mut core =
+        Core::new(NOW, config, Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia });
+    let own = core.chain.position();
+    let heartbeat = Heartbeat { position: Position { height, ..own }, ..Heartbeat::default() };
+    for peer in core.peers.others() {
+        core.peers.set_link(NOW, peer, true);
+        core.peers.hear(NOW, peer);
+        core.peers.take_heartbeat(NOW, peer, &heartbeat, own);
+    }
+    core.peers.refresh(NOW, false);
+    core
+}
+
+fn follow_carrying_leader(core: &mut Core) {
+    let circle = Circle { relays: vec![ValidatorId(2), ValidatorId(3)], rest: vec![ME, LEADER] };
+    let (epoch, round, after) = (core.epoch_number(), Round(0), Sequence(0));
+    core.epoch.last_proposer = Some(LEADER);
+    core.on_plan(LEADER, Plan { start: 0, epoch, number: 1, dealt: 0, round, after, circles: vec![circle] });
+    assert!(core.is_carrying());
+}
+
+/// Gives `core` final proposals and then their batches. Returns how often those made it go through the proposals.
+fn passes_to_take_backlog(core: &mut Core) -> usize {
+    let batches: Vec<_> =
+        (0..BACKLOG).map(|fill| Batch::new(vec![fill as u8; 100].into()).unwrap()).collect();
+    let (tree, pool) = (&mut core.chain.tree, &mut core.mempool.pool);
+    let mut parent = tree.anchor.clone();
+    for batch in &batches {
+        let proposal = Proposal::new(ProposalContent {
+            parent: parent.id,
+            sequence: parent.sequence.next(),
+            round: Round(0),
+            proposer: LEADER,
+            time: Timestamp(0),
+            memo: Vec::new(),
+            batches: vec![BatchRef { id: batch.id(), source: LEADER }],
+        });
+        parent = proposal.anchor();
+        tree.want(NOW, parent.id, parent.sequence, Backing::Certificate, ValidatorSet::default());
+        tree.insert(NOW, proposal, pool);
+    }
+    tree.advance(NOW, pool, false);
+    tree.passes.set(0);
+    for batch in batches {
+        let id = batch.id();
+        core.on_frame(LEADER, &Message::Fetched(batch).encode());
+        assert!(core.mempool.pool.get(id).is_some());
+    }
+    core.chain.tree.passes.get()
+}
+
+#[test]
+fn a_fetched_batch_costs_a_pass_over_the_backlog_only_if_its_origin_could_be_named() {
+    let (near, far) = (Height(BACKLOG as u64), Height(1000));
+    for (height, is_carried, passes) in
+        [(far, false, 0), (far, true, 0), (near, false, 0), (near, true, BACKLOG)]
+    {
+        let mut core = laggard(height);
+        if is_carried {
+            follow_carrying_leader(&mut core);
+        }
+        assert_eq!(passes_to_take_backlog(&mut core), passes, "peers at {height}, carried: {is_carried}");
+    }
+}
