@@ -91,8 +91,8 @@ cores, shared with four spinning processes and that other work. Each cell is the
 
 The slice did not cause those breaches of `progress`. With both slices side by side on the same cores, both broke it.
 
-**Still open.** In the last run, the wiped validator replayed about 38 blocks a second while the chain grew by 41, and stood still
-for up to 6 s at a time. It voted after 77 s, once the load had ended. The cause is not known. Its blocks come by TCP, which the pace does not govern.
+In the last run, the wiped validator replayed about 38 blocks a second while the chain grew by 41, and stood still
+for up to 6 s at a time. It voted after 77 s, once the load had ended. The cause was [not in the links](catching-up.md#a-search-for-each-fetched-batch).
 
 ## Wrong guesses
 

@@ -69,3 +69,32 @@ A run on two cores throughout made too few blocks to want a snapshot. `small/his
 four cores of a larger machine: the wiped validator voted within 8.1 s, and the slowest return, after a flipped bit, took 10.1 s.
 
 **Left.** A replay by itself can still overfill a slow peer's queue with repeats. A download that takes over 30 s meets the replay again.
+
+## A search for each fetched batch
+
+**Problem.** `small/raft-loss` (seed 4049943084), on four cores beside four spinning processes, broke `recovery` and `complete`. The wiped
+validator replayed more slowly than the chain grew, and voted after 77 s, once the load had ended. No answer was wrong.
+
+**Cause.** Since 9ad699e, each fetched batch made the validator search all the proposals that it was gathering, for an origin to name as
+a withholder. A laggard names nobody, but its proposals named up to 9,000 batches, and a search took 105 to 160 µs on average. The transport reads
+bulk frames for 300 µs in each turn of the consensus thread, so a turn took in about three batches, and at worst one. A starved thread had as
+few as ten turns a second. The backlog then grew, and each search with it.
+
+**Wrong guesses.** In a trace of a slow run, hundreds of proposals were nearly always at hand, so stretches were not the limit. Few batches
+waited for the verifier, so neither was its niceness. One answer's batches came in a few at a time for seconds, which a lost packet does not explain.
+
+| Option | Why not, or what it costs |
+|---|---|
+| A longer slice for bulk frames | Changes every validator's turn, and the search still takes the processor. |
+| An index from batch to origin | More state on the path of every proposal. |
+| **No search when nobody could be named** | Nothing: the validator sends the same messages. |
+
+One traced build ran the confined drill with and without the search, two runs at a time on separate cores. Builds and tests shared those cores at times.
+
+| | Back to voting, s | Broke `recovery` and `complete` |
+|---|---|---|
+| With the search | 6.4, 75.6, 73.5, 88.0 | The last three |
+| Without it | 8.8, 6.7, 7.8, 16.8 | None |
+
+**Left.** Under `raft` the limit is now the check of clients' signatures. A validator within 200 blocks of its peers still searches while the leader
+carries batches. Each turn still makes a few passes over the backlog.
