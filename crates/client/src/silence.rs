@@ -78,7 +78,10 @@ impl Lookout {
     /// The first to accept an empty stream, which is likely to be a near one.
     async fn call_others(&self, silent: ValidatorId) -> Option<ValidatorId> {
         let others = (0..).map(ValidatorId).zip(self.apis.iter());
-        let others = others.filter(|(other, _)| *other != silent && !self.health.is_suspected(*other));
+        let others = others.filter(|(other, _)| *other != silent);
+        let (suspects, sound): (Vec<_>, _) = others.partition(|(other, _)| self.health.is_suspected(*other));
+        // After an outage all others may still be suspects, since only a preferred validator is probed.
+        let others = if sound.is_empty() { suspects } else { sound }.into_iter();
         let call = |(other, api): (ValidatorId, &Api)| {
             let mut api = api.clone();
             Box::pin(async move { api.submit_stream(stream::empty::<Submissions>()).await.map(|_| other) })

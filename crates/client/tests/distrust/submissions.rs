@@ -150,10 +150,22 @@ async fn later_submissions_avoid_a_frozen_validator_until_it_recovers() {
 
 #[tokio::test]
 async fn all_that_wait_on_a_silent_validator_move_although_the_network_is_stalled() {
+    assert_all_leave_a_silent_validator(&Fakes::start(&[])).await;
+}
+
+#[tokio::test]
+async fn all_that_wait_on_a_silent_validator_move_although_an_outage_has_left_the_others_suspects() {
+    let net = Fakes::start(&[Down; VALIDATORS]);
+    let fail = async |other| net.hasty().only(ValidatorId(other)).submit(&net.payment(1, None), None).await;
+    assert!(join_all((1..VALIDATORS as u16).map(fail)).await.iter().all(Result::is_err));
+    assert_all_leave_a_silent_validator(&net).await;
+}
+
+async fn assert_all_leave_a_silent_validator(net: &Fakes) {
     // Tokens would allow fewer copies than this before the timeout.
     const SUBMISSIONS: usize = 5000;
-    let net = Fakes::start(&[Stalled; VALIDATORS]);
     net.set(0, FallsSilent);
+    (1..VALIDATORS).for_each(|other| net.set(other, Stalled));
     let (client, payment) = (net.client.with_timeout(Duration::from_secs(15)), net.payment(1, None));
     let all_moved = async {
         while net.received()[1..].iter().all(|&received| received < SUBMISSIONS) {
