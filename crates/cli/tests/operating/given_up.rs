@@ -14,7 +14,7 @@ use switchyard_types::*;
 use tokio::runtime::Runtime;
 
 use crate::fixture::*;
-use crate::recovery::{approve, await_stall};
+use crate::recovery::{approve, await_stall, is_stalled_at};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
@@ -192,11 +192,26 @@ fn a_wiped_validator_that_starts_beside_a_survivor_follows_the_chain_that_stands
     let height = doomed.pay(700)["height"].clone();
     let Net { processes, folder } = &mut doomed.net;
     processes.kill(ValidatorId(3));
+    let quorum_lost_at = switchyard_client::now();
     std::fs::remove_dir_all(folder.path("validator-3/data")).unwrap();
     processes.start(ValidatorId(3)).unwrap();
     doomed.start_survivor().fails(2, "without this validator's block");
-    await_stall(&doomed.net.folder, &[1, 2, 3], &height);
+    let status = doomed.net.folder.await_status(|status| {
+        let reached = &status["network_height"];
+        is_stalled_at(status, &[1, 2, 3], reached) && number(reached) >= number(&height)
+    });
     assert_eq!(doomed.run("receipt --from 0 --name n700 --validator 3").done()["height"], height);
+
+    // The client's second copy of a late payment makes an empty block, but only while there is a quorum.
+    let runtime = Runtime::new().unwrap();
+    let client = doomed.client(&runtime);
+    for later in (number(&height) + 1..=number(&status["network_height"])).map(Height) {
+        let [standing, followed] =
+            [1, 3].map(|its| runtime.block_on(client.only(ValidatorId(its)).block(later)).unwrap());
+        assert_eq!(followed.hash, standing.hash);
+        let Block { header, entries } = followed.block;
+        assert!(entries.is_empty() && header.time <= quorum_lost_at, "{header:?}");
+    }
 }
 
 #[test]

@@ -13,14 +13,16 @@ fn wipe(Net { processes, folder }: &mut Net, validators: &[u16]) {
     validators.iter().for_each(|&validator| processes.start(ValidatorId(validator)).unwrap());
 }
 
-/// Waits until these validators, and no others, answer with this height.
+/// Whether these validators, and no others, answer with this height.
+pub fn is_stalled_at(status: &Value, validators: &[u16], height: &Value) -> bool {
+    let rows = status["validators"].as_array().unwrap().iter().filter(|row| row["answered"] == true);
+    let level: Vec<_> = rows.map(|row| (row["validator"].clone(), &row["height"])).collect();
+    status["state"] == "stalled"
+        && level == validators.iter().map(|validator| (json!(validator), height)).collect::<Vec<_>>()
+}
+
 pub fn await_stall(folder: &Folder, validators: &[u16], height: &Value) {
-    folder.await_status(|status| {
-        let rows = status["validators"].as_array().unwrap().iter().filter(|row| row["answered"] == true);
-        let level: Vec<_> = rows.map(|row| (row["validator"].clone(), &row["height"])).collect();
-        status["state"] == "stalled"
-            && level == validators.iter().map(|validator| (json!(validator), height)).collect::<Vec<_>>()
-    });
+    folder.await_status(|status| is_stalled_at(status, validators, height));
 }
 
 pub fn approve(folder: &Folder, line: &str) {
