@@ -96,5 +96,15 @@ One traced build ran the confined drill with and without the search, two runs at
 | With the search | 6.4, 75.6, 73.5, 88.0 | The last three |
 | Without it | 8.8, 6.7, 7.8, 16.8 | None |
 
+Release builds then gave these times in seconds, with any promise that was broken. The last three of each ran side by side.
+
+| With the search | 11.5 | 83.3, `recovery`, `complete` | 21.1 | 19.0 | 8.0 | 14.7, `progress` | 12.7 |
+|---|---|---|---|---|---|---|---|
+| Without it | 10.1 | 13.3, `progress` | 13.2, `progress` | 15.2, `progress` | 11.3 | 11.4 | 25.6 |
+
+So the confined drill can still break `progress`. In the three such runs without the search, 171 to 689 transfers waited too long, and those that the reports
+list had been due around the kill of all validators, before the wipe. The whole network was slow in those runs and in the one with the search, with a median
+wait of 0.9 to 1.8 s. It probably lacked processor time, but that was not traced.
+
 **Left.** Under `raft` the limit is now the check of clients' signatures. A validator within 200 blocks of its peers still searches while the leader
 carries batches. Each turn still makes a few passes over the backlog.
