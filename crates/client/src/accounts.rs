@@ -80,7 +80,7 @@ impl Client {
         let height = self.latest_accounts(&[]).await?.height;
         match self.shared.chain.header(height) {
             Some(header) => Ok(header),
-            None => Ok(self.block(height).await?.block.header),
+            None => Ok(self.header(height).await?.0),
         }
     }
 

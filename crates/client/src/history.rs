@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use switchyard_api::question::Call;
 use switchyard_api::{
-    BlockReply, BlockRequest, Cause, HeightAtRequest, ReceiptReply, ReceiptRequest, receipt_request,
+    AccountsRequest, BlockReply, BlockRequest, Cause, HeightAtRequest, ReceiptReply, ReceiptRequest,
+    receipt_request,
 };
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
@@ -55,6 +56,21 @@ impl Client {
         let client = self.for_bulk();
         let ask = || client.read(None, |link| async move { block(&link, height).await });
         self.standing(ask, |read| &read.block.header).await
+    }
+
+    /// A block's header with its proof, which block 0 does not need. A validator whose history begins with a snapshot
+    /// has these for the snapshot's block, but not the block itself.
+    pub async fn header(&self, height: Height) -> Result<(Header, Option<Arc<Verified<Finality>>>), Error> {
+        if height == Height(0) {
+            return Ok((self.network().genesis.header(), None));
+        }
+        let prove = |link: Arc<Link>| async move {
+            let request = AccountsRequest { height: Some(height.0), ..AccountsRequest::default() };
+            let reply = link.api.clone().get_accounts(request).await?.into_inner();
+            link.chain.prove_at(height, &reply.finality, &link.api).await
+        };
+        let sealed = self.standing(|| self.read(None, prove), |sealed| sealed.header()).await?;
+        Ok((sealed.header().clone(), Some(sealed.finality.clone())))
     }
 
     /// The hash of the block that `validator` holds at `height`, on its signed word.

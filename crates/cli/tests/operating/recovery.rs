@@ -52,6 +52,36 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
 
+#[test]
+fn the_members_recover_from_a_backup_that_holds_a_snapshot_and_none_of_its_blocks() {
+    let net = &mut Net::start(1_000_000);
+    net.folder.write("busy.csv", &format!("from,to,amount\n{}", "0,1,1\n".repeat(260_000)));
+    net.folder.run("submit busy.csv --name busy --results results.csv").done();
+    let data = net.folder.path("validator-0/data");
+    let files = |extension: &str| -> Vec<_> {
+        let paths = std::fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some_and(|its| its == extension)).collect()
+    };
+    // A snapshot follows the first commit in its validator's turn.
+    net.folder.await_status(|_| {
+        net.folder.run("transfer --from 2 --to 3 --amount 1").done();
+        !files("snapshot").is_empty()
+    });
+    net.processes.kill_all();
+    files("log").iter().for_each(|segment| std::fs::remove_file(segment).unwrap());
+    let height: u64 = files("snapshot")[0].file_stem().unwrap().to_str().unwrap().parse().unwrap();
+    net.processes.start(ValidatorId(0)).unwrap();
+    wipe(net, &[1, 2, 3]);
+    let folder = &net.folder;
+    await_stall(folder, &[0, 1, 2, 3], &json!(height));
+
+    assert_eq!(folder.run("recover propose decision.json --accept-loss").done()["height"], height);
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json").done();
+    assert_eq!(folder.run("transfer --from 0 --to 1 --amount 4").done()["epoch"], 2);
+    assert!(number(&folder.run("balance 1").done()["balance"]) >= 1_250_004);
+}
+
 /// Validator 0 is down with the only copy of a block, whose height is returned, when the members approve `stale.json`.
 fn decide_without_the_newest_block(net: &mut Net) -> Value {
     net.processes.kill(ValidatorId(3));

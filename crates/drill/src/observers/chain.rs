@@ -31,7 +31,13 @@ pub async fn follow(scene: Arc<Scene>) {
 }
 
 async fn follow_at(scene: &Scene, validator: ValidatorId) -> anyhow::Result<()> {
-    let span = Span { from_height: scene.tip.lock().height.next().0, ..Span::default() };
+    let tip = scene.tip.lock().clone();
+    // After a recovery, validators serve only a follower that names its last block.
+    let span = Span {
+        from_height: tip.height.next().0,
+        until_height: None,
+        last_block: tip.hash().0.to_vec().into(),
+    };
     let mut replies = timeout(FOLLOW_PATIENCE, scene.api(validator).follow_blocks(span)).await??.into_inner();
     while let Some(reply) = timeout(FOLLOW_PATIENCE, replies.message()).await?? {
         let (at, block): (_, Block) = (scene.recorder.now(), borsh::from_slice(&reply.block)?);

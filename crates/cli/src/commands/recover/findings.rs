@@ -39,12 +39,9 @@ impl Findings {
     pub async fn gather(client: &Client, without: &[ValidatorId]) -> Result<Self, Failure> {
         let mut views = views(client, without).await;
         for View { validator, engine, .. } in &views {
-            let Ok(proved) = client.only(*validator).with_timeout(ANSWER_WAIT_MAX).block(engine.height).await
-            else {
-                continue;
-            };
-            let certified = proved.block.header;
-            let finality = proved.finality.filter(|_| certified.next_epoch.is_none());
+            let holder = client.only(*validator).with_timeout(ANSWER_WAIT_MAX);
+            let Ok((certified, finality)) = holder.header(engine.height).await else { continue };
+            let finality = finality.filter(|_| certified.next_epoch.is_none());
             let slot = finality.map(|finality| finality.certificate.statement.slot);
             let signers = client
                 .epoch(certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number))
@@ -116,7 +113,7 @@ impl Findings {
             header.parent == base.block && header.next_epoch.is_some() && header.entries == 0
         };
         self.certified.height > base.height
-            && client.block(base.height.next()).await.is_ok_and(|read| is_last(read.block.header))
+            && client.header(base.height.next()).await.is_ok_and(|(header, _)| is_last(header))
     }
 
     /// Refuses a decision that is needless, would drop a block, might drop one unasked, or could not end the stall.
