@@ -1,8 +1,8 @@
 # The runs of 0.5.0
 
 These are all the runs of 301cef1 on separate machines, in the order of running, by [the manual's method](../docs/performance.md#method). Waits are in ms. Every answer
-was checked, and none was wrong, refused or missing. Only two changes to the product came later: a search while catching up, and whom a client calls when all other validators
-are suspects.
+was checked, and none was wrong, refused or missing. Only three changes to the product came later: a search while catching up, whom a client calls when all other validators
+are suspects, and how `recover` proves a height.
 
 **Missed:** both kinds of burst, three frozen neighbours, 16 scheming liars, the file by 5 ms, and the busiest validator's memory by 10 MB. On a calm network, the better of
 0.4.0's two runs was quicker than any of 0.5.0's. Only the calm, lossy and 100,000/s cases were run three times, and only they were run with 0.4.0 too.

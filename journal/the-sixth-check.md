@@ -27,6 +27,9 @@ height 545, which is newer than its log, so its history starts at 546. `recover 
 
 The same happened by hand on the failed run's disks. Nothing wrong was said, but the manual promises that the members can restart the network.
 
+**Mended after this check, in 4404524,** by the code's authors: `recover` now asks for the header and its certificate, which a snapshot has. Seed 61019 then passed, and a new
+test recovers from a snapshot with no blocks. The check was not repeated on that commit.
+
 ### Two drills at 49 validators
 
 These are the two that [the fifth check](the-fifth-check.md) left open, with the same options and seeds. Each broke `progress`, and no
@@ -55,8 +58,8 @@ is how much of the machine was idle just before.
 ### The drill cannot record past a recovery
 
 `switchyard-drill record` broke `complete` with "no validator serves block 6595", in a trial on four validators. It asks for blocks without
-`last_block`, which validators rightly refuse after a recovery. For the run on separate machines, the drill was built with `follow_at` giving the
-hash of its newest block. The same trial then kept every line. No check was changed.
+`last_block`, which validators rightly refuse after a recovery. With `follow_at` giving the hash of its newest block, as it has
+since 4404524, the same trial kept every line. No check was changed.
 
 ## The promises, and what checks each
 
