@@ -3,7 +3,7 @@
 Made by a language model that wrote none of the validator's code. It read the requirements and `docs/promises.md`, and ran the drills on
 301cef1. Later commits were not run. Every run is listed.
 
-**The check does not pass. A recovery from backups can be impossible, and two drills at 49 validators break limits on time.** No run showed
+**The check does not pass. A recovery from backups can be impossible, and all ten drills at 49 validators break limits on time.** No run showed
 two blocks at a height, a wrong outcome, a stale read, a lost transfer, a name that paid twice or a buffer over its cap. No network without
 liars reached the backstop.
 
@@ -12,6 +12,7 @@ liars reached the backstop.
 | All 74 small drills | 74 | |
 | 40 seeded runs of names and recoveries | 39 | Seed 61019 |
 | 2 drills at 49 validators and 20,000 transfers/s, five times each | None | `full/panel-crashes`, `full/panel-liars-scheming` |
+| 8 other drills at 49, once each | None | All, in `progress` or `complete` |
 
 Times are in ms. The *steady* p99 leaves out the 5 s after a fault. *Gap* is the longest time without a receipt. *Changes* are view
 changes + lost rounds. All drills used release builds.
@@ -77,7 +78,22 @@ since 4404524, the same trial kept every line. No check was changed.
 | A name pays once; members can recover; nothing undone is shown; credits come in order; data of 0.3.0 opens whole | The model of the [seeded runs](#names-and-recoveries) |
 | The bound on liars' delay, sizes of receipts, members' shares, wrong clocks, stalls of hours, evidence, admission of clients, data of 0.4.0 | **Not checked here.** They rest on the tests that `docs/promises.md` names. |
 
+## Eight more drills at 49 validators
 
+They ran once each, on one disk, and builds may have run beside them. All eight kept every line on safety. In `panel-leader`, `pbft-leader` and
+`turncoats`, a validator that had been stopped was not ready within 70 s. In `pbft-leader` it logged that it voted after 3 s, but
+`behind` was still being answered when the load ended. The cause was not traced. Commit e1491d8, which came later, mends one cause of slow catching up.
+
+| Drill | Seed | Verdict | p99 | Steady p99 | Gap | Changes |
+|---|---|---|---|---|---|---|
+| `full/hotstuff-leader` | 3821180187 | **broken**: `progress` | 4,801 |  | 499 | 0 + 0 |
+| `full/panel-disks` | 3652486566 | **broken**: `progress` | 17,985 | 16,386 | 637 | 8 + 0 |
+| `full/panel-leader` | 2126961158 | **broken**: `complete`, `progress` | 1,424 | 504 | 575 | 4 + 0 |
+| `full/panel-liars-mixed` | 648456186 | **broken**: `progress` | 1,856 | 1,221 | 888 | 1 + 0 |
+| `full/pbft-leader` | 921746714 | **broken**: `complete` | 556 | 515 | 247 | 1 + 0 |
+| `full/raft-leader` | 3628264945 | **broken**: `progress` | 1,450 |  | 997 | 2 + 0 |
+| `full/switches` | 3016826798 | **broken**: `progress` | 14,050 | 11,530 | 560 | 11 + 0 |
+| `full/turncoats` | 2075088546 | **broken**: `complete` | 713 | 570 | 307 | 3 + 0 |
 
 ## Names and recoveries
 
@@ -193,6 +209,6 @@ Five ran at a time, beside builds, at load averages of 60 to 130. Only `small/li
 
 ## Not checked
 
-- Separate machines, and so power cuts and partitions.
+- **Separate machines**, and so power cuts, partitions and a replaced machine. Time ran out.
 - The other `full/` drills, every `long/` drill, and more than 49 validators.
 - The Python client, the unit tests and the simulator.
