@@ -31,10 +31,13 @@ again, and its operators must choose that risk with `accept_lost_names`. A versi
 | Peers refuse a batch that holds such a name | Honest validators with different copies would disagree on a proposal, and a disk read would precede a vote. |
 | **The client asks f + 1 validators, and sends no rerun** | Chosen. A named payment costs a round trip and 17 signed answers more, on such a network only. A file asks once for all its payers, and single payments [now share the question](a-third-reading.md) too. |
 
+**One whole copy.** At first one was enough once every peer had answered, to spare a network with one archive the setting. But "whole" is only the
+sender's word. A liar that offered a copy with a page missing had a paid name taken for unused, and no operator was asked. The test
+`a_liar_that_calls_a_lesser_copy_whole_has_no_name_taken_for_unused` showed it. The state's count of the names cannot expose that, since a liar can pad its
+copy. It now takes f + 1 whole copies, or `accept_lost_names`. A network with one honest archive must set that, and its record still refuses every name in it.
+
 **What is left.**
 
-- If no honest validator has a whole copy, a liar can forge one, and the operators are then not asked. Demanding f + 1 holders would close that, but would
-  stop all names on a network with one archive, which is the likelier case.
 - Where no copy reaches block 1, a liar can list names that it expects to be used. Each then gets `unknown` with the liar's number, and never a false result.
   A liar that sends slowly can delay names at a starting validator by its allowance for each of two rounds: 5 s and 0.6 ms a name, and then twice that.
 - A later use that 0.4.0 did not copy is lost if every validator has pruned its block. Its rerun is a `conflict`, and pays nothing.

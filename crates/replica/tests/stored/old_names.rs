@@ -12,6 +12,8 @@ use crate::chain::Chain;
 use crate::machine::*;
 
 const PAGE_BYTES: u64 = 64 << 10;
+/// The first bytes of a reply that offers one edition. Its pages and digest follow, and then its reach.
+const REPLY_ONE_OFFER: [u8; 6] = [7, 0, 1, 0, 0, 0];
 /// The first bytes of a reply that has a page of an edition.
 const REPLY_PAGE: [u8; 2] = [7, 1];
 
@@ -50,6 +52,17 @@ fn forget_names(machine: &Machine) {
 
 fn reader_of(machine: &Machine) -> Option<Reader> {
     Some(machine.backup().start().unwrap().replica.reader)
+}
+
+/// A validator that has lost a page of the names, and knows that.
+fn lesser_copy() -> Option<Reader> {
+    let damaged = WHOLE.backup();
+    HARMS[0](&damaged, "old-names", PAGE_BYTES + 900);
+    // The first start finds the damage.
+    let mut process = damaged.start().unwrap();
+    knowledge(&process);
+    talk(&mut process, 1, &[None, None, None], honestly);
+    reader_of(&damaged)
 }
 
 /// Lets validators 1 to 3 answer, unless they are silent. Each reply passes through `spoil`.
@@ -131,10 +144,16 @@ fn a_validator_that_lacks_them_refuses_every_name_until_its_peers_have_sent_them
 
 #[test]
 fn one_peers_word_refuses_a_name_but_does_not_report_it_as_used() {
-    let (machine, nothing) = (ignorant(), reader_of(&ignorant()));
+    let (mut machine, nothing) = (ignorant(), reader_of(&ignorant()));
     let mut process = machine.start().unwrap();
     talk(&mut process, 30, &[nothing.clone(), nothing.clone(), None], honestly);
     assert_eq!(new_name(&process), Err(NameError::Lacking), "the silent one may be the last that knows");
+    talk(&mut process, 30, &[nothing.clone(), nothing.clone(), reader_of(&WHOLE)], honestly);
+    assert_eq!((knowledge(&process), new_name(&process)), ((0, USES.len()), Err(NameError::Lost)));
+
+    // The operator's consent lets new names through, and none of those that the one peer has listed.
+    machine.settings.accept_lost_names = true;
+    let mut process = machine.start().unwrap();
     talk(&mut process, 30, &[nothing.clone(), nothing.clone(), reader_of(&WHOLE)], honestly);
     assert_eq!((knowledge(&process), new_name(&process)), ((0, USES.len()), Ok(None)));
 
@@ -142,7 +161,7 @@ fn one_peers_word_refuses_a_name_but_does_not_report_it_as_used() {
     let mut heir = ignorant().start().unwrap();
     let passer = Some(process.replica.reader);
     talk(&mut heir, 30, &[passer.clone(), passer, nothing], honestly);
-    assert_eq!((knowledge(&heir), new_name(&heir)), ((0, USES.len()), Ok(None)));
+    assert_eq!((knowledge(&heir), new_name(&heir)), ((0, USES.len()), Err(NameError::Lost)));
 }
 
 #[test]
@@ -159,19 +178,29 @@ fn where_no_validator_has_them_names_go_on_only_if_the_operator_accepts_that() {
 }
 
 #[test]
+fn a_liar_that_calls_a_lesser_copy_whole_has_no_name_taken_for_unused() {
+    let (machine, nothing) = (ignorant(), reader_of(&ignorant()));
+    let mut process = machine.start().unwrap();
+    talk(&mut process, 30, &[lesser_copy(), nothing.clone(), nothing], |_, reply| {
+        if reply.starts_with(&REPLY_ONE_OFFER) {
+            reply.truncate(REPLY_ONE_OFFER.len() + size_of::<(u64, Digest)>());
+            reply.extend_from_slice(&encode(&(Some(Height(1)), true)));
+        }
+    });
+    assert!(!machine.files("old-names-from-1-0").is_empty(), "the forgery was not fetched");
+    assert_eq!((knowledge(&process), new_name(&process)), ((0, USES.len()), Err(NameError::Lost)));
+}
+
+#[test]
 fn a_majority_with_lesser_copies_does_not_speak_for_a_silent_holder() {
-    let damaged = WHOLE.backup();
-    HARMS[0](&damaged, "old-names", PAGE_BYTES + 900);
-    // The first start finds the damage.
-    let mut process = damaged.start().unwrap();
-    knowledge(&process);
-    talk(&mut process, 1, &[None, None, None], honestly);
-    let (mut process, lesser) = (ignorant().start().unwrap(), reader_of(&damaged));
+    let (machine, lesser) = (ignorant(), lesser_copy());
+    let mut process = machine.start().unwrap();
     talk(&mut process, 60, &[lesser.clone(), lesser.clone(), None], honestly);
     let (found, refused) = knowledge(&process);
     assert!(found > 0 && refused > 0 && new_name(&process) == Err(NameError::Lost));
     talk(&mut process, 60, &[lesser.clone(), lesser, reader_of(&WHOLE)], honestly);
-    assert_eq!((knowledge(&process), new_name(&process)), ((found, refused), Ok(None)));
+    assert_eq!((knowledge(&process), new_name(&process)), ((found, refused), Err(NameError::Lost)));
+    assert!(!machine.files("old-names-from-3-0").is_empty(), "the holder was not asked again");
 }
 
 #[test]

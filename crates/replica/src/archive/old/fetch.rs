@@ -42,16 +42,9 @@ pub(crate) enum OldNamesReply {
     NotNow,
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Heard {
-    TooFew,
-    /// A majority, while the rest stayed silent.
-    Most,
-    All,
-}
-
 pub(super) struct Fetcher {
-    pub heard: Heard,
+    /// Every peer has answered, or a majority while the rest stayed silent.
+    pub has_heard_enough: bool,
     committee: Committee,
     /// Those still to be visited in this round. The first has its turn.
     peers: VecDeque<ValidatorId>,
@@ -83,7 +76,7 @@ impl Fetcher {
     pub fn new(me: ValidatorId, committee: Committee) -> Self {
         let others = committee.validators().cycle().skip(me.index() + 1).take(committee.size() - 1);
         Self {
-            heard: Heard::TooFew,
+            has_heard_enough: false,
             committee,
             peers: others.collect(),
             unheard: Vec::new(),
@@ -130,11 +123,7 @@ impl Fetcher {
             });
             let is_majority = 2 * self.unheard.len() < self.committee.size();
             let has_waited = self.rounds > 0 && now - began >= SILENCE_MAX;
-            if self.unheard.is_empty() {
-                self.heard = Heard::All;
-            } else if knows_any && is_majority && has_waited {
-                self.heard = Heard::Most;
-            }
+            self.has_heard_enough |= self.unheard.is_empty() || knows_any && is_majority && has_waited;
             self.peers.extend(self.unheard.drain(..));
             (self.rests_until, self.rounds) =
                 (now + patience(self.rounds) / 2, self.rounds.saturating_add(1));

@@ -20,8 +20,8 @@ pub enum NameError {
     #[error("this validator does not have the names from before the upgrade yet")]
     Lacking,
     #[error(
-        "release 0.3.0 may have paid under this name: no validator that answers has all its names. Start the missing \
-         validators. If none has them, names work again only where an operator sets accept_lost_names"
+        "release 0.3.0 may have paid under this name: too few validators that answer have all its names. Start the \
+         missing validators. If that is not enough, names work again only where an operator sets accept_lost_names"
     )]
     Lost,
     #[error(
@@ -46,7 +46,7 @@ pub(super) enum Knowledge {
     /// Peers are still being asked.
     #[default]
     Coming,
-    /// Those that answer have no more, so any name that is not found may have been used.
+    /// Too few of those that answer have them all, so any name that is not found may have been used.
     Partial,
     Enough,
 }

@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use copy::Pass;
 use edition::{Edition, OWN_FILE};
+use fetch::Fetcher;
 pub(crate) use fetch::OldNamesReply;
-use fetch::{Fetcher, Heard};
 use library::Knowledge;
 pub(crate) use library::Library;
 pub use library::{NameError, OldUses};
@@ -168,19 +168,20 @@ impl OldNames {
         }
     }
 
-    /// Whole editions may differ in their bytes. Among those of more peers than can lie, one is true. Fewer will do once
-    /// every peer has been heard, since none has more.
+    /// Whole editions may differ in their bytes. Among those of more peers than can lie, one is true. Fewer may all
+    /// be forged, since nothing certified shows that an edition lacks no name.
     fn knowledge(&self, upgrade: &Upgrade) -> Knowledge {
         let is_whole = |edition: &Edition| edition.reach(upgrade).is_some_and(|from| from <= Height(1));
         let sources = self.editions.iter().filter(|its| is_whole(its)).flat_map(|its| &its.source);
         let vouchers: ValidatorSet = sources.flat_map(|source| source.witnesses.iter().copied()).collect();
-        match self.fetcher.heard {
-            _ if self.is_whole(upgrade) => Knowledge::Enough,
-            Heard::TooFew => Knowledge::Coming,
-            _ if vouchers.len() >= self.shelves.witnesses => Knowledge::Enough,
-            Heard::All if self.editions.iter().any(is_whole) => Knowledge::Enough,
-            _ if upgrade.may_lack_names => Knowledge::Enough,
-            _ => Knowledge::Partial,
+        if self.is_whole(upgrade) {
+            Knowledge::Enough
+        } else if !self.fetcher.has_heard_enough {
+            Knowledge::Coming
+        } else if vouchers.len() >= self.shelves.witnesses || upgrade.may_lack_names {
+            Knowledge::Enough
+        } else {
+            Knowledge::Partial
         }
     }
 
