@@ -46,9 +46,9 @@ In one run each with a stall of 8 s at 2,000/s, the longest named payment took 1
 
 | Case | Why |
 |---|---|
-| Where no honest validator has all the names of 0.3.0, a liar can forge a whole record, and a lost name can then pay again | Without the liar, such a network takes names only under `accept_lost_names`, with the same risk. So the liar spares operators a question, and changes no payment. Demanding f + 1 records would stop all names on an honest network with one archive. |
+| Where no honest validator has all the names of 0.3.0, a liar can forge a whole record, and a lost name can then pay again | Without the liar, such a network takes names only under `accept_lost_names`, with the same risk. So the liar spares operators a question, and changes no payment. Demanding f + 1 records would stop all names on an honest network with one archive. It is [demanded now](old-names-from-peers.md). |
 | Three files under one name, each sharing a payer with the next, can all lose: 1 of 12 races | Nothing is paid, and each says `conflict`. To know that its rival has lost, a job would have to see payers that are not its own. |
-| `12,3456` pays 12 | Invoice numbers of four digits are ordinary, and amounts with four decimals are not. |
+| `12,3456` pays 12 | Invoice numbers of four digits are ordinary, and amounts with four decimals are not. Most such files were [refused later](judging-each-row-alone.md#longer-numbers). |
 | A file with 100,000 payers takes 2.7 to 3.5 s, where 0.4.0 takes 1.9 to 2.8 s | Six runs each, in alternating pairs. [Claims](claiming-a-name.md) double the submissions, and the processor time of the command and the validators with them. |
 | A survivor of a recovery halts, and another of four loses its disk | Payments wait for a second recovery, as the second reading found. |
 

@@ -20,3 +20,19 @@ refused got a message with the cause. One more, an accounts file with only a hea
 
 **What no reader can see.** A file cut at a line break, or inside the last amount of `from,to,amount`, looks whole. Demanding a last line break
 would refuse what many editors write. `--expect-total` catches both.
+
+## Longer numbers
+
+`0,1,12,3456` paid 12 in every file. Alone, that row cannot be told from `0,1,250,4711`, a payment with an invoice number.
+
+| Option | Cost | |
+|---|---|---|
+| Any number after the amount is a doubt | The simplest rule, and it misreads nothing. It refuses every comma file whose references are invoice numbers, and spreadsheets do not quote those. | No |
+| Up to four digits are a doubt | It refuses invoices 1000 to 9999, and still pays 33 for `33,333333` | No |
+| Count cells: any number is a doubt unless every row has exactly the header's cells | A typed file that has invoice numbers and also leaves cells off needs quotation marks or the total | Chosen |
+
+A cut adds a cell. Long decimals come from programs, which write every cell, so the cut row is too wide. Before, that passed if the spare cell was empty,
+as in `0,1,12,3456,`. A person who leaves the last cell off does so in other rows too. Other rows only ever raise this doubt.
+
+**What is left.** A file still pays 12 if every row that leaves off its last cell also has four or more digits after a comma in its amount. That file is,
+byte for byte, an ordinary one with invoice numbers. Only the first option refuses it.

@@ -131,6 +131,26 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
 }
 
 #[test]
+fn a_number_of_any_length_may_end_an_amount_where_rows_do_not_match_the_header() {
+    for (file, line) in [
+        (format!("{HEADER}0,1,12,3456,\n"), 2),
+        (format!("{HEADER}0,1,5,rent\n0,2,33,333333333,\n"), 3),
+        (format!("{HEADER}0,1,5\n0,2,12,3456\n"), 3),
+        (format!("{HEADER}0,1,12,3456 UF\n0,2,5\n"), 2),
+        ("from,to,amount,reference,note\n0,1,12,3456\n".into(), 2),
+        ("from,to,amount,reference,note\n0,1,12,3456,rent,\n".into(), 2),
+        ("amount,from,to,note\n5,0,1\n12,3456,0,1\n".into(), 3),
+    ] {
+        assert_refused(file, &Checks::default(), line, "the amount may be");
+    }
+    let file = format!("{HEADER}0,1,5\n0,2,12,3456\n");
+    assert_eq!(amounts(&file, &Checks { expect_total: Some(17), ..Checks::default() }), [5, 12]);
+    for reference in ["\"3456\"", "2027-01", "3fa94c", "13th salary"] {
+        assert_eq!(amounts(&file.replace("3456", reference), &Checks::default()), [5, 12]);
+    }
+}
+
+#[test]
 fn references_that_cannot_be_part_of_an_amount_pay() {
     for rows in [
         "0,1,250,4711\n0,2,10,20270017\n",
