@@ -14,19 +14,23 @@ use switchyard_types::*;
 use tokio::runtime::Runtime;
 
 use crate::fixture::*;
-use crate::recovery::{approve, await_stall, is_stalled_at};
+use crate::recovery::{approve, assert_nothing_follows, await_stall_from};
 
 const ALL: [u16; 4] = [0, 1, 2, 3];
 
 /// A network that has paid 1 to account 1, and has then been backed up.
 struct Doomed {
     net: Net,
+    /// The height of the backups' last payment, and when they were taken.
+    backed_up: (Value, Timestamp),
+    /// The height that the last recovery has kept. Only empty blocks lie between that payment and this.
     kept: Value,
 }
 
 impl Doomed {
     fn start() -> Self {
-        let mut doomed = Self { net: Net::start(1000), kept: Value::Null };
+        let mut doomed =
+            Self { net: Net::start(1000), backed_up: (Value::Null, Timestamp(0)), kept: Value::Null };
         doomed.back_up(&doomed.run("transfer --from 0 --to 1 --amount 1 --receipt kept").done()["height"]);
         doomed
     }
@@ -46,8 +50,8 @@ impl Doomed {
             std::fs::remove_dir_all(self.net.folder.path(&backup)).ok();
             copy(&self.net.folder, &format!("validator-{validator}/data"), &backup);
         }
+        self.backed_up = (height.clone(), switchyard_client::now());
         self.net.start_all();
-        self.kept = height.clone();
     }
 
     fn run(&self, line: &str) -> Ran {
@@ -82,11 +86,24 @@ impl Doomed {
             copy(folder, &format!("backup-{validator}"), &data);
             processes.start(ValidatorId(validator)).unwrap();
         }
-        await_stall(folder, restored, &self.kept);
+        let (paid, time) = &self.backed_up;
+        await_stall_from(folder, restored, paid);
         std::fs::remove_file(folder.path("decision.json")).ok();
         folder.run("recover propose decision.json --accept-loss").done();
         approve(folder, "recover approve decision.json");
-        folder.run("recover submit decision.json").done();
+        self.kept = folder.run("recover submit decision.json").done()["height"].clone();
+        assert_nothing_follows(folder, restored, paid, &self.kept, *time);
+    }
+
+    /// The `height` and `block` to which the last recovery sends a feed back, if this `credit` is the last that stands.
+    fn kept_place(&self, credit: &Value) -> Value {
+        if credit["height"] == self.kept {
+            return credit.clone();
+        }
+        let feed =
+            self.run(&format!("credits --account 1 --from-height 1 --until-height {}", self.kept)).done();
+        assert_eq!(feed["credits"].as_array().unwrap().last(), Some(credit));
+        json!({"height": self.kept, "block": feed["last_block"]})
     }
 
     /// Neither a look-up nor a rerun at validator 0 may say that the payment of 500 has settled.
@@ -196,22 +213,9 @@ fn a_wiped_validator_that_starts_beside_a_survivor_follows_the_chain_that_stands
     std::fs::remove_dir_all(folder.path("validator-3/data")).unwrap();
     processes.start(ValidatorId(3)).unwrap();
     doomed.start_survivor().fails(2, "without this validator's block");
-    let status = doomed.net.folder.await_status(|status| {
-        let reached = &status["network_height"];
-        is_stalled_at(status, &[1, 2, 3], reached) && number(reached) >= number(&height)
-    });
+    let reached = await_stall_from(&doomed.net.folder, &[1, 2, 3], &height);
     assert_eq!(doomed.run("receipt --from 0 --name n700 --validator 3").done()["height"], height);
-
-    // The client's second copy of a late payment makes an empty block, but only while there is a quorum.
-    let runtime = Runtime::new().unwrap();
-    let client = doomed.client(&runtime);
-    for later in (number(&height) + 1..=number(&status["network_height"])).map(Height) {
-        let [standing, followed] =
-            [1, 3].map(|its| runtime.block_on(client.only(ValidatorId(its)).block(later)).unwrap());
-        assert_eq!(followed.hash, standing.hash);
-        let Block { header, entries } = followed.block;
-        assert!(entries.is_empty() && header.time <= quorum_lost_at, "{header:?}");
-    }
+    assert_nothing_follows(&doomed.net.folder, &[1, 3], &height, &reached, quorum_lost_at);
 }
 
 #[test]
@@ -276,7 +280,7 @@ fn a_running_feed_of_credits_stops_and_says_what_to_undo() {
         let (kept, undone) = (next(), next());
         assert_eq!((&kept["amount"], &undone["amount"]), (&json!(1), &json!(2)));
         doomed.recover(&ALL);
-        let stop = next();
+        let (stop, kept) = (next(), doomed.kept_place(&kept));
         assert_eq!(stop["error"], "given_up", "{stop}");
         assert_eq!((&stop["kept_height"], &stop["kept_block"]), (&kept["height"], &kept["block"]));
         assert_eq!(feed.wait().unwrap().code(), Some(1));
@@ -341,6 +345,7 @@ fn a_feed_goes_back_only_to_the_second_recovery_if_that_keeps_the_first() {
     doomed.back_up(&payment["height"]);
     let undone = credit_of(&doomed, &doomed.pay_each(4..7));
     doomed.recover(&ALL);
+    let kept = doomed.kept_place(&kept);
     assert_goes_back(&doomed, &undone, &kept);
     doomed.pay_each(11..19);
     assert_goes_back(&doomed, &undone, &kept);
@@ -349,20 +354,22 @@ fn a_feed_goes_back_only_to_the_second_recovery_if_that_keeps_the_first() {
 #[test]
 fn a_feed_goes_back_to_the_first_recovery_if_newer_backups_give_that_up() {
     let mut doomed = Doomed::start();
-    let kept = credit_of(&doomed, &json!({"height": doomed.kept}));
+    let kept = credit_of(&doomed, &json!({"height": doomed.backed_up.0}));
     let newer = doomed.pay_each(2..6)["height"].clone();
     doomed.await_height(&newer);
     doomed.net.processes.kill_all();
+    let newer = (newer, switchyard_client::now());
     ALL.iter()
         .for_each(|its| copy(&doomed.net.folder, &format!("validator-{its}/data"), &format!("newer-{its}")));
     doomed.restore_and_recover(&ALL);
+    let kept = doomed.kept_place(&kept);
     let undone = [11..12, 12..20].map(|amounts| credit_of(&doomed, &doomed.pay_each(amounts)));
     for its in ALL {
         let backup = doomed.net.folder.path(format!("backup-{its}"));
         std::fs::remove_dir_all(&backup).unwrap();
         std::fs::rename(doomed.net.folder.path(format!("newer-{its}")), backup).unwrap();
     }
-    doomed.kept = newer;
+    doomed.backed_up = newer;
     doomed.recover(&ALL);
     undone.iter().for_each(|undone| assert_goes_back(&doomed, undone, &kept));
 }
@@ -412,9 +419,10 @@ fn a_validator_resumes_a_stream_only_from_a_block_that_stands() {
     let hash_of = |doomed: &Doomed, height: u64| {
         runtime.block_on(doomed.client(&runtime).block(Height(height))).unwrap().hash.0.to_vec()
     };
-    let (kept, undone) = (number(&doomed.kept), doomed.pay_each(2..5));
+    let undone = doomed.pay_each(2..5);
     let (undone, undone_hash) = (number(&undone["height"]), hash_of(&doomed, number(&undone["height"])));
     doomed.recover(&ALL);
+    let kept = number(&doomed.kept);
     let first = |from_height: u64, last_block: Vec<u8>| {
         let span = Span { from_height, until_height: None, last_block: last_block.into() };
         let mut api = doomed.client(&runtime).api(ValidatorId(1)).unwrap();

@@ -1,28 +1,68 @@
 //! Decisions to recover, new operator keys, and orders that are signed offline.
 
 use serde_json::{Value, json};
-use switchyard_types::ValidatorId;
+use switchyard_client::{Client, Network, Options};
+use switchyard_types::*;
 
 use crate::fixture::*;
 
-fn wipe(Net { processes, folder }: &mut Net, validators: &[u16]) {
+/// Returns a time at which they were all down.
+fn wipe(Net { processes, folder }: &mut Net, validators: &[u16]) -> Timestamp {
     for &validator in validators {
         processes.kill(ValidatorId(validator));
         std::fs::remove_dir_all(folder.path(format!("validator-{validator}/data"))).unwrap();
     }
+    let down_at = switchyard_client::now();
     validators.iter().for_each(|&validator| processes.start(ValidatorId(validator)).unwrap());
+    down_at
 }
 
 /// Whether these validators, and no others, answer with this height.
-pub fn is_stalled_at(status: &Value, validators: &[u16], height: &Value) -> bool {
+fn is_stalled_at(status: &Value, validators: &[u16], height: &Value) -> bool {
     let rows = status["validators"].as_array().unwrap().iter().filter(|row| row["answered"] == true);
     let level: Vec<_> = rows.map(|row| (row["validator"].clone(), &row["height"])).collect();
     status["state"] == "stalled"
         && level == validators.iter().map(|validator| (json!(validator), height)).collect::<Vec<_>>()
 }
 
-pub fn await_stall(folder: &Folder, validators: &[u16], height: &Value) {
+fn await_stall(folder: &Folder, validators: &[u16], height: &Value) {
     folder.await_status(|status| is_stalled_at(status, validators, height));
+}
+
+/// Waits until these validators, and no others, answer with one height that is no lower than a receipt's, and returns it.
+/// A client's second copy of a late payment makes an empty block, so the chain need not end at the receipt.
+pub fn await_stall_from(folder: &Folder, validators: &[u16], paid: &Value) -> Value {
+    let status = folder.await_status(|status| {
+        let reached = &status["network_height"];
+        is_stalled_at(status, validators, reached) && number(reached) >= number(paid)
+    });
+    status["network_height"].clone()
+}
+
+/// Each block after `paid`, as far as `last`, is empty, the same at these validators, and no newer than `time`.
+pub fn assert_nothing_follows(
+    folder: &Folder,
+    validators: &[u16],
+    paid: &Value,
+    last: &Value,
+    time: Timestamp,
+) {
+    assert!(number(last) >= number(paid));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut network = Network::load(&folder.path("")).unwrap();
+        // The folder's checkpoint may be newer than these blocks.
+        network.checkpoint = None;
+        let client = Client::new(network, Options::default()).unwrap();
+        for later in (number(paid) + 1..=number(last)).map(Height) {
+            let mut hash = None;
+            for &validator in validators {
+                let its = client.only(ValidatorId(validator)).block(later).await.unwrap();
+                assert_eq!(*hash.get_or_insert(its.hash), its.hash);
+                let Block { header, entries } = its.block;
+                assert!(entries.is_empty() && header.time <= time, "{header:?}");
+            }
+        }
+    });
 }
 
 pub fn approve(folder: &Folder, line: &str) {
@@ -35,12 +75,12 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
     let paid = net.folder.run("transfer --from 0 --to 1 --amount 3").done();
     net.folder.run("recover propose decision.json").fails(1, "nothing to recover from");
     net.folder.run("balance 1 --validator 2").done();
-    wipe(net, &[0, 1]);
+    let quorum_lost_at = wipe(net, &[0, 1]);
     let folder = &net.folder;
-    await_stall(folder, &[0, 1, 2, 3], &paid["height"]);
+    await_stall_from(folder, &[0, 1, 2, 3], &paid["height"]);
 
     let proposed = folder.run("recover propose decision.json").done();
-    assert_eq!((&proposed["height"], &proposed["own_disks"]), (&paid["height"], &json!([2, 3])));
+    assert_eq!(proposed["own_disks"], json!([2, 3]));
     assert_eq!((&proposed["may_lose_receipts"], &proposed["accepts_loss"]), (&json!(false), &json!(false)));
     folder.run("recover submit decision.json").fails(1, "0 of the 3 approvals");
     approve(folder, "recover approve decision.json");
@@ -49,6 +89,7 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
     }
     assert_eq!(folder.run("transfer --from 0 --to 1 --amount 4").done()["epoch"], 2);
     assert_eq!(folder.run("balance 1 --validator 0").done()["balance"], 17);
+    assert_nothing_follows(folder, &[0, 1, 2, 3], &paid["height"], &proposed["height"], quorum_lost_at);
     assert_eq!(folder.run("audit").done()["valid"], true);
 }
 
