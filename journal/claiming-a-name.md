@@ -35,6 +35,10 @@ each file pays the payers that are free, and reports the others' lines as `confl
 job's lines would have needed one for each of its submissions. Instead, results now carry their job's name, and the name for the refused lines
 follows from it.
 
+That left a double payment, which the changelog only warned of: refused lines that 0.4.0 had sent under a name of the user's choosing were
+paid again under the new one. Names cannot be listed, so the command cannot find that run. But it can tell an old job, which has no claims.
+For such a job it now pays nothing until the user gives the earlier run's name, or the new name on purpose.
+
 ## Receipts from before a checkpoint
 
 A client with a checkpoint refused every older receipt, so a rerun never got an answer. The result that is kept with a name would have served

@@ -145,6 +145,39 @@ fn refused_lines_are_paid_once_whatever_payer_or_name_their_results_are_given() 
 }
 
 #[test]
+fn refused_lines_that_an_earlier_release_may_have_sent_again_wait_for_a_name() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // Release 0.4.0 claimed no name, and sent refused lines under any.
+    let send_as_before = |label, from, to| {
+        let (from, to) = (AccountId(from), AccountId(to));
+        let action = Action::Transfers(vec![Transfer { from, to, amount: 20, reference: String::new() }]);
+        runtime.block_on(async {
+            let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+            let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+            client
+                .submit(&client.sign(&key, Some(Name::of_job(label, &action)), action), None)
+                .await
+                .unwrap();
+        });
+    };
+    for (payer, results) in [(1, "sent.csv"), (3, "unsent.csv")] {
+        send_as_before("wages", payer, 777777);
+        write_file(folder, [(payer, 777777, 20)]);
+        assert_eq!(folder.run(&format!("submit pay.csv --name wages --results {results}")).exit, 1);
+        folder.write(results, &folder.read(results).replace(",777777,", ",2,"));
+    }
+    send_as_before("retry", 1, 2);
+    for line in ["sent.csv", "sent.csv --name mistyped", "unsent.csv"] {
+        folder.run(&format!("submit {line} --only-refused")).fails(2, "--name \"wages+refused\"");
+    }
+    assert_eq!(folder.run("submit sent.csv --only-refused --name retry").done()["repeats"], 1);
+    assert_eq!(folder.run("submit unsent.csv --only-refused --name wages+refused").done()["repeats"], 0);
+    assert_eq!(folder.run("submit unsent.csv --only-refused").done()["repeats"], 1);
+    assert_eq!(balance(folder, 2), OPENING + 40);
+}
+
+#[test]
 fn private_results_stay_private_and_a_statement_shows_no_claim() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     write_file(folder, [(1, 2, 10)]);

@@ -9,13 +9,15 @@ use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
 use crate::failure::Failure;
+use crate::user::job::claim_label;
 
 const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
 
 /// By payer, the ids of the submissions whose lines were refused.
 type Refused = BTreeMap<AccountId, BTreeSet<String>>;
 
-/// The name that the user has `given` counts only if these payers have used it: release 0.4.0 paid refused lines under it.
+/// Release 0.4.0 paid refused lines under any name, and claimed none. So a name that the user has `given` counts if these
+/// payers have used it, and of a job without claims only the user knows whether there is such a name.
 pub async fn label(
     client: &Client,
     first_job: &str,
@@ -24,13 +26,28 @@ pub async fn label(
 ) -> Result<String, Failure> {
     let parts = parts_of(&refused, 0);
     require_own_lines(client, first_job, refused).await?;
-    if let Some(given) = given
-        && client.first_uses(&given, &parts).await?.uses.iter().any(Option::is_some)
+    let users_of = async |label: &str| {
+        client.first_uses(label, &parts).await.map(|found| found.uses.iter().flatten().count())
+    };
+    if let Some(given) = &given
+        && users_of(given).await? > 0
     {
-        return Ok(given);
+        return Ok(given.clone());
     }
     let label = Some(format!("{first_job}+refused")).filter(|label| label.len() <= NAME_BYTES_MAX);
-    Ok(label.unwrap_or_else(|| format!("{:.32}+refused", hex::encode(AGAIN.hash(first_job.as_bytes()).0))))
+    let label =
+        label.unwrap_or_else(|| format!("{:.32}+refused", hex::encode(AGAIN.hash(first_job.as_bytes()).0)));
+    if given.as_ref() == Some(&label)
+        || users_of(&claim_label(first_job, 0)).await? == parts.len()
+        || users_of(&label).await? > 0
+    {
+        return Ok(label);
+    }
+    let message = format!(
+        "the job {first_job:?} may be from an earlier release, which sent refused lines under any name, so nothing was \
+         sent. If these lines have been sent again, give that run's --name. If they have not, give --name {label:?}"
+    );
+    Err(Failure::input("usage", message))
 }
 
 fn parts_of(refused: &Refused, part: u32) -> Vec<(Scope, u32)> {

@@ -40,7 +40,8 @@ pub struct Args {
     /// Check the file, the keys and the name, print the count and the total, and send nothing
     #[arg(long)]
     dry_run: bool,
-    /// The file holds the results of a finished job: pay its refused lines, as mended there. It needs no --name
+    /// The file holds the results of a finished job: pay its refused lines, as mended there. It needs a --name only if
+    /// an earlier release ran the job
     #[arg(long)]
     only_refused: bool,
     #[command(flatten)]

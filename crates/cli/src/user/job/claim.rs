@@ -30,6 +30,11 @@ fn claim_of(payer: AccountId) -> Transfer {
     Transfer { from: payer, to: payer, amount: 0, reference: String::new() }
 }
 
+/// The name under which a job with this `label` claims a `place`.
+pub fn claim_label(label: &str, place: usize) -> String {
+    format!("{} {:.32}", PLACES[place], hex::encode(CLAIM.hash_value(&label).0))
+}
+
 /// Such a transfer is no attempt to pay.
 pub fn is_claim(transfer: &Transfer) -> bool {
     *transfer == claim_of(transfer.from)
@@ -77,10 +82,6 @@ impl Job {
         Ok(())
     }
 
-    fn label_of_place(&self, place: usize) -> String {
-        format!("{} {:.32}", PLACES[place], hex::encode(CLAIM.hash_value(&self.name.label).0))
-    }
-
     /// Returns the payers at which another job has that place.
     async fn claim_place(
         &self,
@@ -88,7 +89,7 @@ impl Job {
         payers: &[AccountId],
         keys: &Arc<Keys>,
     ) -> Result<Vec<AccountId>, Failure> {
-        let name = Name { label: self.label_of_place(place), ..self.name };
+        let name = Name { label: claim_label(self.label(), place), ..self.name };
         let job =
             Arc::new(Self::of(self.client.clone(), name, payers.iter().copied().map(claim_of).collect()));
         let results = job.run(keys, Earlier::default(), &ProgressBar::hidden()).await;
@@ -102,7 +103,7 @@ impl Job {
     async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Failure> {
         let parts: Vec<_> = payers.iter().map(|payer| (Scope::Account(*payer), 0)).collect();
         let holders = async |place| {
-            let found = self.client.first_uses(&self.label_of_place(place), &parts).await;
+            let found = self.client.first_uses(&claim_label(self.label(), place), &parts).await;
             found.map(|found| found.uses).map_err(|error| self.unclaimed(error))
         };
         let both = holders(0).await?.into_iter().zip(holders(1).await?);

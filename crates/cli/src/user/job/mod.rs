@@ -21,7 +21,7 @@ use switchyard_types::limits::SUBMISSION_TRANSFERS_MAX;
 use switchyard_types::*;
 use tokio::task::{JoinSet, spawn_blocking};
 
-pub use self::claim::is_claim;
+pub use self::claim::{claim_label, is_claim};
 pub use self::earlier::Earlier;
 use crate::connect::refusal_code;
 

@@ -77,8 +77,7 @@ impl Layout for PaymentFile {
             }
             true => Err(
                 "--only-refused needs the results of a job, with the columns status, id and name. Run that \
-                 job again to have them written anew: it pays no line twice. If release 0.4.0 has sent the \
-                 refused lines already, keep that run's --name, or they are paid again"
+                 job again to have them written anew: it pays no line twice"
                     .into(),
             ),
         }
