@@ -1,0 +1,50 @@
+# The wrong answers of 0.4.0, tried again
+
+Fifteen scripts reproduce the wrong answers of release 0.4.0 on real processes. Each ran once, unchanged, against a release build of 816ce40.
+Those on old names began under a release build of 0.3.0. Fourteen pass. One stalls, [as it must](#why-one-stalls).
+
+| Script | Result |
+|---|---|
+| `names-after-a-recovery` | Each line is paid once |
+| `survivor-after-a-recovery` | The survivor halts, and nothing undone is called settled |
+| `survivor-spreads` | **Fails** its last demand, a payment. Nothing spreads. |
+| `credits-across-a-recovery` | The feed is whole, or stops |
+| `old-name-in-a-gap`, `old-name-where-one-member-pruned`, `old-name-after-one-bit`, `old-name-after-a-wipe` | The name pays once |
+| `checkpoint-fingerprint` | The false checkpoint is refused |
+| `checkpoint-blocks-reruns` | Reruns finish |
+| `files-that-pay-wrong`, `opening-balances` | No file is misread |
+| `two-files-at-once` | One file pays |
+| `orders` | An order that is sent again gets its first result |
+| `rollback-forks-raft` | The validator waits |
+
+A variant had three of four validators prune under 0.3.0, which leaves [one whole copy](old-names-from-peers.md) of the names. A new name was refused
+until `accept_lost_names` was set. The two old names paid nothing, before or after.
+
+## Why one stalls
+
+In `survivor-spreads`, validator 0 of four returns with a chain that was given up. Validator 3 then loses its disk, and the script demands a payment.
+Under 0.4.0, validator 3 adopted the wrong chain. Now validator 0 halts and says why, and validator 3 follows the chain that stands and shows its
+receipts. But two of four have then failed, and `status` had said that none more might.
+
+| A payment would need | Why not |
+|---|---|
+| Validator 3 to vote without readmission | It may have voted in this epoch, and has forgotten how |
+| Validator 0 to put its data aside and rejoin by itself | It is required to halt. Its disk may hold the last copy of payments that had receipts, so its operator moves it. |
+
+Both ways out were run as variants of the script, and in both the payment settled and the rerun got its first receipt. In one, validator 0's data is
+moved away before the next disk dies, as the runbook says. In the other, the members recover a second time, which needs no `--accept-loss`.
+
+## Tests that waited for a receipt's height
+
+A client's second copy of a late payment makes an empty block. The tests of recoveries waited for a stall at exactly the receipt's height. With a client
+altered to send that copy after 2 ms, 8 of the 14 in `given_up.rs` that ended in time had failed, and the test of two lost disks failed in 2 of 4 runs.
+They now allow later blocks that are empty, equal at each validator, and older than the backup or the loss of the quorum. With that client, all 16 then
+passed in each of three runs.
+
+## What can still go wrong without an option
+
+| Case | Why it stays |
+|---|---|
+| `0,1,12,3456` pays 12 where every row has exactly the header's cells | It is [the same file](judging-each-row-alone.md#longer-numbers) as one with invoice numbers |
+| A file that is cut inside its last amount pays the shorter amount, if that is the last column | It is the same file as one whose editor writes no last line break |
+| In a recovery without `--accept-loss`, a liar with its own disk hides its seal, and a receipt is undone | After 17 lost disks, as few as 16 of a block's sealers remain, and all may lie. So every recovery would need the option, and it would no longer mark those that can lose a receipt with no liar. `recover show` states the assumption before anybody signs. |
