@@ -91,8 +91,19 @@ fn gullible(validators: usize) -> Cluster {
     cluster
 }
 
-fn every_payment_settles_before_it_expires(validators: usize) {
+/// Batches follow the pace of the last proposals, which a busy spell makes quick.
+fn at_full_pace(validators: usize) -> Cluster {
     let mut cluster = gullible(validators);
+    for _ in 0..400 {
+        cluster.pay(LEADER);
+        cluster.run_for(millis(1));
+    }
+    cluster.run_for(seconds(1));
+    cluster
+}
+
+/// The victim makes so many payments in each step of its queue. Returns the longest that any honest payment waited.
+fn longest_wait(mut cluster: Cluster, payments_a_step: u32) -> Duration {
     let (available, seal) = (conspire(&mut cluster), last_seal(&cluster));
     let tip = (seal.subject, seal.slot.sequence);
     let mut trickle = Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip };
@@ -119,7 +130,13 @@ fn every_payment_settles_before_it_expires(validators: usize) {
                 trickle.propose(&mut cluster, batches);
             }
         }
-        cluster.run_for(STEP);
+        for _ in 1..payments_a_step {
+            cluster.run_for(STEP / payments_a_step);
+            if step < QUEUE_STEPS {
+                open.push((cluster.now(), cluster.pay(victim)));
+            }
+        }
+        cluster.run_for(STEP / payments_a_step);
         open.retain(|(_, payment)| !cluster.is_final(payment));
         match open.first() {
             Some((since, _)) if longest < seconds(60) => longest = longest.max(cluster.now() - *since),
@@ -130,7 +147,11 @@ fn every_payment_settles_before_it_expires(validators: usize) {
     let round = cluster.status(victim).unwrap().round;
     println!("the leader served for {stopped:?}, and a payment waited {longest:?}, until round {round}");
     assert!(stopped > Some(seconds(5)), "the leader served for too short a time to show anything");
-    assert!(longest < seconds(60));
+    longest
+}
+
+fn every_payment_settles_before_it_expires(validators: usize) {
+    assert!(longest_wait(gullible(validators), 1) < seconds(60));
 }
 
 #[test]
@@ -142,4 +163,19 @@ fn a_queue_that_is_served_a_few_batches_at_a_time_settles() {
 #[ignore = "slow"]
 fn a_queue_that_is_served_a_few_batches_at_a_time_settles_at_49() {
     every_payment_settles_before_it_expires(49);
+}
+
+/// The victim pays faster than it makes batches, so it makes all that it may. Seven validators have the quickest pace
+/// of those with two liars, and their victim fills its window.
+#[test]
+fn the_longest_queue_waits_little_longer_than_a_short_one() {
+    for validators in [7, 13] {
+        assert!(longest_wait(at_full_pace(validators), 10) < seconds(25));
+    }
+}
+
+#[test]
+#[ignore = "slow"]
+fn the_longest_queue_waits_little_longer_than_a_short_one_at_49() {
+    assert!(longest_wait(at_full_pace(49), 5) < seconds(45));
 }
