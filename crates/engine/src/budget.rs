@@ -73,6 +73,11 @@ pub fn staggered_bytes_max(committee: Committee) -> usize {
     (committee.groups() - 1) * (64 << 10)
 }
 
+/// Each origin's manifests, and everybody's marks in them.
+pub fn manifests_bytes_max(committee: Committee) -> usize {
+    committee.size() * crate::mempool::manifests::bytes_per_origin_max(committee)
+}
+
 /// All but the connections' term and the elastic ones, which grow with the cap.
 fn fixed_bytes(committee: Committee) -> usize {
     let per_peer = PEER_STATE_BYTES_MAX
@@ -83,6 +88,7 @@ fn fixed_bytes(committee: Committee) -> usize {
     SHARED_BYTES
         + handshake_bytes_max(committee)
         + staggered_bytes_max(committee)
+        + manifests_bytes_max(committee)
         + committee.size() * per_peer
 }
 

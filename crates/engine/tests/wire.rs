@@ -68,7 +68,10 @@ fn samples() -> Vec<Message> {
             circles,
         })),
         Message::Pong { nonce: 22 },
-        Message::Spread(batch),
+        Message::Spread(batch.clone()),
+        Message::Manifest(vec![batch.id()]),
+        Message::Request(Request::Manifest { origin: signer, digest: subject }),
+        Message::FetchedManifest { origin: signer, batches: vec![batch.id()] },
     ]
 }
 
@@ -88,6 +91,12 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         blamed: [ValidatorId(24)].into_iter().collect(),
         ping: Some(Ping { nonce: 22, group: 1, distances: vec![Some(23), None] }),
         overdue: vec![Overdue { batch: BatchRef { id: overdue, source: ValidatorId(24) }, available: true }],
+        marks: vec![Marks {
+            origin: ValidatorId(24),
+            manifest: Digest([36; 32]),
+            held: vec![3],
+            available: vec![1],
+        }],
         overdue_stands: false,
         withholders: [ValidatorId(21)].into_iter().collect(),
     }))

@@ -36,8 +36,8 @@ impl Reader {
             Request::Batches { epoch, sequence, ref batches } => {
                 self.batches(Point { epoch, sequence }, batches)
             }
-            // An uncertified proposal is answered from memory, or not at all.
-            Request::Proposal { .. } => Ok(Vec::new()),
+            // These are answered from memory, or not at all.
+            Request::Proposal { .. } | Request::Manifest { .. } => Ok(Vec::new()),
             Request::NewestSnapshot { epoch } => stored(newest_snapshot(&self.catalog, epoch)),
             Request::SnapshotPiece { height, number } => {
                 stored(snapshot_piece(&self.catalog, height, number))

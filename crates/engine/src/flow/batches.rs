@@ -102,7 +102,7 @@ impl Core {
     /// `before` is the height that the commit follows.
     pub(super) fn commit_batches(&mut self, step: &Step, before: Height) {
         let used = &step.proposal.batches[..step.execution.batches_used as usize];
-        used.iter().for_each(|batch| self.own_batches.remove(batch.id));
+        used.iter().for_each(|batch| self.own_batches.commit(self.now, batch.id));
         let age = self.peers.network_time(self.now) - step.proposal.time;
         let fetched = self.mempool.commit(&self.outlook(), step, age, before);
         // A carried batch has no origin here either.

@@ -61,6 +61,8 @@ impl Core {
             Message::Batch(batch) => self.on_batch(from, batch, Some(from)),
             Message::Spread(batch) => self.on_spread(from, batch),
             Message::Fetched(batch) => self.on_fetched(from, batch),
+            Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
+            Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(mut heartbeat) => {
                 self.compare_chains(from, &mut heartbeat);

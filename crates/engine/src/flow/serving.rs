@@ -43,7 +43,7 @@ impl Core {
 
     pub(super) fn serve(&mut self) {
         while let Some((peer, request)) = self.server.start(self.now) {
-            match answer_from_memory(&request, &self.chain, &self.mempool.pool) {
+            match answer_from_memory(&request, &self.chain, &self.mempool) {
                 Some(messages) => self.on_served(peer, messages.iter().map(Message::encode).collect(), 0),
                 None => self.outbox.push(Output::Serve { peer, request }),
             }

@@ -13,6 +13,7 @@ impl Core {
             .min();
         let buffers = [
             ("pool", self.mempool.pool.loose_bytes()),
+            ("manifests", self.mempool.manifests().bytes()),
             ("pinned", tree.pinned_bytes()),
             ("proposals", tree.proposal_bytes()),
             ("votes", self.epoch.tally.bytes() + self.stagger.bytes()),

@@ -23,7 +23,7 @@ pub struct Owed {
     pub work: Work,
     /// None for a block.
     pub origin: Option<ValidatorId>,
-    /// It and its origin's batches before it.
+    /// It and its origin's batches before it, or its whole manifest.
     pub backlog_bytes: usize,
 }
 
@@ -54,7 +54,9 @@ impl Arrears {
             let owed_for = before.get(&work).map_or(Duration::ZERO, |so_far| *so_far + elapsed);
             self.owed_for.insert(work, owed_for);
             let turns = (backlog_bytes * self.validators) as f64 / ORDERED_BYTES_PER_SECOND;
-            *is_past_grace.entry(origin).or_default() |= owed_for > wait / 2 + Duration::from_secs_f64(turns);
+            // The leader may have to fetch the manifest first.
+            let grace = if matches!(work, Work::Listed(_)) { wait } else { wait / 2 };
+            *is_past_grace.entry(origin).or_default() |= owed_for > grace + Duration::from_secs_f64(turns);
         }
         for (_, arrears) in
             self.by_origin.iter_mut().filter(|(origin, _)| !is_past_grace.contains_key(origin))

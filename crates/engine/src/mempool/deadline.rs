@@ -35,6 +35,8 @@ pub enum Work {
     Own(BatchId),
     /// A batch that the leader has been shown.
     Owed(BatchId),
+    /// The same by a manifest, for which only the backstop holds the leader to account.
+    Listed(BatchId),
     /// The block that an ending epoch calls for, after this many proposals or blocks.
     Block(u64),
 }

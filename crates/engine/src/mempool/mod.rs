@@ -6,6 +6,7 @@ pub mod checker;
 pub mod deadline;
 mod junk;
 mod load;
+pub mod manifests;
 pub mod pool;
 pub mod quarantine;
 mod reports;
@@ -24,13 +25,14 @@ use self::checker::{Checker, Unchecked};
 use self::deadline::{Deadline, Excuse, Pending, Work};
 use self::junk::Rations;
 use self::load::Load;
+use self::manifests::Manifests;
 use self::pool::{Arrival, Pool, Queued};
 use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
-use crate::wire::{Heartbeat, Overdue};
+use crate::wire::{Heartbeat, Marks, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
@@ -224,8 +226,9 @@ impl Mempool {
     }
 
     pub fn take_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
-        if !(heartbeat.overdue_stands && heartbeat.overdue.is_empty()) {
+        if !heartbeat.overdue_stands || heartbeat.has_reports() {
             self.reports.take(from, &heartbeat.overdue, heartbeat.position.height);
+            self.reports.manifests.take_marks(from, &heartbeat.marks, heartbeat.position.height);
         }
         self.quarantine.take_names(from, heartbeat.withholders);
     }
@@ -234,12 +237,30 @@ impl Mempool {
     pub fn review(&mut self, outlook: &Outlook, live: ValidatorSet) -> bool {
         self.quarantine.take_names(self.me, self.quarantine.named(outlook.now));
         self.quarantine.review(outlook.now, live, &self.pool);
-        self.reports.count(live, |id, height| self.pool.was_committed_beyond(id, height));
+        self.reports.count(live, |id| self.pool.committed_after(id));
         self.pool.mark_available(|batch| self.reports.is_available(batch, outlook))
     }
 
-    /// The batches to report in the next heartbeat.
-    pub fn report(&mut self, outlook: &Outlook, progress: &Progress, height: Height) -> Vec<Overdue> {
+    pub fn manifests(&self) -> &Manifests {
+        &self.reports.manifests
+    }
+
+    /// See [`Manifests::take`].
+    pub fn take_manifest(&mut self, origin: ValidatorId, batches: Vec<BatchId>, sent: Option<Time>) {
+        self.reports.manifests.take(origin, batches, sent);
+    }
+
+    /// The reports and the marks for the next heartbeat.
+    pub fn report(
+        &mut self,
+        outlook: &Outlook,
+        progress: &Progress,
+        height: Height,
+    ) -> (Vec<Overdue>, Vec<Marks>) {
+        let marks = self.reports.manifests.marks(|origin| {
+            let checked = self.pool.queue(origin).filter(|queued| self.pool.checked(queued.id).is_some());
+            checked.map(|queued| (queued.id, queued.available)).collect()
+        });
         let is_late = |source, queued: &Queued| {
             let patience = if progress.proposed.contains(&queued.id) { PROPOSED_PATIENCE } else { 1 };
             queued.available
@@ -248,7 +269,7 @@ impl Mempool {
                     false => self.reports.is_reported_by_origin(BatchRef { id: queued.id, source }),
                 }
         };
-        let overdue = self.reports.merge(
+        let mut overdue = self.reports.merge(
             (self.me, outlook.network_time),
             self.committee.validators().map(|source| {
                 let (quarantine, pool) = (&self.quarantine, &self.pool);
@@ -276,8 +297,10 @@ impl Mempool {
                 checked.take(REPORTS_PER_ORIGIN_MAX).map(report)
             }),
         );
+        overdue.truncate(self.reports.list_len_beside(&marks));
         self.reports.take(self.me, &overdue, height);
-        overdue
+        self.reports.manifests.take_marks(self.me, &marks, height);
+        (overdue, marks)
     }
 
     /// How many of its late batches this validator should show everybody. Any more would not be reported.
@@ -291,6 +314,10 @@ impl Mempool {
             let is_eligible = available || !self.quarantine.applies(batch.source, batch.id, outlook.now);
             is_eligible && !self.pool.is_queued(batch) && !self.pool.is_pinned(batch.id)
         })
+    }
+
+    pub fn manifest_asks(&mut self, outlook: &Outlook) -> Vec<(ValidatorId, Request)> {
+        self.reports.manifest_asks(outlook)
     }
 
     /// Whether the leader has missed the deadline. Call it every tick.
@@ -346,11 +373,18 @@ impl Mempool {
     pub fn owed(&self, outlook: &Outlook) -> Vec<Owed> {
         let mut owed = Vec::new();
         for source in self.committee.validators() {
-            let mut backlog_bytes = 0;
+            let (mut backlog_bytes, mut listed_bytes) = (0, None);
             for Queued { id, .. } in self.pool.queue(source).filter(|queued| queued.available) {
                 backlog_bytes += id.bytes as usize;
                 if self.reports.is_owed(BatchRef { id: *id, source }, outlook) {
                     owed.push(Owed { work: Work::Owed(*id), origin: Some(source), backlog_bytes });
+                }
+                if let Some(manifest) = self.reports.owed_by(BatchRef { id: *id, source }, outlook) {
+                    // Its size earns it what it would as a queue of full batches, which is the time for the first.
+                    let bytes =
+                        || manifest.iter().copied().map(pool::cost).sum::<usize>().min(BATCH_BYTES_MAX);
+                    let backlog_bytes = *listed_bytes.get_or_insert_with(bytes);
+                    owed.push(Owed { work: Work::Listed(*id), origin: Some(source), backlog_bytes });
                 }
             }
         }
@@ -370,5 +404,6 @@ impl Mempool {
     pub fn sweep(&mut self, now: Time) {
         self.pool.expire(now);
         self.reports.forget_asks();
+        self.reports.manifests.sweep(now);
     }
 }

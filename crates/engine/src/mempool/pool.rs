@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::*;
 
+use super::manifests;
 use crate::tuning::LOOSE_LIFETIME;
 use crate::{Map, Set};
 
@@ -16,7 +17,8 @@ const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 const OVERHEAD_BYTES: usize = 256;
 /// A pinned batch uses no share, so it joins only this many queues: its proposer's and its origin's.
 const PINNED_ORIGINS_MAX: usize = 2;
-/// It also joins any queue this short, or liars could take those places and keep it from being reported.
+/// It also joins any queue that is this short or fits a manifest, or liars could take those places and keep it from
+/// being reported.
 const SHORT_QUEUE_MAX: usize = 64;
 
 pub struct Pooled {
@@ -64,6 +66,7 @@ pub enum Arrival {
 pub struct Pool {
     me: ValidatorId,
     share_bytes: usize,
+    short_queue_max: usize,
     held: Map<BatchId, Pooled>,
     pins: Map<BatchId, u32>,
     shares: Vec<Share>,
@@ -73,7 +76,11 @@ pub struct Pool {
     turn_served: u64,
 }
 
-fn cost(id: BatchId) -> usize {
+fn short_queue_max(committee: Committee) -> usize {
+    SHORT_QUEUE_MAX.max(manifests::len_max(committee))
+}
+
+pub fn cost(id: BatchId) -> usize {
     id.bytes as usize + OVERHEAD_BYTES
 }
 
@@ -82,6 +89,7 @@ impl Pool {
         Self {
             me,
             share_bytes,
+            short_queue_max: short_queue_max(committee),
             held: Map::default(),
             pins: Map::default(),
             shares: vec![Share::default(); committee.size()],
@@ -111,9 +119,9 @@ impl Pool {
         self.get(batch.id).is_some_and(|held| held.origins.contains(batch.source))
     }
 
-    /// Whether the batch is in a commit that a validator at `height` has yet to see.
-    pub fn was_committed_beyond(&self, id: BatchId, height: Height) -> bool {
-        self.committed.get(&id).is_some_and(|committed| committed.after >= height)
+    /// The highest that a validator may be which has yet to see the batch's commit.
+    pub fn committed_after(&self, id: BatchId) -> Option<Height> {
+        self.committed.get(&id).map(|committed| committed.after)
     }
 
     pub fn own_loose_bytes(&self) -> usize {
@@ -139,7 +147,7 @@ impl Pool {
         let has_room = |origin: ValidatorId| match pinned {
             true => {
                 self.origins(id).len() < PINNED_ORIGINS_MAX
-                    || self.shares[origin.index()].queue.len() < SHORT_QUEUE_MAX
+                    || self.shares[origin.index()].queue.len() < self.short_queue_max
             }
             false => self.fits(origin, id),
         };

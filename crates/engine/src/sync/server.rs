@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use crate::budget::{REQUESTS_BYTES_PER_PEER_MAX, SERVING_BYTES_MAX};
 use crate::chain::Chain;
-use crate::mempool::pool::Pool;
+use crate::mempool::Mempool;
 use crate::peers::debt::Debt;
 use crate::tuning::SERVING_BURST;
 use crate::wire::{Lane, Message, Position, Request, take_newest};
@@ -23,7 +23,7 @@ fn bytes_of(request: &Request) -> usize {
 }
 
 /// The answer to a request, or none if it takes the disk.
-pub fn answer_from_memory(request: &Request, chain: &Chain, pool: &Pool) -> Option<Vec<Message>> {
+pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -> Option<Vec<Message>> {
     let Position { epoch: own_epoch, sequence: certified, .. } = chain.position();
     match *request {
         Request::Proposal { proposal, after } => {
@@ -35,7 +35,18 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, pool: &Pool) -> Opti
             Some(proposals.map(message).into_iter().collect())
         }
         Request::Batches { epoch, sequence, ref batches } if (epoch, sequence) > (own_epoch, certified) => {
-            Some(batches.iter().filter_map(|&id| pool.checked(id)).cloned().map(Message::Fetched).collect())
+            Some(
+                batches
+                    .iter()
+                    .filter_map(|&id| mempool.pool.checked(id))
+                    .cloned()
+                    .map(Message::Fetched)
+                    .collect(),
+            )
+        }
+        Request::Manifest { origin, digest } => {
+            let held = mempool.manifests().get(origin, digest).cloned();
+            Some(held.map(|batches| Message::FetchedManifest { origin, batches }).into_iter().collect())
         }
         Request::Stretch { epoch, after } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
         // A decision has ended the epoch short of where the asker is, which the certificate shows it.

@@ -26,6 +26,7 @@ pub struct Overheard {
     pub quorums_relayed: u64,
     /// Notes that call on the backstop.
     pub demands: u64,
+    pub manifests: u64,
 }
 
 impl Overheard {
@@ -39,6 +40,7 @@ impl Overheard {
             Message::Note { note, .. } => {
                 self.demands += u64::from(note.votes.iter().any(|vote| vote.statement.slot.kind == DEMAND))
             }
+            Message::Manifest(_) => self.manifests += 1,
             Message::Quorum { .. } => self.quorums_relayed += 1,
             _ => {}
         }

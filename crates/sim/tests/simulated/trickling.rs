@@ -1,5 +1,5 @@
-//! Validators watch only an origin's oldest few batches. So a lying leader serves each of a long queue just inside its
-//! grace, and never the last. Its accomplices hold the turns that follow, and every other member crowds the reports.
+//! Validators report only an origin's oldest few batches one by one. So a lying leader serves each of a long queue just
+//! inside its grace, and never the last. Its accomplices hold the turns that follow, and every other member crowds the reports.
 //! No module hears that its leader is late, so the backstop alone bounds the wait.
 
 use std::cell::RefCell;
@@ -22,6 +22,8 @@ const LAST_STEP: usize = 400;
 const ONE_WAY: Duration = millis(67);
 /// How long the leader can hold a small batch once a liar calls it available, and still certify it within its grace.
 const HOLD: Duration = millis(300);
+/// The same for the batches of a manifest, from when their origin sends it.
+const MANIFEST_HOLD: Duration = millis(1400);
 
 /// The first leader and the holders of the first turns lie, and report nothing. Returns what one of them finds available.
 fn conspire(cluster: &mut Cluster) -> Rc<RefCell<Vec<BatchRef>>> {
@@ -52,9 +54,22 @@ struct Trickle {
     due: BTreeMap<BatchId, Time>,
     served: BTreeSet<BatchId>,
     tip: (ProposalId, Sequence),
+    /// When each batch of a manifest is due.
+    listed: BTreeMap<BatchId, Time>,
 }
 
 impl Trickle {
+    /// All that manifests have made due, but for the `last`.
+    fn take_listed(&mut self, cluster: &Cluster, source: ValidatorId, last: BatchId) -> Vec<BatchRef> {
+        for message in cluster.overheard.about(Topic::Batch) {
+            let Message::Manifest(batches) = message else { continue };
+            batches.iter().for_each(|&id| _ = self.listed.entry(id).or_insert(cluster.now() + MANIFEST_HOLD));
+        }
+        self.due.insert(last, cluster.now() + HOLD);
+        let due = self.listed.iter().filter(|(id, due)| **due <= cluster.now() && **id != last);
+        due.filter(|(id, _)| self.served.insert(**id)).map(|(&id, _)| BatchRef { id, source }).collect()
+    }
+
     fn take_due(&mut self, now: Time) -> Vec<BatchRef> {
         let (mut batches, mut blocked) = (Vec::new(), ValidatorSet::default());
         for &batch in self.available.borrow().iter() {
@@ -103,12 +118,14 @@ fn at_full_pace(validators: usize) -> Cluster {
 }
 
 /// The victim makes so many payments in each step of its queue. Returns the longest that any honest payment waited.
-fn longest_wait(mut cluster: Cluster, payments_a_step: u32) -> Duration {
+fn longest_wait(mut cluster: Cluster, payments_a_step: u32, serves_manifests: bool) -> Duration {
     let (available, seal) = (conspire(&mut cluster), last_seal(&cluster));
     let tip = (seal.subject, seal.slot.sequence);
-    let mut trickle = Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip };
+    let mut trickle =
+        Trickle { available, due: BTreeMap::new(), served: BTreeSet::new(), tip, listed: BTreeMap::new() };
     let (victim, last) = (cluster.honest()[0], cluster.payment(1));
     let (began, mut open, mut longest, mut stopped) = (cluster.now(), Vec::new(), Duration::ZERO, None);
+    let mut listed = Vec::new();
     for step in 0.. {
         let mut payments = Vec::new();
         payments.extend((step < QUEUE_STEPS).then(|| (victim, cluster.payment(1))));
@@ -121,8 +138,11 @@ fn longest_wait(mut cluster: Cluster, payments_a_step: u32) -> Duration {
             cluster.submit(payer, &payment);
             open.extend(cluster.is_honest(payer).then_some((cluster.now(), payment)));
         }
+        if serves_manifests {
+            listed.extend(trickle.take_listed(&cluster, id(victim), batch_of(&last).id()));
+        }
         if stopped.is_none() && step % 4 == 0 {
-            let batches = trickle.take_due(cluster.now());
+            let batches = [trickle.take_due(cluster.now()), std::mem::take(&mut listed)].concat();
             let is_deposed = cluster.status(victim).unwrap().round > Round(0);
             if is_deposed || trickle.served.contains(&batch_of(&last).id()) {
                 stopped = Some(cluster.now() - began);
@@ -147,11 +167,12 @@ fn longest_wait(mut cluster: Cluster, payments_a_step: u32) -> Duration {
     let round = cluster.status(victim).unwrap().round;
     println!("the leader served for {stopped:?}, and a payment waited {longest:?}, until round {round}");
     assert!(stopped > Some(seconds(5)), "the leader served for too short a time to show anything");
+    assert!(!serves_manifests || !trickle.listed.is_empty(), "the leader has seen no manifest");
     longest
 }
 
 fn every_payment_settles_before_it_expires(validators: usize) {
-    assert!(longest_wait(gullible(validators), 1) < seconds(60));
+    assert!(longest_wait(gullible(validators), 1, false) < seconds(60));
 }
 
 #[test]
@@ -165,17 +186,27 @@ fn a_queue_that_is_served_a_few_batches_at_a_time_settles_at_49() {
     every_payment_settles_before_it_expires(49);
 }
 
-/// The victim pays faster than it makes batches, so it makes all that it may. Seven validators have the quickest pace
-/// of those with two liars, and their victim fills its window.
+/// The victim pays faster than it makes batches, so it makes all that it may.
 #[test]
 fn the_longest_queue_waits_little_longer_than_a_short_one() {
     for validators in [7, 13] {
-        assert!(longest_wait(at_full_pace(validators), 10) < seconds(25));
+        assert!(longest_wait(at_full_pace(validators), 10, false) < seconds(25));
     }
 }
 
 #[test]
 #[ignore = "slow"]
 fn the_longest_queue_waits_little_longer_than_a_short_one_at_49() {
-    assert!(longest_wait(at_full_pace(49), 5) < seconds(45));
+    assert!(longest_wait(at_full_pace(49), 5, false) < seconds(45));
+}
+
+#[test]
+fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little() {
+    assert!(longest_wait(at_full_pace(13), 10, true) < seconds(25));
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_leader_that_serves_a_manifest_at_the_last_moment_gains_little_at_49() {
+    assert!(longest_wait(at_full_pace(49), 5, true) < seconds(45));
 }

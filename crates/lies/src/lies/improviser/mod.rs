@@ -96,7 +96,8 @@ impl Lie for Improviser {
                 (Deed::Ignore(subjects), Message::Heartbeat(heartbeat))
                     if subjects.contains(&Subject::Batch) =>
                 {
-                    heartbeat.overdue.retain(|overdue| !scene.applies(pen, habit, overdue.batch.source))
+                    heartbeat.overdue.retain(|overdue| !scene.applies(pen, habit, overdue.batch.source));
+                    heartbeat.marks.retain(|marks| !scene.applies(pen, habit, marks.origin));
                 }
                 (Deed::Mishear(claim), Message::Heartbeat(heartbeat)) if applies => {
                     claim.write(pen, scene, heartbeat)

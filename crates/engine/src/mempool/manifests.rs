@@ -1,0 +1,209 @@
+//! Lets validators report the whole of a long queue, in two bits for each batch.
+//!
+//! A list of [reports](super::reports) has room for only a few batches of each origin, and a leader could serve just
+//! those. So an origin that is served in that way shows everybody all its old batches, and a *manifest* of their ids.
+//!
+//! 1. A validator marks the batches that it holds, and those that are available, in each origin's newest manifest.
+//! 2. A mark counts as a report of that batch, but only beside marks in the same manifest. So the rules for reports
+//!    hold in each manifest by itself, whatever others a lying origin gives out.
+//! 3. The leader fetches a manifest that more than f mark, since an honest one holds it, and then its batches. Only
+//!    such manifests are kept beside the newest. Each validator marks one for each origin, so they are three at most.
+
+use std::collections::BTreeMap;
+
+use switchyard_crypto::HashDomain;
+use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
+use switchyard_types::*;
+
+use super::reports::Count;
+use crate::tuning::LOOSE_LIFETIME;
+use crate::wire::Marks;
+use crate::{Map, Set};
+
+const DOMAIN: HashDomain = HashDomain::new("switchyard manifest");
+/// In one manifest of each origin. Among 49 validators, an origin makes fewer in a payment's lifetime.
+const ALL_BATCHES_MAX: usize = 20 << 10;
+/// Among more, a heartbeat has no room for the marks, and liars' turns alone can outlast a payment.
+const VALIDATORS_MAX: usize = 128;
+const KEPT_PER_ORIGIN_MAX: usize = 4;
+
+/// The most batches in a manifest.
+pub fn len_max(committee: Committee) -> usize {
+    match committee.size() {
+        size @ ..=VALIDATORS_MAX => PROPOSAL_BATCHES_MAX.min(ALL_BATCHES_MAX / size),
+        _ => 0,
+    }
+}
+
+/// For each origin: its manifests, and everybody's marks as they were sent and as they are counted.
+pub fn bytes_per_origin_max(committee: Committee) -> usize {
+    let (len, entry) = (len_max(committee), size_of::<(ValidatorId, Marks)>());
+    let marks = if len > 0 { entry + 2 * len.div_ceil(8) } else { 0 };
+    KEPT_PER_ORIGIN_MAX * len * size_of::<BatchId>() + 2 * committee.size() * marks
+}
+
+type Key = (ValidatorId, Digest);
+
+fn has(bits: &[u8], place: usize) -> bool {
+    bits.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1)
+}
+
+fn unmark(marks: &mut Marks, place: usize) {
+    marks.held.get_mut(place / 8).into_iter().for_each(|byte| *byte &= !(1 << (place % 8)));
+}
+
+pub struct Manifests {
+    committee: Committee,
+    /// Each is sorted.
+    kept: BTreeMap<Key, Vec<BatchId>>,
+    /// Each origin's newest, and when it last sent that.
+    newest: BTreeMap<ValidatorId, (Digest, Time)>,
+    /// Each validator's newest marks, and its height at the time.
+    told: Vec<(Vec<Marks>, Height)>,
+    /// The marks of the live, in each manifest that more than f of them mark.
+    counted: BTreeMap<Key, Vec<(ValidatorId, Marks)>>,
+    /// What this validator has lately asked for, as leader: a manifest, or else its batches.
+    asked: Set<(Key, bool)>,
+}
+
+impl Manifests {
+    pub fn new(committee: Committee) -> Self {
+        let (kept, newest, counted, asked) = Default::default();
+        Self { committee, kept, newest, told: vec![Default::default(); committee.size()], counted, asked }
+    }
+
+    pub fn get(&self, origin: ValidatorId, digest: Digest) -> Option<&Vec<BatchId>> {
+        self.kept.get(&(origin, digest))
+    }
+
+    /// Takes a manifest that its origin has `sent` at that time, or else one that the leader has fetched.
+    pub fn take(&mut self, origin: ValidatorId, mut batches: Vec<BatchId>, sent: Option<Time>) {
+        if !(1..=len_max(self.committee)).contains(&batches.len()) {
+            return;
+        }
+        batches.sort_unstable();
+        batches.shrink_to_fit();
+        let digest = DOMAIN.hash_value(&batches);
+        self.newest.extend(sent.map(|now| (origin, (digest, now))));
+        self.kept.insert((origin, digest), batches);
+        self.drop_spares();
+    }
+
+    fn drop_spares(&mut self) {
+        self.kept.retain(|key @ (origin, digest), _| {
+            self.counted.contains_key(key) || self.newest.get(origin).is_some_and(|(its, _)| its == digest)
+        });
+    }
+
+    /// Rule 1. `held_of` an origin gives its batches that this validator holds, and whether each is available.
+    pub fn marks(&self, held_of: impl Fn(ValidatorId) -> Map<BatchId, bool>) -> Vec<Marks> {
+        let mark = |(&origin, &(manifest, _)): (&ValidatorId, &(Digest, Time))| {
+            let (batches, states) = (&self.kept[&(origin, manifest)], held_of(origin));
+            let [mut held, mut available] = [(); 2].map(|()| vec![0; batches.len().div_ceil(8)]);
+            for (place, id) in batches.iter().enumerate() {
+                let state = states.get(id).copied();
+                held[place / 8] |= u8::from(state.is_some()) << (place % 8);
+                available[place / 8] |= u8::from(state == Some(true)) << (place % 8);
+            }
+            held.iter().any(|byte| *byte != 0).then_some(Marks { origin, manifest, held, available })
+        };
+        self.newest.iter().filter_map(mark).collect()
+    }
+
+    pub fn take_marks(&mut self, from: ValidatorId, marks: &[Marks], height: Height) {
+        let (bytes, mut origins) = (len_max(self.committee).div_ceil(8), ValidatorSet::default());
+        let is_possible = |its: &&Marks| {
+            let is_possible = its.origin.index() < self.committee.size()
+                && !origins.contains(its.origin)
+                && (1..=bytes).contains(&its.held.len())
+                && its.available.len() == its.held.len();
+            if is_possible {
+                origins.insert(its.origin);
+            }
+            is_possible
+        };
+        self.told[from.index()] = (marks.iter().filter(is_possible).cloned().collect(), height);
+    }
+
+    /// Counts the marks of the `live`, but for batches that were `committed_after` the marker's height or a later one.
+    pub fn count(&mut self, live: ValidatorSet, committed_after: impl Fn(BatchId) -> Option<Height>) {
+        self.counted.clear();
+        for marker in live.iter() {
+            for marks in &self.told[marker.index()].0 {
+                self.counted.entry((marks.origin, marks.manifest)).or_default().push((marker, marks.clone()));
+            }
+        }
+        self.counted.retain(|_, all| all.len() > self.committee.liars_max());
+        self.drop_spares();
+        for (key, all) in &mut self.counted {
+            for (place, &id) in self.kept.get(key).into_iter().flatten().enumerate() {
+                let Some(after) = committed_after(id) else { continue };
+                let stale = all.iter_mut().filter(|(marker, _)| self.told[marker.index()].1 <= after);
+                stale.for_each(|(_, marks)| unmark(marks, place));
+            }
+        }
+    }
+
+    /// For a committed batch, so that a late answer is not taken for new work.
+    pub fn forget(&mut self, id: BatchId) {
+        for (key, all) in &mut self.counted {
+            if let Some(place) = self.kept.get(key).and_then(|batches| batches.binary_search(&id).ok()) {
+                all.iter_mut().for_each(|(_, marks)| unmark(marks, place));
+            }
+        }
+    }
+
+    /// Rule 2: the batch's count in each manifest that lists it, beside that manifest.
+    pub fn counts_of(&self, batch: BatchRef) -> impl Iterator<Item = (Count, &[BatchId])> {
+        let of_origin = (batch.source, Digest::ZERO)..=(batch.source, Digest([u8::MAX; 32]));
+        self.counted.range(of_origin).filter_map(move |(key, all)| {
+            let batches = self.kept.get(key)?;
+            Some((count_at(all, batches.binary_search(&batch.id).ok()?), &batches[..]))
+        })
+    }
+
+    /// Rule 3: the manifests that a leader lacks, each with who marks it and who calls any of its batches available.
+    pub fn lacking(&mut self) -> Vec<(Key, Count)> {
+        let lacking = self.counted.iter().filter(|(key, _)| !self.kept.contains_key(key));
+        let count = |(&key, all): (&Key, &Vec<(ValidatorId, Marks)>)| {
+            let calling = all.iter().filter(|(_, marks)| marks.available.iter().any(|byte| *byte != 0));
+            let holders = all.iter().map(|(marker, _)| *marker).collect();
+            (key, Count { holders, available_at: calling.map(|(marker, _)| *marker).collect() })
+        };
+        lacking.filter(|(key, _)| self.asked.insert((**key, true))).map(count).collect()
+    }
+
+    /// Rule 3: the batches of the manifests that a leader holds, and has not lately asked about.
+    pub fn unasked(&mut self) -> impl Iterator<Item = (BatchRef, Count)> {
+        let held = self.counted.iter().filter_map(|(key, all)| Some((*key, all, self.kept.get(key)?)));
+        held.filter(|(key, ..)| self.asked.insert((*key, false))).flat_map(|((source, _), all, batches)| {
+            batches
+                .iter()
+                .enumerate()
+                .map(move |(place, &id)| (BatchRef { id, source }, count_at(all, place)))
+        })
+    }
+
+    /// Lets a leader ask again, and forgets the manifests that their origins have stopped sending.
+    pub fn sweep(&mut self, now: Time) {
+        self.asked.clear();
+        self.newest.retain(|_, (_, sent)| now - *sent <= LOOSE_LIFETIME);
+    }
+
+    pub fn bytes(&self) -> usize {
+        let told = self.told.iter().flat_map(|(all, _)| all);
+        let marks = told.chain(self.counted.values().flatten().map(|(_, marks)| marks)).map(Marks::bytes);
+        marks.chain(self.kept.values().map(|batches| size_of_val(&batches[..]))).sum()
+    }
+}
+
+fn count_at(all: &[(ValidatorId, Marks)], place: usize) -> Count {
+    let mut count = Count::default();
+    for (marker, marks) in all.iter().filter(|(_, marks)| has(&marks.held, place)) {
+        count.holders.insert(*marker);
+        if has(&marks.available, place) {
+            count.available_at.insert(*marker);
+        }
+    }
+    count
+}
