@@ -73,7 +73,7 @@ pub fn staggered_bytes_max(committee: Committee) -> usize {
     (committee.groups() - 1) * (64 << 10)
 }
 
-/// Each origin's manifests, and everybody's marks in them.
+/// Each origin's manifests, and everybody's holdings in them.
 pub fn manifests_bytes_max(committee: Committee) -> usize {
     committee.size() * crate::mempool::manifests::bytes_per_origin_max(committee)
 }

@@ -91,7 +91,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         blamed: [ValidatorId(24)].into_iter().collect(),
         ping: Some(Ping { nonce: 22, group: 1, distances: vec![Some(23), None] }),
         overdue: vec![Overdue { batch: BatchRef { id: overdue, source: ValidatorId(24) }, available: true }],
-        marks: vec![Marks {
+        holdings: vec![Holdings {
             origin: ValidatorId(24),
             manifest: Digest([36; 32]),
             held: vec![3],

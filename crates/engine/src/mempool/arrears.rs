@@ -4,6 +4,18 @@
 //! Owed work has a *grace*, in which any honest leader certifies it. Time beyond that adds to its origin's *arrears*,
 //! so a leader gains nothing by certifying each batch of a queue at the last moment. Work is *overdue* while it is
 //! past its grace and the arrears exceed two of the backstop's waits.
+//!
+//! # A payment behind a queue
+//!
+//! On a stable network, an honest origin's oldest batch and all the batches of its [manifest](super::manifests) become
+//! owed within three rounds of reports, and stay so until they commit. Call either a *debt*. Once a payment is old
+//! enough to be listed, its origin has one debt open. At most a second after that is paid, the origin makes a manifest
+//! that holds the payment, since its pace keeps its queue shorter than a manifest can be. So a payment waits for two
+//! debts at most, whatever is ahead of it. Each moment after their rounds and graces adds to the arrears, or is spent
+//! in a turn. The rotation goes on from one debt to the next, so liars have their turns once.
+//!
+//! A lying origin gains nothing. Whatever is owed, more than f honest validators hold and offer to the leader, which
+//! has the time to fetch it. Each batch has its own grace, so no order of reports keeps a clock running.
 
 use std::time::Duration;
 

@@ -3,11 +3,11 @@
 //! A list of [reports](super::reports) has room for only a few batches of each origin, and a leader could serve just
 //! those. So an origin that is served in that way shows everybody all its old batches, and a *manifest* of their ids.
 //!
-//! 1. A validator marks the batches that it holds, and those that are available, in each origin's newest manifest.
-//! 2. A mark counts as a report of that batch, but only beside marks in the same manifest. So the rules for reports
+//! 1. A validator's *holdings* say which batches of an origin's newest manifest it holds, and which are available.
+//! 2. They count as a report of each such batch, but only beside holdings of the same manifest. So the rules for reports
 //!    hold in each manifest by itself, whatever others a lying origin gives out.
-//! 3. The leader fetches a manifest that more than f mark, since an honest one holds it, and then its batches. Only
-//!    such manifests are kept beside the newest. Each validator marks one for each origin, so they are three at most.
+//! 3. The leader fetches a manifest that more than f name, since an honest one holds it, and then its batches. Only
+//!    such manifests are kept beside the newest. Each validator names one for each origin, so they are three at most.
 
 use std::collections::BTreeMap;
 
@@ -17,13 +17,13 @@ use switchyard_types::*;
 
 use super::reports::Count;
 use crate::tuning::LOOSE_LIFETIME;
-use crate::wire::Marks;
+use crate::wire::Holdings;
 use crate::{Map, Set};
 
 const DOMAIN: HashDomain = HashDomain::new("switchyard manifest");
 /// In one manifest of each origin. Among 49 validators, an origin makes fewer in a payment's lifetime.
 const ALL_BATCHES_MAX: usize = 20 << 10;
-/// Among more, a heartbeat has no room for the marks, and liars' turns alone can outlast a payment.
+/// Among more, a heartbeat has no room for the holdings, and liars' turns alone can outlast a payment.
 const VALIDATORS_MAX: usize = 128;
 const KEPT_PER_ORIGIN_MAX: usize = 4;
 
@@ -35,11 +35,11 @@ pub fn len_max(committee: Committee) -> usize {
     }
 }
 
-/// For each origin: its manifests, and everybody's marks as they were sent and as they are counted.
+/// For each origin: its manifests, and everybody's holdings as they were sent and as they are counted.
 pub fn bytes_per_origin_max(committee: Committee) -> usize {
-    let (len, entry) = (len_max(committee), size_of::<(ValidatorId, Marks)>());
-    let marks = if len > 0 { entry + 2 * len.div_ceil(8) } else { 0 };
-    KEPT_PER_ORIGIN_MAX * len * size_of::<BatchId>() + 2 * committee.size() * marks
+    let (len, entry) = (len_max(committee), size_of::<(ValidatorId, Holdings)>());
+    let holdings = if len > 0 { entry + 2 * len.div_ceil(8) } else { 0 };
+    KEPT_PER_ORIGIN_MAX * len * size_of::<BatchId>() + 2 * committee.size() * holdings
 }
 
 type Key = (ValidatorId, Digest);
@@ -48,8 +48,8 @@ fn has(bits: &[u8], place: usize) -> bool {
     bits.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1)
 }
 
-fn unmark(marks: &mut Marks, place: usize) {
-    marks.held.get_mut(place / 8).into_iter().for_each(|byte| *byte &= !(1 << (place % 8)));
+fn withdraw(holdings: &mut Holdings, place: usize) {
+    holdings.held.get_mut(place / 8).into_iter().for_each(|byte| *byte &= !(1 << (place % 8)));
 }
 
 pub struct Manifests {
@@ -58,10 +58,10 @@ pub struct Manifests {
     kept: BTreeMap<Key, Vec<BatchId>>,
     /// Each origin's newest, and when it last sent that.
     newest: BTreeMap<ValidatorId, (Digest, Time)>,
-    /// Each validator's newest marks, and its height at the time.
-    told: Vec<(Vec<Marks>, Height)>,
-    /// The marks of the live, in each manifest that more than f of them mark.
-    counted: BTreeMap<Key, Vec<(ValidatorId, Marks)>>,
+    /// Each validator's newest holdings, and its height at the time.
+    told: Vec<(Vec<Holdings>, Height)>,
+    /// The holdings of the live, in each manifest that more than f of them name.
+    counted: BTreeMap<Key, Vec<(ValidatorId, Holdings)>>,
     /// What this validator has lately asked for, as leader: a manifest, or else its batches.
     asked: Set<(Key, bool)>,
 }
@@ -96,8 +96,8 @@ impl Manifests {
     }
 
     /// Rule 1. `held_of` an origin gives its batches that this validator holds, and whether each is available.
-    pub fn marks(&self, held_of: impl Fn(ValidatorId) -> Map<BatchId, bool>) -> Vec<Marks> {
-        let mark = |(&origin, &(manifest, _)): (&ValidatorId, &(Digest, Time))| {
+    pub fn holdings(&self, held_of: impl Fn(ValidatorId) -> Map<BatchId, bool>) -> Vec<Holdings> {
+        let holdings = |(&origin, &(manifest, _)): (&ValidatorId, &(Digest, Time))| {
             let (batches, states) = (&self.kept[&(origin, manifest)], held_of(origin));
             let [mut held, mut available] = [(); 2].map(|()| vec![0; batches.len().div_ceil(8)]);
             for (place, id) in batches.iter().enumerate() {
@@ -105,14 +105,14 @@ impl Manifests {
                 held[place / 8] |= u8::from(state.is_some()) << (place % 8);
                 available[place / 8] |= u8::from(state == Some(true)) << (place % 8);
             }
-            held.iter().any(|byte| *byte != 0).then_some(Marks { origin, manifest, held, available })
+            held.iter().any(|byte| *byte != 0).then_some(Holdings { origin, manifest, held, available })
         };
-        self.newest.iter().filter_map(mark).collect()
+        self.newest.iter().filter_map(holdings).collect()
     }
 
-    pub fn take_marks(&mut self, from: ValidatorId, marks: &[Marks], height: Height) {
+    pub fn take_holdings(&mut self, from: ValidatorId, holdings: &[Holdings], height: Height) {
         let (bytes, mut origins) = (len_max(self.committee).div_ceil(8), ValidatorSet::default());
-        let is_possible = |its: &&Marks| {
+        let is_possible = |its: &&Holdings| {
             let is_possible = its.origin.index() < self.committee.size()
                 && !origins.contains(its.origin)
                 && (1..=bytes).contains(&its.held.len())
@@ -122,15 +122,18 @@ impl Manifests {
             }
             is_possible
         };
-        self.told[from.index()] = (marks.iter().filter(is_possible).cloned().collect(), height);
+        self.told[from.index()] = (holdings.iter().filter(is_possible).cloned().collect(), height);
     }
 
-    /// Counts the marks of the `live`, but for batches that were `committed_after` the marker's height or a later one.
+    /// Counts the holdings of the `live`, but for batches `committed_after` the reporter's height or a later one.
     pub fn count(&mut self, live: ValidatorSet, committed_after: impl Fn(BatchId) -> Option<Height>) {
         self.counted.clear();
-        for marker in live.iter() {
-            for marks in &self.told[marker.index()].0 {
-                self.counted.entry((marks.origin, marks.manifest)).or_default().push((marker, marks.clone()));
+        for reporter in live.iter() {
+            for holdings in &self.told[reporter.index()].0 {
+                self.counted
+                    .entry((holdings.origin, holdings.manifest))
+                    .or_default()
+                    .push((reporter, holdings.clone()));
             }
         }
         self.counted.retain(|_, all| all.len() > self.committee.liars_max());
@@ -138,8 +141,8 @@ impl Manifests {
         for (key, all) in &mut self.counted {
             for (place, &id) in self.kept.get(key).into_iter().flatten().enumerate() {
                 let Some(after) = committed_after(id) else { continue };
-                let stale = all.iter_mut().filter(|(marker, _)| self.told[marker.index()].1 <= after);
-                stale.for_each(|(_, marks)| unmark(marks, place));
+                let stale = all.iter_mut().filter(|(reporter, _)| self.told[reporter.index()].1 <= after);
+                stale.for_each(|(_, holdings)| withdraw(holdings, place));
             }
         }
     }
@@ -148,7 +151,7 @@ impl Manifests {
     pub fn forget(&mut self, id: BatchId) {
         for (key, all) in &mut self.counted {
             if let Some(place) = self.kept.get(key).and_then(|batches| batches.binary_search(&id).ok()) {
-                all.iter_mut().for_each(|(_, marks)| unmark(marks, place));
+                all.iter_mut().for_each(|(_, holdings)| withdraw(holdings, place));
             }
         }
     }
@@ -162,13 +165,13 @@ impl Manifests {
         })
     }
 
-    /// Rule 3: the manifests that a leader lacks, each with who marks it and who calls any of its batches available.
+    /// Rule 3: the manifests that a leader lacks, each with who names it and who calls any of its batches available.
     pub fn lacking(&mut self) -> Vec<(Key, Count)> {
         let lacking = self.counted.iter().filter(|(key, _)| !self.kept.contains_key(key));
-        let count = |(&key, all): (&Key, &Vec<(ValidatorId, Marks)>)| {
-            let calling = all.iter().filter(|(_, marks)| marks.available.iter().any(|byte| *byte != 0));
-            let holders = all.iter().map(|(marker, _)| *marker).collect();
-            (key, Count { holders, available_at: calling.map(|(marker, _)| *marker).collect() })
+        let count = |(&key, all): (&Key, &Vec<(ValidatorId, Holdings)>)| {
+            let calling = all.iter().filter(|(_, holdings)| holdings.available.iter().any(|byte| *byte != 0));
+            let holders = all.iter().map(|(reporter, _)| *reporter).collect();
+            (key, Count { holders, available_at: calling.map(|(reporter, _)| *reporter).collect() })
         };
         lacking.filter(|(key, _)| self.asked.insert((**key, true))).map(count).collect()
     }
@@ -192,17 +195,18 @@ impl Manifests {
 
     pub fn bytes(&self) -> usize {
         let told = self.told.iter().flat_map(|(all, _)| all);
-        let marks = told.chain(self.counted.values().flatten().map(|(_, marks)| marks)).map(Marks::bytes);
-        marks.chain(self.kept.values().map(|batches| size_of_val(&batches[..]))).sum()
+        let holdings =
+            told.chain(self.counted.values().flatten().map(|(_, holdings)| holdings)).map(Holdings::bytes);
+        holdings.chain(self.kept.values().map(|batches| size_of_val(&batches[..]))).sum()
     }
 }
 
-fn count_at(all: &[(ValidatorId, Marks)], place: usize) -> Count {
+fn count_at(all: &[(ValidatorId, Holdings)], place: usize) -> Count {
     let mut count = Count::default();
-    for (marker, marks) in all.iter().filter(|(_, marks)| has(&marks.held, place)) {
-        count.holders.insert(*marker);
-        if has(&marks.available, place) {
-            count.available_at.insert(*marker);
+    for (reporter, holdings) in all.iter().filter(|(_, holdings)| has(&holdings.held, place)) {
+        count.holders.insert(*reporter);
+        if has(&holdings.available, place) {
+            count.available_at.insert(*reporter);
         }
     }
     count

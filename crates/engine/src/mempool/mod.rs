@@ -32,7 +32,7 @@ use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
-use crate::wire::{Heartbeat, Marks, Overdue, Request};
+use crate::wire::{Heartbeat, Holdings, Overdue, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
@@ -228,7 +228,7 @@ impl Mempool {
     pub fn take_heartbeat(&mut self, from: ValidatorId, heartbeat: &Heartbeat) {
         if !heartbeat.overdue_stands || heartbeat.has_reports() {
             self.reports.take(from, &heartbeat.overdue, heartbeat.position.height);
-            self.reports.manifests.take_marks(from, &heartbeat.marks, heartbeat.position.height);
+            self.reports.manifests.take_holdings(from, &heartbeat.holdings, heartbeat.position.height);
         }
         self.quarantine.take_names(from, heartbeat.withholders);
     }
@@ -250,14 +250,14 @@ impl Mempool {
         self.reports.manifests.take(origin, batches, sent);
     }
 
-    /// The reports and the marks for the next heartbeat.
+    /// The reports and the holdings for the next heartbeat.
     pub fn report(
         &mut self,
         outlook: &Outlook,
         progress: &Progress,
         height: Height,
-    ) -> (Vec<Overdue>, Vec<Marks>) {
-        let marks = self.reports.manifests.marks(|origin| {
+    ) -> (Vec<Overdue>, Vec<Holdings>) {
+        let holdings = self.reports.manifests.holdings(|origin| {
             let checked = self.pool.queue(origin).filter(|queued| self.pool.checked(queued.id).is_some());
             checked.map(|queued| (queued.id, queued.available)).collect()
         });
@@ -297,10 +297,10 @@ impl Mempool {
                 checked.take(REPORTS_PER_ORIGIN_MAX).map(report)
             }),
         );
-        overdue.truncate(self.reports.list_len_beside(&marks));
+        overdue.truncate(self.reports.list_len_beside(&holdings));
         self.reports.take(self.me, &overdue, height);
-        self.reports.manifests.take_marks(self.me, &marks, height);
-        (overdue, marks)
+        self.reports.manifests.take_holdings(self.me, &holdings, height);
+        (overdue, holdings)
     }
 
     /// How many of its late batches this validator should show everybody. Any more would not be reported.

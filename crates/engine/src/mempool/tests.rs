@@ -294,59 +294,59 @@ fn an_origins_first_report_is_reported_first_whatever_order_its_batches_came_in(
     assert_eq!(mempool.report(&outlook(Time(0)), &idle(), Height(0)).0[0].batch, batches[19]);
 }
 
-fn mark(mempool: &mut Mempool, from: &[ValidatorId], marks: &[Marks]) {
-    let heartbeat = Heartbeat { marks: marks.to_vec(), ..Heartbeat::default() };
+fn hear_holdings(mempool: &mut Mempool, from: &[ValidatorId], holdings: &[Holdings]) {
+    let heartbeat = Heartbeat { holdings: holdings.to_vec(), ..Heartbeat::default() };
     from.iter().for_each(|&from| mempool.take_heartbeat(from, &heartbeat));
     mempool.review(&outlook(Time(0)), committee().validators().collect());
 }
 
-/// The marks of a follower that holds the liar's `batches` and their manifest, once they are available.
-fn marks_for(follower: &mut Mempool, batches: &[Batch]) -> Vec<Marks> {
+/// The holdings of a follower that holds the liar's `batches` and their manifest, once they are available.
+fn holdings_of(follower: &mut Mempool, batches: &[Batch]) -> Vec<Holdings> {
     let manifest = batches.iter().map(|batch| hold(follower, LIAR, batch.clone()).id).collect();
     follower.take_manifest(LIAR, manifest, Some(Time(0)));
-    let [_, marks] = [(); 2].map(|()| {
+    let [_, holdings] = [(); 2].map(|()| {
         assert!(follower.owed(&outlook(Time(0))).is_empty());
-        let (_, marks) = follower.report(&outlook(Time(0)), &idle(), Height(0));
-        mark(follower, &[OTHER, LIAR], &marks);
-        marks
+        let (_, holdings) = follower.report(&outlook(Time(0)), &idle(), Height(0));
+        hear_holdings(follower, &[OTHER, LIAR], &holdings);
+        holdings
     });
-    marks
+    holdings
 }
 
 #[test]
 fn whatever_a_manifest_makes_owed_the_leader_fetches_and_proposes_despite_a_rival_manifest() {
     let (mut follower, mut leader, now) = (mempool(), mempool(), outlook(Time(0)));
     let batches: Vec<_> = (0..500).map(|number| batch(number, 100)).collect();
-    let marks = marks_for(&mut follower, &batches);
+    let holdings = holdings_of(&mut follower, &batches);
     assert_eq!(follower.owed(&now).len(), 500);
 
     quarantine(&mut leader, LIAR);
-    mark(&mut leader, &[ORIGIN, OTHER], &marks);
-    let request = Request::Manifest { origin: LIAR, digest: marks[0].manifest };
+    hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings);
+    let request = Request::Manifest { origin: LIAR, digest: holdings[0].manifest };
     let asked = leader.manifest_asks(&now);
     assert!([ORIGIN, OTHER].iter().all(|&holder| asked.contains(&(holder, request.clone()))));
-    leader.take_manifest(LIAR, follower.manifests().get(LIAR, marks[0].manifest).unwrap().clone(), None);
+    leader.take_manifest(LIAR, follower.manifests().get(LIAR, holdings[0].manifest).unwrap().clone(), None);
     leader.take_manifest(LIAR, vec![batch(999, 100).id()], Some(Time(0)));
     assert_eq!(Vec::from_iter(leader.asks(&now).values().map(Vec::len)), [500, 500]);
     for batch in &batches {
         assert!(leader.add_reported(&now, batch, OTHER));
         leader.pool.get_mut(batch.id()).unwrap().checked = true;
     }
-    mark(&mut leader, &[], &[]);
+    hear_holdings(&mut leader, &[], &[]);
     assert_eq!(leader.select(Set::default(), 0, None).len(), 500);
 }
 
 #[test]
-fn a_flood_of_manifests_and_marks_stays_within_its_term_of_the_budget() {
+fn a_flood_of_manifests_and_holdings_stays_within_its_term_of_the_budget() {
     let (mut victim, len) = (mempool(), manifests::len_max(committee()));
-    let mut all_marks = Vec::new();
+    let mut all_holdings = Vec::new();
     for number in 0..40 {
         let manifest: Vec<_> = (0..len as u16).map(|place| batch(number + place, 2).id()).collect();
         victim.take_manifest(LIAR, manifest.repeat(50), Some(Time(0)));
         victim.take_manifest(LIAR, manifest.clone(), Some(Time(0)));
         hold(&mut victim, LIAR, batch(number, 2));
-        all_marks.extend(victim.report(&outlook(Time(0)), &idle(), Height(0)).1);
-        mark(&mut victim, &[ORIGIN, OTHER, LIAR], &all_marks);
+        all_holdings.extend(victim.report(&outlook(Time(0)), &idle(), Height(0)).1);
+        hear_holdings(&mut victim, &[ORIGIN, OTHER, LIAR], &all_holdings);
         (0..40).for_each(|origin| victim.take_manifest(ValidatorId(origin), manifest.clone(), None));
     }
     let bytes = victim.manifests().bytes();

@@ -20,7 +20,7 @@ impl Lie for Censor {
         };
         match &mut message {
             Message::Batch(_) if is_victim => return None,
-            Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.marks) = Default::default(),
+            Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.holdings) = Default::default(),
             _ => {}
         }
         Some(message)

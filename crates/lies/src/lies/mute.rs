@@ -11,7 +11,7 @@ pub struct Mute;
 impl Lie for Mute {
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
         match &mut message {
-            Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.marks) = Default::default(),
+            Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.holdings) = Default::default(),
             Message::Batch(_) | Message::Request(_) | Message::Hello { .. } => {}
             _ => return,
         }

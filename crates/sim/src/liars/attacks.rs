@@ -9,7 +9,7 @@ use super::Liar;
 pub fn mute() -> Liar {
     Box::new(|_, _, mut message| {
         match &mut message {
-            Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.marks) = Default::default(),
+            Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.holdings) = Default::default(),
             Message::Batch(_) | Message::Request(_) => {}
             _ => return Vec::new(),
         }

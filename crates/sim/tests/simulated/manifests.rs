@@ -15,7 +15,7 @@ fn keep_queues_from_the_leader(protocol: &'static str, validators: usize, queue_
     for &liar in liars {
         let lie = move |_: &mut liars::Pen, to, message| match message {
             Message::Heartbeat(mut heartbeat) if to == id(leader) => {
-                (heartbeat.overdue, heartbeat.marks) = Default::default();
+                (heartbeat.overdue, heartbeat.holdings) = Default::default();
                 vec![Message::Heartbeat(heartbeat)]
             }
             Message::Fetched(_) | Message::FetchedManifest { .. } => Vec::new(),

@@ -97,7 +97,7 @@ impl Lie for Improviser {
                     if subjects.contains(&Subject::Batch) =>
                 {
                     heartbeat.overdue.retain(|overdue| !scene.applies(pen, habit, overdue.batch.source));
-                    heartbeat.marks.retain(|marks| !scene.applies(pen, habit, marks.origin));
+                    heartbeat.holdings.retain(|holdings| !scene.applies(pen, habit, holdings.origin));
                 }
                 (Deed::Mishear(claim), Message::Heartbeat(heartbeat)) if applies => {
                     claim.write(pen, scene, heartbeat)
