@@ -9,7 +9,9 @@
 //! 1. **Demand the next turn** while work is overdue, if your last turn began a whole wait ago, or if its holder
 //!    leads and is absent or convicted. Nothing but a later turn starts that wait again. A demand binds nobody.
 //! 2. **Enter a turn** that more validators than can lie have demanded. Those demands are its *summons*.
-//!    Repeat it to whoever has not entered, until the turn has a certificate.
+//!    Repeat it to whoever has not entered, until the turn has a certificate. In a large network those copies would be a
+//!    flood, so *offer* it instead: demand the turn yourself, and repeat that one vote. Whoever is still behind a round
+//!    trip after hearing of a later turn asks the f + 1 that say they are furthest ahead.
 //! 3. **Leave the holder alone.** While work is overdue, blame a holder for nothing but rule 1.
 //! 4. **Turns outlive the epoch.** While work is overdue in a new epoch, demand your last turn again for the rest of its wait.
 //! 5. **Agree again.** A restart forgets the turns of earlier epochs, so honest demands may differ. If yours has gone
@@ -24,8 +26,9 @@
 //! last turn that any of them has entered by then. No honest validator has demanded more than T + 1, so there is no
 //! summons beyond it (2).
 //!
-//! *Each turn ends.* Once one honest validator has entered a turn, all have within a resend and a delay (2). A wait
-//! later all demand the next (1, 4), and their demands are its summons.
+//! *Each turn ends.* Once one honest validator has entered a turn, all have within a resend and a delay (2). In a large
+//! network it can take two round trips more: liars can claim to be ahead, but the furthest honest validator is among
+//! those asked. A wait later all demand the next (1, 4), and their demands are its summons.
 //!
 //! *An honest holder's turn lasts.* To leave it takes an honest complaint or demand. Rule 3 forbids the first. The
 //! second comes a whole wait after the first honest validator entered, since on a stable network an honest holder is
@@ -53,6 +56,8 @@ pub const DEMAND: u8 = KINDS_MAX - 1;
 pub const ROUNDS_PER_TURN: u64 = 1_000_000;
 /// The wait already follows measured delays, and a longer one would outlast the fault that caused it.
 const DOUBLINGS_MAX: u32 = 2;
+/// A network is large if a summons for everybody would come to more demands, which is beyond 96 validators.
+const DEMANDS_PER_RESEND_MAX: usize = 3072;
 /// No module's own note begins with this byte.
 const TAG: u8 = u8::MAX;
 
@@ -62,6 +67,15 @@ struct Body {
     tag: u8,
     /// The last turn that the sender has entered in this epoch.
     entered: u64,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Purpose {
+    Tells,
+    /// The sender has a summons, and does not know whether the receiver needs it.
+    Offers,
+    Asks,
 }
 
 /// The part of the backstop that outlives an epoch.
@@ -85,6 +99,12 @@ pub struct Backstop {
     /// Of the last turn that had one, until that turn has a certificate.
     summons: Vec<Verified<Vote>>,
     resend_summons_at: Time,
+    /// Who has been sent the summons on request since the last resend.
+    answered: ValidatorSet,
+    /// A peer has said that it is in a later turn.
+    is_outrun: bool,
+    /// The furthest such turn, and when to ask unless this validator has reached it.
+    awaited: Option<(u64, Time)>,
     /// Present while this validator wants a turn.
     wish: Option<Wish>,
 }
@@ -136,6 +156,9 @@ impl Backstop {
             entered: vec![0; start.committee.size()],
             summons: saved.extract_if(.., |vote| vote.statement.slot.kind == DEMAND).collect(),
             resend_summons_at: start.now,
+            answered: ValidatorSet::default(),
+            is_outrun: false,
+            awaited: None,
             wish: None,
         }
     }
@@ -156,7 +179,7 @@ impl Backstop {
         note: Note,
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
-        let Body { entered, .. } = note.read()?;
+        let Body { entered, purpose, .. } = note.read()?;
         let turn = note.votes.first().map_or(0, |first| demanded(first));
         require(note.votes.iter().all(|vote| vote.statement == self.demand(turn)), "demands name one turn")?;
         let signers: ValidatorSet = note.votes.iter().map(|vote| vote.signer).collect();
@@ -168,9 +191,14 @@ impl Backstop {
             _ if turn > self.entered[self.me.index()] => self.summons = note.votes,
             _ => {}
         }
-        if is_summons && turn <= self.entered[self.me.index()] {
+        let own = self.entered[self.me.index()];
+        if is_summons && turn <= own || purpose == Purpose::Offers && entered <= own {
             host.send(Recipient::One(sender), self.note(Vec::new()), Release::Now);
+        } else if purpose == Purpose::Asks && !self.summons.is_empty() && !self.answered.contains(sender) {
+            self.answered.insert(sender);
+            host.send(Recipient::One(sender), self.note(self.summons.clone()), Release::Now);
         }
+        self.is_outrun |= entered > own && self.is_large();
         self.entered[sender.index()] = entered;
         Ok(())
     }
@@ -204,17 +232,50 @@ impl Backstop {
             Some(wait) => self.make_demand(now, wait, reputation.rotation, host),
             None => (reputation.rotation.failures, self.wish) = (0, None),
         }
+        self.ask_for_summons(now, host);
         let summoned = demanded(self.summons.first()?);
         self.enter(now, summoned, reputation, host);
         if summoned <= turn_of(certified) || summoned < turn_of(round) {
             self.summons.clear();
         } else if now >= self.resend_summons_at {
             self.resend_summons_at = now + resend_interval(host);
+            self.answered = ValidatorSet::default();
+            let note =
+                if self.is_large() { self.offer(summoned, host) } else { self.note(self.summons.clone()) };
             for absent in self.committee.validators().filter(|peer| self.entered[peer.index()] < summoned) {
-                host.send(Recipient::One(absent), self.note(self.summons.clone()), Release::Now);
+                host.send(Recipient::One(absent), note.clone(), Release::Now);
             }
         }
         Some(opening(summoned)).filter(|opening| *opening > round)
+    }
+
+    fn is_large(&self) -> bool {
+        self.committee.size() * (self.committee.liars_max() + 1) > DEMANDS_PER_RESEND_MAX
+    }
+
+    /// Rule 2. The offers of f + 1 validators are a summons themselves, so a laggard seldom needs to ask.
+    fn offer(&mut self, turn: u64, host: &mut dyn Host) -> Note {
+        let me = self.me.index();
+        if self.demands[me].as_ref().is_none_or(|own| demanded(own) < turn) {
+            self.demands[me] = host.sign(self.demand(turn));
+        }
+        self.note_that(Purpose::Offers, self.demands[me].iter().cloned().collect())
+    }
+
+    /// Rule 2.
+    fn ask_for_summons(&mut self, now: Time, host: &mut dyn Host) {
+        let (entered, own) = (&self.entered, self.entered[self.me.index()]);
+        if self.awaited.take_if(|(_, ask_at)| *ask_at <= now).is_some_and(|(turn, _)| turn > own) {
+            let mut ahead: Vec<_> =
+                self.committee.validators().filter(|peer| entered[peer.index()] > own).collect();
+            ahead.sort_by_key(|peer| std::cmp::Reverse(entered[peer.index()]));
+            for &peer in ahead.iter().take(self.committee.liars_max() + 1) {
+                host.send(Recipient::One(peer), self.note_that(Purpose::Asks, Vec::new()), Release::Now);
+            }
+        }
+        if self.awaited.is_none() && std::mem::take(&mut self.is_outrun) {
+            self.awaited = entered.iter().max().map(|&furthest| (furthest, now + host.round_trip()));
+        }
     }
 
     /// Rules 1, 4, 5 and 6.
@@ -262,7 +323,7 @@ impl Backstop {
         if turn <= self.entered[self.me.index()] {
             return;
         }
-        self.entered[self.me.index()] = turn;
+        (self.entered[self.me.index()], self.answered) = (turn, ValidatorSet::default());
         host.send(Recipient::Others, self.note(Vec::new()), Release::WhenDurable);
         // Most will have said by then that they need no summons.
         self.resend_summons_at = now + host.round_trip();
@@ -281,7 +342,11 @@ impl Backstop {
     }
 
     fn note(&self, votes: Vec<Verified<Vote>>) -> Note {
-        Note { votes, ..Note::of(&Body { tag: TAG, entered: self.entered[self.me.index()] }) }
+        self.note_that(Purpose::Tells, votes)
+    }
+
+    fn note_that(&self, purpose: Purpose, votes: Vec<Verified<Vote>>) -> Note {
+        Note { votes, ..Note::of(&Body { tag: TAG, entered: self.entered[self.me.index()], purpose }) }
     }
 }
 

@@ -199,3 +199,58 @@ fn a_hidden_quorum_whose_proposal_is_lost_holds_no_leader_up() {
         assert_eq!(network.proposers(), [4]);
     });
 }
+
+/// A summons for everybody is more than so many validators send.
+fn on_large_networks(scenario: impl Fn(Network)) {
+    for protocol in switchyard_modules::all().into_iter().filter(|its| its.model == FaultModel::Byzantine) {
+        println!("{}", protocol.name);
+        scenario(Network::new(protocol, 97));
+    }
+}
+
+fn is_summons(packet: &Packet) -> bool {
+    has_demands(packet) && packet.note().is_some_and(|note| note.votes.len() > 1)
+}
+
+fn has_entered(network: &Network, index: usize) -> bool {
+    turn_of(network.status(index).round.next()) == 1
+}
+
+/// Everybody then seems to be a laggard, and one is, since it has missed the demands.
+#[test]
+fn a_large_network_sends_no_summons_although_nobody_hears_who_has_entered() {
+    on_large_networks(|mut network| {
+        let is_answer =
+            |packet: &Packet| packet.note().is_some_and(|note| note.body[0] == 255 && note.votes.is_empty());
+        network.lose(move |packet| packet.is_proposal() || is_answer(packet) || packet.to == 5);
+        network.world.overdue = WAIT;
+        network.submit(0);
+        network.world.overdue = None;
+        assert!(!has_entered(&network, 5));
+        network.lose(move |packet| {
+            packet.is_proposal() || is_answer(packet) || packet.to == 5 && !has_demands(packet)
+        });
+        network.run(500);
+        assert!((0..97).all(|index| has_entered(&network, index)));
+        assert_eq!(network.sent.iter().filter(|packet| is_summons(packet)).count(), 0);
+    });
+}
+
+/// The first 32 fall silent once they have shown their demands to one validator, and said that they are far ahead.
+#[test]
+fn in_a_large_network_one_validator_that_has_a_summons_brings_all_along_despite_boasts() {
+    on_large_networks(|mut network| {
+        network.lose(|packet| packet.to != 90 || packet.from > 32);
+        network.world.overdue = WAIT;
+        network.submit(0);
+        network.world.overdue = None;
+        assert_eq!(Vec::from_iter((0..97).filter(|index| has_entered(&network, *index))), [90]);
+        for (liar, index) in (0..32).flat_map(|liar| (32..97).map(move |index| (liar, index))) {
+            network.step(index, Event::Note(ValidatorId(liar), Note::of(&(255_u8, 1000_u64, 0_u8)))).unwrap();
+        }
+        network.lose(|packet| packet.from < 32 || packet.to < 32 || packet.is_proposal());
+        network.run(150);
+        assert!((32..97).all(|index| has_entered(&network, index)));
+        assert_eq!(network.sent.iter().filter(|packet| is_summons(packet)).count(), 64);
+    });
+}
