@@ -57,8 +57,7 @@ One guess was wrong: that the danger would be the kill, or the cores. The networ
 
 ### What is left
 
-- The backstop still sends its summons to every peer that it has not heard from, since its bound on time rests on that. Among 1,000,
-  one of its turns could start the same flood. Laggards should ask for a summons instead. HotStuff's timeouts were not looked at.
+- Laggards now [ask for the backstop's summons](the-backstop.md#a-summons-among-1000), which has not been run among 1,000. HotStuff's timeouts were not looked at.
 - A cold start is slow and changes view without need: four times among 520. Dials probably queue behind full lobbies.
 - A heartbeat with news or with overdue batches still goes to all at once.
 - From 199 to 520, p99 grew by about 0.85 ms for each validator. That would give about 1,000 ms among 1,000, so the goal of 600 needs

@@ -72,25 +72,51 @@ started, count as true members.
 
 ## A long queue
 
-Only an origin's oldest batches are reported, so a lying leader can serve a few at a time, each inside its grace. A lying origin that keeps its batches from an
-honest leader looks just the same, so no stricter clock can tell them apart. In `trickling.rs` such a leader holds each batch for 300 ms, and then 15 accomplices use up their turns.
+Only an origin's oldest batches are reported one by one, so a lying leader could serve a few at a time, each inside its grace. Lists of reports are
+[rationed](heavy-loads.md), so by the argument each five batches could take 6 s, and 100 could outlast a payment. In `trickling.rs` such a leader holds each
+batch for 300 ms, and then its accomplices use up their turns. Each figure is one seed, and not the worst that liars could do.
 
-| The victim's payments, 5 ms apart, at 49 validators | The leader lasted | The longest wait |
+| The victim's queue | Before: the leader lasted; the longest wait | With manifests |
 |---|---|---|
-| 15 | 3.7 s | 28.5 s |
-| 130 | 25.0 s | 48.1 s |
+| 130 payments, 5 ms apart, at 49 validators | 25.0 s; 48.1 s | 11.1 s; 32.7 s |
+| All the batches that its pace allows, at 49 | 28.0 s; 52.6 s | 13.0 s; 34.4 s |
+| The same, and the leader serves each manifest at the last moment | | 12.9 s; 32.7 s |
+| All that its pace allows, at 7 | 30.3 s; 34.9 s | 9.3 s; 10.9 s |
 
-That is one seed, and not the worst that liars could do. Lists of reports are [rationed](heavy-loads.md), so if all are full, each five batches can take three rounds of 1.4 s,
-their delays and a grace. Then 100 batches outlast a payment, and the origin's four new batches a second keep the queue from draining. The cure would be for an origin to merge
-its late batches, so that eight hold them all. It was not built: the first copies may commit too, which counts as junk against the origin, and the time allowed for their size could still pass 60 s.
+These options were weighed on paper:
+
+| Option | Why not |
+|---|---|
+| Count a batch's time from when its origin first claimed it | A lying origin that keeps its queue from an honest leader looks just the same, and could depose every leader. The leader must be able to fetch all that it owes. |
+| The origin merges its late batches | It needs no new report. But both copies may commit, peers have no room for both, and a full share needs seven batches where a list has room for five. |
+| Report a digest of the whole queue, held or committed | Validators disagree on which batches are committed, since they remember only 16,000. A liar could have each hold a different last batch, which the leader never asks for. |
+| **Report two bits for each batch of a list that the origin sends** | Chosen. A list is only a shorter way to write reports, so their argument holds for each batch unchanged. |
+
+An origin lists its queue only once the leader has served a batch that waited 3 s, and has left others as old for a second more. Listing by age alone would
+have had every origin show its whole queue in every outage. The costs are a second debt in the bound, four bytes in each heartbeat, and 3.5 MB of the buffer cap.
+The argued bound of 57 s leaves little of a payment's 60.
+
+Two guesses were wrong. The first test of a long queue passed on the old code: after a quiet spell batches are 13 ms apart, so its queue held only 50.
+And the test that an outage causes no manifest first cut its validators off by losing frames silently. Four origins then had 21 old batches each, over two seconds after
+it, and rightly listed them. Those had probably been lost on the way to the new leader. The test now takes the links down, as a true cut does.
 
 Reading the ration against the argument found two things. It adds up to 4.2 s before a batch is owed, and breaks nothing later, since peers keep counting the last list.
 And a peer at a new link could wait 11 s for an unchanged list, so a new link now counts as a change.
 
+## A summons among 1,000
+
+A summons has 67 KB there, and each validator sent it to all whom it had not heard from. That flood [had stopped `pbft`](runs-with-199-and-1000.md).
+Going round a ring, as `pbft` now does, would take a lone holder of a summons 112 resends. Asking one peer at a time would let each liar waste a round trip.
+Asking everybody who is ahead would bring one laggard 67 MB.
+
+So beyond 96 validators, each that enters a turn repeats only its own demand for it. Any f + 1 of those are a summons. A validator that is still behind after a
+round trip asks the f + 1 that claim to be furthest. Liars can thus have validators enter two round trips further apart, and can still make each send them a summons
+for each resend. Smaller networks are unchanged. This was tested on 97 modules with no delays, and not on machines.
+
 ## What remains
 
 - The bound grows with f. Past about 110 validators, liars that hold all their turns in a row outlast a payment. The rotation is public, so they can choose those seats.
-- A payment behind a long queue can expire. docs/promises.md says when.
+- Beyond 128 validators there are no manifests, so a long queue adds to the bound there.
 - During an outage, a liar that prepares but never seals adds one proposal to the locked chain with each view. After 4,096 of those, which takes hours, the core fetches no further.
 - The wait allows for this validator's own disk, and not for its peers'.
 - The deadline's excuses stay, since they keep honest leaders in place. PBFT's timeout for certificates that drip is gone. Its rule that ranks stop
