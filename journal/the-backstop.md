@@ -93,7 +93,7 @@ These options were weighed on paper:
 | **Report two bits for each batch of a list that the origin sends** | Chosen. A list is only a shorter way to write reports, so their argument holds for each batch unchanged. |
 
 An origin lists its queue only once the leader has served a batch that waited 3 s, and has left others as old for a second more. Listing by age alone would
-have had every origin show its whole queue in every outage. The costs are a second debt in the bound, four bytes in each heartbeat, and 3.5 MB of the buffer cap.
+have had every origin show its whole queue in every outage. The costs are a second debt in the bound, four bytes in each heartbeat, and 3.9 MB of the buffer cap, which takes 3% from each origin's share.
 The argued bound of 57 s leaves little of a payment's 60.
 
 Two guesses were wrong. The first test of a long queue passed on the old code: after a quiet spell batches are 13 ms apart, so its queue held only 50.
