@@ -57,7 +57,12 @@ async fn an_oversized_message_ends_only_its_own_call() {
     assert_eq!(validator.api().submit(request).await.unwrap_err().code(), Code::OutOfRange);
     let mut stream = validator.stream().await;
     stream.send_bytes(vec![Vec::new(); 100_000]);
-    assert_eq!(cause(stream.replies.message().await), Cause::TooLarge);
+    let mut reply = stream.replies.message().await;
+    // Empty messages show progress while the submissions are still arriving.
+    while reply.as_ref().is_ok_and(|reply| *reply == Some(Answers::default())) {
+        reply = stream.replies.message().await;
+    }
+    assert_eq!(cause(reply), Cause::TooLarge);
     let payment = validator.chain.pay(1, 2, 5);
     validator.submit(&payment).await.unwrap();
 }
