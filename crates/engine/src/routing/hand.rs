@@ -41,6 +41,8 @@ struct Held {
     since: Time,
     frames: Vec<Option<Bytes>>,
     count: usize,
+    /// Those whose request for it has been answered.
+    served: ValidatorSet,
     /// Once it is rebuilt, and until the proposal has room for them.
     batches: Option<(ProposalId, Vec<Batch>)>,
     /// What it counts for, which is all that it can come to hold.
@@ -99,6 +101,7 @@ impl Held {
             since: now,
             frames,
             count: 0,
+            served: ValidatorSet::default(),
             batches: None,
             bytes,
         }
@@ -294,7 +297,7 @@ impl Hand {
             self.wants.extract_if(.., |&serial, want| want.due(serial, self.rebuilt) <= now).collect();
         let mut missed = 0;
         for (serial, want) in overdue {
-            let (plan, own) = self.plans.back().expect("a hand begins with a plan").clone();
+            let plan = self.newest_plan();
             let (author, start, epoch) = (self.author, plan.start, plan.epoch);
             let parcel = self.parcels.get(&serial);
             let label =
@@ -306,8 +309,7 @@ impl Hand {
                 if let Some((plan, Some(own))) = self.plan_of(&label) {
                     self.misses.note(&plan, own, serial, &held);
                 }
-                let mender = own.map(|own| plan.circles[own].mender(serial));
-                if let Some(mender) = mender.filter(|&mender| mender != self.me) {
+                if let Some(mender) = self.mender_for(self.me, &label).filter(|&mender| mender != self.me) {
                     self.wants.insert(serial, Want { since: now, neighbours_time: Some(trip + PIECE_GRACE) });
                     asked = mender;
                 }
@@ -317,10 +319,23 @@ impl Hand {
         missed
     }
 
-    /// Enough pieces to complete the parcel for one who has `held` those, as far as they are here.
-    pub fn pieces_beyond(&self, label: Label, held: &[bool]) -> impl Iterator<Item = &Bytes> {
-        let parcel =
-            self.parcels.get(&label.serial).filter(|_| self.is_of(label.author, label.start, label.epoch));
+    fn mender_for(&self, asker: ValidatorId, label: &Label) -> Option<ValidatorId> {
+        let (plan, _) = self.plan_of(label)?;
+        Some(plan.circles[plan.circle_of(asker)?].mender(label.serial))
+    }
+
+    /// Enough pieces to complete the parcel for an `asker` who has `held` those, as far as they are here. Only its
+    /// mender and the author answer it, and only once, so a beggar gets no more than one who has lost every piece.
+    pub fn answer(
+        &mut self,
+        asker: ValidatorId,
+        label: Label,
+        held: &[bool],
+    ) -> impl Iterator<Item = &Bytes> {
+        let is_due = self.is_of(label.author, label.start, label.epoch)
+            && (self.author == self.me || self.mender_for(asker, &label) == Some(self.me));
+        let parcel = self.parcels.get_mut(&label.serial).filter(|_| is_due);
+        let parcel = parcel.and_then(|parcel| parcel.served.insert(asker).then_some(&*parcel));
         parcel.into_iter().flat_map(move |parcel| {
             let short = parcel.shape.needed.saturating_sub(held.iter().filter(|is_held| **is_held).count());
             let lacking =

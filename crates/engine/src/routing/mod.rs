@@ -35,9 +35,8 @@ use crate::voting::outbox::Outbox;
 use crate::wire::{Circle, Heartbeat, Label, Lane, Message, Parcel, Piece, Plan};
 use crate::{Deal, Output};
 
-/// What one peer may be sent in answer to its requests for pieces. A neighbour answers few peers. The author answers
-/// all, and gives each enough to make up for two more relays than parity does, at 20,000 transfers/s.
-const NEIGHBOUR_BYTES_PER_SECOND: f64 = 4e6;
+/// What an author may send one peer in answer to its requests for pieces. That makes up for two more relays than parity
+/// does, at 20,000 transfers/s.
 const AUTHOR_BYTES_PER_SECOND: f64 = 6e5;
 /// What the author may send all peers together. In a large network they all ask at once when it is late.
 const AUTHOR_TOTAL_BYTES_PER_SECOND: f64 = 40e6;
@@ -298,12 +297,11 @@ impl Router {
 
     /// Answers with as many pieces as `from` is short of, and only with ones that were received as they are.
     pub fn serve(&mut self, now: Time, from: ValidatorId, label: Label, held: &[bool], outbox: &mut Outbox) {
-        let pieces = self.hand.iter().flat_map(|hand| hand.pieces_beyond(label, held));
-        let share = AUTHOR_BYTES_PER_SECOND.min(AUTHOR_TOTAL_BYTES_PER_SECOND / self.committee.size() as f64);
-        let rate = if label.author == self.me { share } else { NEIGHBOUR_BYTES_PER_SECOND };
+        let pieces = self.hand.iter_mut().flat_map(|hand| hand.answer(from, label, held));
+        let rate = AUTHOR_BYTES_PER_SECOND.min(AUTHOR_TOTAL_BYTES_PER_SECOND / self.committee.size() as f64);
         for frame in pieces {
             let price = Duration::from_secs_f64(frame.len() as f64 / rate);
-            if !self.mending[from.index()].try_charge(now, price, MENDING_BURST) {
+            if label.author == self.me && !self.mending[from.index()].try_charge(now, price, MENDING_BURST) {
                 return;
             }
             outbox.send_frame([from].into_iter().collect(), Lane::Batches, frame);

@@ -237,6 +237,23 @@ fn the_author_mends_a_parcel_once_for_each_circle() {
 }
 
 #[test]
+fn a_beggar_gets_one_copy_from_its_mender_and_one_from_the_author() {
+    let (mut network, beggar) = (Network::new(), ValidatorId(10));
+    network.deal(28_000);
+    let label = Label { author: LEADER, start: 1, epoch: network.epoch(), plan: 1, serial: 1 };
+    network.sent_bytes.fill(0);
+    for _ in 0..5 {
+        network.now = network.now + ms(100);
+        let mut outbox = Outbox::default();
+        outbox.send(Recipient::Others, &Message::Lacking { label, held: Vec::new() });
+        network.carry(beggar, outbox);
+    }
+    network.sent_bytes[beggar.index()] = 0;
+    let copies: Vec<_> = network.sent_bytes.iter().filter(|bytes| **bytes > 0).collect();
+    assert!(copies.len() == 2 && copies.iter().all(|bytes| **bytes < 35_000), "{:?}", network.sent_bytes);
+}
+
+#[test]
 fn a_damaged_piece_is_never_kept_and_never_blamed_on_its_author() {
     let mut network = Network::new();
     network.deal(1);
