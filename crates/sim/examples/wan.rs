@@ -24,6 +24,9 @@ struct Args {
     fault: Fault,
     #[arg(default_value = "leader")]
     victims: Victims,
+    /// Makes the victims liars of these kinds, on top of the fault.
+    #[arg(long, value_delimiter = '+')]
+    lies: Vec<Kind>,
     /// Seconds between the fault and the first measured payment.
     #[arg(long, default_value_t = 0)]
     after: u64,
@@ -131,6 +134,9 @@ fn main() {
         Victims::Half => (0..args.validators / 2).collect(),
     };
     victims.iter().for_each(|victim| afflict(&mut cluster, *victim, &victims, args.fault));
+    if !args.lies.is_empty() {
+        cluster.conspire(&victims, &args.lies);
+    }
     let rest = cluster.others(&victims);
     let before = cluster.status(rest[0]).expect("it is running").counters;
     load(&mut cluster, &rest, args.transfers, Duration::from_secs(args.after));
