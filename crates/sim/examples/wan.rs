@@ -88,6 +88,8 @@ enum Victims {
     Member,
     /// Three such members, which is one more than the panel can spare.
     Members,
+    /// Three of the leader's region, which deal its pieces and usually sit on the panel.
+    Neighbours,
     /// The leader, and 15 that the seed picks.
     Drawn,
     /// The first 16.
@@ -127,6 +129,7 @@ fn main() {
         Victims::Region => (leader % regions..args.validators).step_by(regions).collect(),
         Victims::Member => members.take(1).collect(),
         Victims::Members => members.take(3).collect(),
+        Victims::Neighbours => members.filter(|its| its % regions == leader % regions).take(3).collect(),
         Victims::Drawn => draw_with_leader(&mut cluster, most),
         Victims::Row => (0..most).collect(),
         Victims::Third => (0..3 * most).step_by(3).collect(),

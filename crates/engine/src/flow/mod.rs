@@ -51,6 +51,9 @@ pub struct EpochState {
     own_votes: VecDeque<Vote>,
     /// By kind: its newest vote, and when that left.
     newest_votes: [Option<(Vote, Time)>; KINDS_MAX as usize],
+    /// The module's panel as of its last step, and when a panel last made a quorum.
+    panel: Option<ValidatorSet>,
+    panel_heard: Time,
     /// Of the newest commit.
     last_proposer: Option<ValidatorId>,
     /// The module's last checkpoint, until the module starts.
@@ -65,6 +68,8 @@ impl EpochState {
             attendance: Attendance::new(committee),
             own_votes: VecDeque::new(),
             newest_votes: Default::default(),
+            panel: None,
+            panel_heard: Time(0),
             last_proposer: None,
             saved_module: None,
             events: VecDeque::new(),
