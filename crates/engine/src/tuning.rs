@@ -75,7 +75,9 @@ pub const NEIGHBOUR_DISTANCE_MAX: Duration = ms(5);
 /// How long a parcel may go without a new piece before more are asked for, once a later one is whole. A neighbour has
 /// as long to answer.
 pub const PIECE_GRACE: Duration = ms(10);
-/// The same while no later parcel is whole. It outlasts the pauses of a busy leader.
+/// The same once a later one has begun to come, which shows that the leader runs. It outlasts a busy relay's pauses.
+pub const RELAY_PATIENCE: Duration = ms(40);
+/// The same while nothing later has come. It outlasts the pauses of a busy leader.
 pub const PIECE_PATIENCE: Duration = ms(90);
 /// How much longer the fetcher waits while pieces are expected, since they probably hold what it lacks.
 pub const PIECES_FIRST: Duration = ms(250);

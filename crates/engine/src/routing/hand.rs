@@ -10,7 +10,7 @@ use switchyard_types::*;
 use super::blame::Misses;
 use crate::budget::{PIECES_BYTES_MAX, PINNED_BYTES_MAX};
 use crate::peers::debt::Debt;
-use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME, PIECE_PATIENCE};
+use crate::tuning::{PIECE_GRACE, PIECE_LIFETIME, PIECE_PATIENCE, RELAY_PATIENCE};
 use crate::voting::outbox::Outbox;
 use crate::wire::{Label, Lane, Message, Node, Parcel, Piece, Plan, Shape, proposal_bytes};
 
@@ -67,9 +67,8 @@ pub struct Hand {
     /// Parcels up to this serial are forgotten, or were dealt before this validator listened.
     floor: u64,
     newest: u64,
-    rebuilt: u64,
+    later: Later,
     wants: BTreeMap<u64, Want>,
-    misses: Misses,
     /// For the parcels that have not led to a commit.
     idle: Debt,
 }
@@ -78,12 +77,23 @@ fn price(bytes: usize) -> Duration {
     Duration::from_secs_f64((bytes + PARCEL_COST_BYTES) as f64 / IDLE_BYTES_PER_SECOND)
 }
 
+/// The newest parcels of which a piece has come, and that have been rebuilt.
+#[derive(Clone, Copy, Default)]
+struct Later {
+    begun: u64,
+    rebuilt: u64,
+}
+
 impl Want {
-    /// Asking for pieces that are only late would load those that are too busy already. A later parcel that has been
-    /// `rebuilt` shows that they are lost. Without one, only a long silence does.
-    fn due(&self, serial: u64, rebuilt: u64) -> Time {
-        self.since
-            + self.neighbours_time.unwrap_or(if serial < rebuilt { PIECE_GRACE } else { PIECE_PATIENCE })
+    /// Asking for pieces that are only late would load those that are too busy already. So the wait is the shorter, the
+    /// better `later` parcels show that these are lost.
+    fn due(&self, serial: u64, later: Later) -> Time {
+        let patience = match later {
+            Later { rebuilt, .. } if serial < rebuilt => PIECE_GRACE,
+            Later { begun, .. } if serial < begun => RELAY_PATIENCE,
+            _ => PIECE_PATIENCE,
+        };
+        self.since + self.neighbours_time.unwrap_or(patience)
     }
 }
 
@@ -110,10 +120,20 @@ impl Held {
 
 impl Hand {
     pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan) -> Self {
-        let (plans, parcels, wants, misses, idle) = Default::default();
+        let (plans, parcels, wants, idle) = Default::default();
         let (floor, newest) = (plan.dealt, plan.dealt);
-        let mut hand =
-            Self { me, author, plans, parcels, bytes: 0, floor, newest, rebuilt: 0, wants, misses, idle };
+        let mut hand = Self {
+            me,
+            author,
+            plans,
+            parcels,
+            bytes: 0,
+            floor,
+            newest,
+            later: Later::default(),
+            wants,
+            idle,
+        };
         hand.add_plan(plan);
         hand
     }
@@ -123,7 +143,6 @@ impl Hand {
     }
 
     pub fn add_plan(&mut self, plan: Plan) {
-        self.misses.keep_relays_of(&plan);
         let own = plan.circle_of(self.me);
         self.plans.push_back((Arc::new(plan), own));
         if self.plans.len() > PLANS_KEPT {
@@ -195,6 +214,7 @@ impl Hand {
         if !self.admit(now, from, piece, epochs)? {
             return Ok(None);
         }
+        self.later.begun = self.later.begun.max(serial);
         let frame = Bytes::copy_from_slice(frame);
         let onward = self.onward(&self.parcels[&serial], index, from);
         outbox.send_frame(onward, Lane::Pieces, &frame);
@@ -208,7 +228,7 @@ impl Hand {
             return Ok(None);
         }
         self.wants.remove(&serial);
-        self.rebuilt = self.rebuilt.max(serial);
+        self.later.rebuilt = self.later.rebuilt.max(serial);
         let garbled = Offence { by: self.author, what: "its pieces make no parcel" };
         let Ok(mut parcel) = Parcel::rebuild(held.shape, &held.frames) else { return Err(garbled) };
         held.batches =
@@ -292,9 +312,9 @@ impl Hand {
     ///
     /// A whole circle usually lacks the same pieces. So its mender asks the author first, and passes on what comes.
     /// The others allow for that `trip` before they ask for copies of their own.
-    pub fn ask(&mut self, now: Time, trip: Duration, outbox: &mut Outbox) -> u64 {
+    pub fn ask(&mut self, now: Time, trip: Duration, misses: &mut Misses, outbox: &mut Outbox) -> u64 {
         let overdue: Vec<_> =
-            self.wants.extract_if(.., |&serial, want| want.due(serial, self.rebuilt) <= now).collect();
+            self.wants.extract_if(.., |&serial, want| want.due(serial, self.later) <= now).collect();
         let mut missed = 0;
         for (serial, want) in overdue {
             let plan = self.newest_plan();
@@ -307,7 +327,7 @@ impl Hand {
             if want.neighbours_time.is_none() {
                 missed += 1;
                 if let Some((plan, Some(own))) = self.plan_of(&label) {
-                    self.misses.note(&plan, own, serial, &held);
+                    misses.note(&plan, own, serial, &held);
                 }
                 if let Some(mender) = self.mender_for(self.me, &label).filter(|&mender| mender != self.me) {
                     self.wants.insert(serial, Want { since: now, neighbours_time: Some(trip + PIECE_GRACE) });
@@ -344,12 +364,8 @@ impl Hand {
         })
     }
 
-    pub fn blamed(&self) -> ValidatorSet {
-        self.misses.blamed()
-    }
-
     pub fn due(&self) -> Option<Time> {
-        self.wants.iter().map(|(&serial, want)| want.due(serial, self.rebuilt)).min()
+        self.wants.iter().map(|(&serial, want)| want.due(serial, self.later)).min()
     }
 
     pub fn bytes(&self) -> usize {

@@ -25,7 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use switchyard_types::*;
 
-use self::blame::Bench;
+use self::blame::{Bench, Misses};
 use self::hand::Hand;
 pub use self::hand::Offence;
 use self::sites::Sites;
@@ -61,6 +61,8 @@ pub struct Router {
     committee: Committee,
     start: u64,
     sites: Sites,
+    /// They outlast a leader, or relays that stall each new one would never be benched.
+    misses: Misses,
     bench: Bench,
     company: Company,
     /// The plans and pieces of the leader, which may be this validator. It stays until a successor has sent a plan.
@@ -87,6 +89,7 @@ impl Router {
             committee,
             start,
             sites: Sites::new(committee),
+            misses: Misses::default(),
             bench: Bench::new(committee),
             company: Company { live: ValidatorSet::default(), sound: ValidatorSet::default() },
             hand: None,
@@ -141,7 +144,7 @@ impl Router {
         self.company = company;
         self.sites.review(now, distance);
         if let Some(hand) = &mut self.hand {
-            self.bench.review(now, hand.newest_plan(), hand.blamed());
+            self.bench.review(now, hand.newest_plan(), self.misses.blamed());
             hand.forget_old(now);
         }
     }
@@ -180,6 +183,7 @@ impl Router {
     }
 
     fn adopt(&mut self, author: ValidatorId, plan: Plan) {
+        self.misses.keep_relays_of(&plan);
         match &mut self.hand {
             Some(hand) if hand.is_of(author, plan.start, plan.epoch) => hand.add_plan(plan),
             hand => *hand = Some(Hand::new(self.me, author, plan)),
@@ -291,7 +295,7 @@ impl Router {
 
     /// Asks for the parcels that have stayed short of pieces.
     pub fn mend(&mut self, now: Time, trip_to: impl Fn(ValidatorId) -> Duration, outbox: &mut Outbox) {
-        let ask = |hand: &mut Hand| hand.ask(now, trip_to(hand.author), outbox);
+        let ask = |hand: &mut Hand| hand.ask(now, trip_to(hand.author), &mut self.misses, outbox);
         self.parcels_missed += self.hand.as_mut().map_or(0, ask);
     }
 
@@ -311,7 +315,7 @@ impl Router {
     /// Fills in the router's part of this validator's heartbeat.
     pub fn report(&self, heartbeat: &mut Heartbeat) {
         heartbeat.dealt = self.dealt;
-        heartbeat.blamed = self.hand.as_ref().map(Hand::blamed).unwrap_or_default();
+        heartbeat.blamed = self.misses.blamed();
     }
 
     pub fn take_heartbeat(&mut self, now: Time, from: ValidatorId, heartbeat: &Heartbeat) {
