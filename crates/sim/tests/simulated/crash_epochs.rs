@@ -188,6 +188,25 @@ fn wait_at_the_switch(wait: Duration, restarts: usize) {
     cluster.expect("the switch is made", seconds(300), |cluster| cluster.epoch().config.protocol == "pbft");
 }
 
+/// The payment is owed all the while, and no leader could have certified it.
+#[test]
+fn a_switch_that_has_waited_does_not_count_against_the_next_leader() {
+    let mut cluster = quiet(Setup { seed: seed(), ..lean("raft", 7) });
+    cluster.settle(1, &cluster.everyone(), SOON);
+    let order = cluster.switch_order("pbft", 20);
+    cluster.submit(0, &order);
+    cluster.expect("the switch is ordered", SOON, |cluster| cluster.is_final(&order));
+    (5..7).for_each(|machine| cluster.kill(machine));
+    cluster.run_for(seconds(5));
+    let payment = cluster.pay(1);
+    cluster.run_for(seconds(10));
+    assert!(!cluster.is_final(&payment));
+    cluster.restart(5);
+    cluster.expect("the payment settles", SOON, |cluster| cluster.is_final(&payment));
+    cluster.run_for(seconds(1));
+    assert!((0..5).all(|machine| cluster.status(machine).unwrap().counters.backstop_turns == 0));
+}
+
 fn hours() -> Duration {
     seconds(std::env::var("WAIT_S").map_or(4 * 3600, |wait| wait.parse().unwrap()))
 }
