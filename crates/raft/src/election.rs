@@ -154,6 +154,8 @@ impl Server {
             // Alone in its network, a candidate wins before its own vote is on disk, but tells nobody.
             self.state.leader = Some(self.me);
             self.role = Role::Leader { proposed: None, release: Release::Now };
+            // Its first entry may come through relays, which serve only a leader that they know of.
+            host.send(Recipient::Others, Note::of(&Body::Leading { term: ballot.term }), Release::Now);
         } else {
             self.stand(now, Ballot { binding: true, ..ballot }, host);
         }
