@@ -127,6 +127,7 @@ impl Core {
         let settled = |since: Time| self.now - since > LINK_SETTLED;
         let was_linked = self.peers.is_peer(source) && self.peers[source].linked_since.is_some_and(settled);
         if was_linked
+            && (self.is_carrying() || self.own_batches.last_carried.is_none_or(settled))
             && (!self.is_carrying() || self.mempool.load.allows_spreading(self.now))
             && !self.is_behind()
             && self.mempool.quarantine.name(self.now, source)
