@@ -1,7 +1,7 @@
 //! Routers alone, joined by wires that take no time.
 
 use super::*;
-use crate::tuning::PIECE_PATIENCE;
+use crate::tuning::{PIECE_PATIENCE, RELAY_PATIENCE};
 use crate::wire::{Shape, WireNote};
 use crate::{Recipient, ms};
 
@@ -222,6 +222,31 @@ fn sixteen_withholders_are_made_up_for_by_asking_until_they_are_benched() {
         "{plan:?}"
     );
     assert_eq!(network.deal(28_000).len(), VALIDATORS - 1);
+}
+
+#[test]
+fn a_short_parcel_is_asked_for_sooner_once_the_next_has_begun() {
+    let mut network = Network::new();
+    network.deal(1);
+    for (serial, patience) in [(2, PIECE_PATIENCE), (3, RELAY_PATIENCE)] {
+        assert_eq!(network.offer(&network.cut(serial, vec![0; 5_000])[0]), Ok(None));
+        assert_eq!(network.routers[0].due(), Some(network.now + patience));
+    }
+}
+
+#[test]
+fn relays_are_still_blamed_under_the_next_leader() {
+    let mut network = Network::new();
+    network.withholders = (10..26).map(ValidatorId).collect();
+    for _ in 0..12 {
+        network.deal(28_000);
+        network.mend();
+    }
+    let (epoch, successor, router) = (network.epoch(), ValidatorId(2), &mut network.routers[0]);
+    let blamed = router.misses.blamed();
+    router.take_plan(successor, Plan { start: 2, ..(**router.plan().unwrap()).clone() }).unwrap();
+    router.follow(successor, epoch);
+    assert!(!blamed.is_empty() && router.misses.blamed() == blamed);
 }
 
 #[test]

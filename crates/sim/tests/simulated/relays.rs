@@ -57,6 +57,16 @@ fn frozen_relays_delay_their_neighbours_only_at_first() {
     });
 }
 
+/// Pieces wait until their author is known to lead, so a new leader must say so by another way.
+#[test]
+fn a_frozen_leaders_successor_is_relayed_at_once() {
+    among_relays(&[FaultModel::Crash, FaultModel::Byzantine], |cluster| {
+        let leader = cluster.leader().unwrap();
+        cluster.pause(leader);
+        cluster.serve(&cluster.others(&[leader]), seconds(1), millis(450));
+    });
+}
+
 fn withstand(kind: Kind) {
     among_relays(&[FaultModel::Byzantine], |cluster| {
         cluster.conspire(&followers_at_every_site(cluster), &[kind]);
