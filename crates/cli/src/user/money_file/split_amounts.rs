@@ -17,9 +17,9 @@ fn may_end_an_amount(next: &str, is_ragged: impl Fn() -> bool) -> bool {
     match digits.len() {
         // A dash stands for no cents, as in `250,-`.
         0 => !word.is_empty() && word.chars().all(|c| "-–—=".contains(c)),
-        // Programs show a large amount as `1,23E+06` or `1,23e6`. Longer numbers with a bare `e` are hexadecimal ids.
+        // Programs show a large amount as `1,23E+06` or `1,23e6`. Longer numbers with a bare `e` may be hexadecimal ids.
         _ if exponent.starts_with('+') => true,
-        1 | 2 if exponent.len() <= 3 && exponent.parse::<i8>().is_ok() => true,
+        length if exponent.len() <= 3 && exponent.parse::<i8>().is_ok() => length <= 2 || is_ragged(),
         1 | 2 => !rest.contains(is_digit) && !["st", "nd", "rd", "th"].contains(&rest),
         length => {
             // Three digits are thousands, or the decimals of a currency such as the dinar.

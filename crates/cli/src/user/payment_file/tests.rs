@@ -137,6 +137,8 @@ fn a_number_of_any_length_may_end_an_amount_where_rows_do_not_match_the_header()
         (format!("{HEADER}0,1,5,rent\n0,2,33,333333333,\n"), 3),
         (format!("{HEADER}0,1,5\n0,2,12,3456\n"), 3),
         (format!("{HEADER}0,1,12,3456 UF\n0,2,5\n"), 2),
+        (format!("{HEADER}0,1,1,2345E7,\n"), 2),
+        (format!("{HEADER}0,1,5\n0,2,1,234e6\n"), 3),
         ("from,to,amount,reference,note\n0,1,12,3456\n".into(), 2),
         ("from,to,amount,reference,note\n0,1,12,3456,rent,\n".into(), 2),
         ("amount,from,to,note\n5,0,1\n12,3456,0,1\n".into(), 3),
