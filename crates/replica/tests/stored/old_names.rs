@@ -100,6 +100,14 @@ fn try_talk(
 
 fn honestly(_: ValidatorId, _: &mut Vec<u8>) {}
 
+/// Makes an offer vouch that its edition lacks no name `from` that block on.
+fn claim_reach(reply: &mut Vec<u8>, from: Height) {
+    if reply.starts_with(&REPLY_ONE_OFFER) {
+        reply.truncate(REPLY_ONE_OFFER.len() + size_of::<(u64, Digest)>());
+        reply.extend_from_slice(&encode(&(Some(from), true)));
+    }
+}
+
 /// How many of the uses it finds, and how many it refuses to judge. It may take none for unused.
 #[track_caller]
 fn knowledge(process: &Process) -> (usize, usize) {
@@ -182,10 +190,7 @@ fn a_liar_that_calls_a_lesser_copy_whole_has_no_name_taken_for_unused() {
     let (machine, nothing) = (ignorant(), reader_of(&ignorant()));
     let mut process = machine.start().unwrap();
     talk(&mut process, 30, &[lesser_copy(), nothing.clone(), nothing], |_, reply| {
-        if reply.starts_with(&REPLY_ONE_OFFER) {
-            reply.truncate(REPLY_ONE_OFFER.len() + size_of::<(u64, Digest)>());
-            reply.extend_from_slice(&encode(&(Some(Height(1)), true)));
-        }
+        claim_reach(reply, Height(1))
     });
     assert!(!machine.files("old-names-from-1-0").is_empty(), "the forgery was not fetched");
     assert_eq!((knowledge(&process), new_name(&process)), ((0, USES.len()), Err(NameError::Lost)));
@@ -200,7 +205,39 @@ fn a_majority_with_lesser_copies_does_not_speak_for_a_silent_holder() {
     assert!(found > 0 && refused > 0 && new_name(&process) == Err(NameError::Lost));
     talk(&mut process, 60, &[lesser.clone(), lesser, reader_of(&WHOLE)], honestly);
     assert_eq!((knowledge(&process), new_name(&process)), ((found, refused), Err(NameError::Lost)));
-    assert!(!machine.files("old-names-from-3-0").is_empty(), "the holder was not asked again");
+    assert!(!machine.files("old-names-from-3-0-covered").is_empty(), "the holder's copy was not fetched");
+}
+
+#[test]
+fn new_names_are_taken_once_a_second_holder_returns_or_a_peer_has_mended_its_copy() {
+    for before in [None, lesser_copy()] {
+        let mut process = ignorant().start().unwrap();
+        talk(&mut process, 60, &[reader_of(&WHOLE), lesser_copy(), before], honestly);
+        assert_eq!(new_name(&process), Err(NameError::Lost));
+        talk(&mut process, 60, &[reader_of(&WHOLE), lesser_copy(), reader_of(&WHOLE)], honestly);
+        assert_eq!((knowledge(&process), new_name(&process)), ((USES.len(), 0), Ok(None)));
+    }
+}
+
+#[test]
+fn the_stages_of_a_copy_that_is_being_mended_leave_room_for_the_whole_one() {
+    let (machine, nothing) = (ignorant(), reader_of(&ignorant()));
+    let (mut process, peers) = (machine.start().unwrap(), [reader_of(&WHOLE), nothing, lesser_copy()]);
+    let mut offer_from = |height| {
+        talk(&mut process, 30, &peers, |peer, reply| {
+            if peer == ValidatorId(3) {
+                claim_reach(reply, Height(height));
+            }
+        });
+        new_name(&process)
+    };
+    for height in (2..7).rev() {
+        assert_eq!(offer_from(height), Err(NameError::Lost));
+    }
+    assert!(
+        !machine.files("old-names-from-3-2").is_empty() && machine.files("old-names-from-3-3").is_empty()
+    );
+    assert_eq!(offer_from(1), Ok(None));
 }
 
 #[test]

@@ -16,7 +16,8 @@ use super::edition::{Edition, Imprint, Source, sure_from};
 use super::{Shelves, Upgrade};
 use crate::download::Requests;
 
-/// With the state's count of the names, this bounds what a liar can make the validator store.
+/// With the state's count of the names, this bounds what a liar can make the validator store. There is room for one more
+/// that the peer vouches is whole, so that lesser ones cannot keep that out.
 pub(super) const EDITIONS_PER_PEER_MAX: usize = 3;
 /// It doubles with each round of the peers, and with each attempt at a page.
 const PATIENCE_MIN: Duration = Duration::from_millis(500);
@@ -50,6 +51,7 @@ pub(super) struct Fetcher {
     peers: VecDeque<ValidatorId>,
     /// Those for the next round.
     unheard: Vec<ValidatorId>,
+    heard: ValidatorSet,
     rounds: u32,
     began: Option<Time>,
     rests_until: Time,
@@ -80,6 +82,7 @@ impl Fetcher {
             committee,
             peers: others.collect(),
             unheard: Vec::new(),
+            heard: ValidatorSet::default(),
             rounds: 0,
             began: None,
             rests_until: Time(0),
@@ -96,13 +99,18 @@ impl Fetcher {
     }
 
     fn end_visit(&mut self, is_heard: bool) -> Result<(), StoreError> {
-        self.unheard.extend(self.peers.pop_front().filter(|_| !is_heard));
+        match self.peers.pop_front() {
+            Some(peer) if is_heard => _ = self.heard.insert(peer),
+            peer => self.unheard.extend(peer.filter(|peer| !self.heard.contains(*peer))),
+        }
         self.stop()
     }
 
+    /// While it `lacks_whole_ones`, it also asks those again that have answered, since they may have mended their history.
     pub fn step(
         &mut self,
         now: Time,
+        lacks_whole_ones: bool,
         upgrade: &Upgrade,
         editions: &[Edition],
         requests: &mut Requests,
@@ -125,6 +133,7 @@ impl Fetcher {
             let has_waited = self.rounds > 0 && now - began >= SILENCE_MAX;
             self.has_heard_enough |= self.unheard.is_empty() || knows_any && is_majority && has_waited;
             self.peers.extend(self.unheard.drain(..));
+            self.peers.extend(self.heard.iter().filter(|_| lacks_whole_ones));
             (self.rests_until, self.rounds) =
                 (now + patience(self.rounds) / 2, self.rounds.saturating_add(1));
         }
@@ -200,7 +209,9 @@ impl Fetcher {
             };
             let may_add =
                 imprint.pages > 0 && imprint.from.unwrap_or(Height(1)) < sure_from(editions, upgrade);
-            let mut names = (0..EDITIONS_PER_PEER_MAX).map(|number| Edition::fetched_name(peer, number));
+            let is_whole = is_vouched_for && imprint.from.is_some_and(|from| from <= Height(1));
+            let mut names = (0..EDITIONS_PER_PEER_MAX + usize::from(is_whole))
+                .map(|number| Edition::fetched_name(peer, number));
             let free = names.find(|name| editions.iter().all(|edition| edition.name() != name));
             match (editions.iter_mut().find(|edition| edition.imprint(upgrade) == imprint), free) {
                 (Some(same), _) if is_vouched_for => same.add_witness(peer, shelves)?,

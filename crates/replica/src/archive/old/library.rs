@@ -21,7 +21,8 @@ pub enum NameError {
     Lacking,
     #[error(
         "release 0.3.0 may have paid under this name: too few validators that answer have all its names. Start the \
-         missing validators. If that is not enough, names work again only where an operator sets accept_lost_names"
+         missing validators, or turn pruning off so that more fetch the whole history. Otherwise names work again only \
+         where an operator sets accept_lost_names"
     )]
     Lost,
     #[error(

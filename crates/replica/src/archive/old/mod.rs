@@ -152,7 +152,8 @@ impl OldNames {
         if self.is_whole(&upgrade) {
             self.fetcher.stop()?;
         } else {
-            self.fetcher.step(now, &upgrade, &self.editions, requests)?;
+            let lacks_whole_ones = self.knowledge(&upgrade) == Knowledge::Partial;
+            self.fetcher.step(now, lacks_whole_ones, &upgrade, &self.editions, requests)?;
         }
         self.publish();
         needless.into_iter().try_for_each(Edition::remove)
