@@ -41,6 +41,22 @@ altered to send that copy after 2 ms, 8 of the 14 in `given_up.rs` that ended in
 They now allow later blocks that are empty, equal at each validator, and older than the backup or the loss of the quorum. With that client, all 16 then
 passed in each of three runs.
 
+## A reader of the last three fixes
+
+A model that had written none of f31fb12, 1d03834 and 816ce40 tried them on networks of four, with builds of 0.3.0 and 0.4.0.
+
+| Tried | Result |
+|---|---|
+| Three validators pruned under 0.3.0. After the upgrade, one of them stopped pruning and fetched the history. | **The other two went on refusing new names**, since each asked a peer only once, and their message advised `accept_lost_names`. They now ask again while they refuse, and keep room for a peer's whole copy. The manual gives this way out first, since it loses no name. |
+| 26 files with a comma in or near an amount | **`0,1,1,2345E7,` paid 1**, although its row is too wide. An exponent now raises the doubt too where rows do not match the header. `1,234'567` still pays 1: no notation mixes those marks. |
+| The changelog's steps from 0.4.0, with refused lines that had been sent again never, once and twice, and with wrong names | Each line was paid once |
+| The steps from 0.3.0, with two and with three validators pruned | Old names paid once, and an old receipt verified |
+| A network founded on 0.4.0, nine days on, with one disk wiped and one validator down | New names settled at once |
+| 13 layouts of a file with invoice numbers, as spreadsheets write them | Each paid its total. A comma file in which only some rows leave off an empty last cell is refused, as intended. |
+| Results of 0.5.0, given to `--only-refused` of 0.4.0 and then of 0.5.0 | **Paid twice, and not mended.** The old command takes any name, and leaves no trace that the new one can find. A column that it refuses would not help: it advises `--ignore-column`, and can write the results anew. |
+
+The three assertions that f31fb12 changed are rightly stricter. But after them no test showed a refusing validator taking names again, and one now does.
+
 ## What can still go wrong without an option
 
 | Case | Why it stays |
