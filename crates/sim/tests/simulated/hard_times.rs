@@ -62,3 +62,27 @@ fn slow_disks_do_not_reach_the_backstop() {
         });
     }
 }
+
+/// Jobs are so slow that queues of small batches wait for seconds, and their origins list them.
+#[test]
+fn overload_that_calls_for_manifests_does_not_reach_the_backstop() {
+    for protocol in ["panel", "hotstuff"] {
+        let (map, job_max) = (Some(Map::new(vec![vec![80]])), seconds(2));
+        let mut cluster = Cluster::start(Setup { seed: seed(), map, job_max, ..lean(protocol, 7) }, None);
+        let everyone = cluster.everyone();
+        cluster.expect_voting(&everyone, seconds(60));
+        for _ in 0..4000 {
+            for &machine in &everyone {
+                if cluster.takes_submissions(machine) {
+                    let payment = cluster.payment(10);
+                    cluster.submit(machine, &payment);
+                }
+            }
+            cluster.run_for(millis(8));
+        }
+        assert!(cluster.overheard.manifests > 0, "{protocol}");
+        for machine in everyone {
+            assert_eq!(cluster.status(machine).unwrap().counters.backstop_turns, 0, "{protocol}\n{cluster}");
+        }
+    }
+}
