@@ -69,3 +69,13 @@ Seeds 0 to 19,999 passed again on 14342f5, which rations the lists of reports. A
 backstop, and the longest wait was 5.8 s. All 46 planted bugs were caught: 36 on that commit, and the ten of the backstop on the same changes before a rebase.
 
 The liar's clients are too quiet to build a long queue. [That attack](the-backstop.md#a-long-queue) was written by hand.
+
+## With manifests
+
+On 4e5b2ef, seeds 0 to 13,999 passed in 14 minutes. Of them 1,328 met the backstop, and the longest wait was 5.8 s. So did 3,000 ordinary seeds, and
+all scenarios, the slow ones too. The backstop's 14 planted bugs were caught, three of which are new. One had to be mended first, since it no longer compiled.
+The liar has no habit that forges a manifest, so `manifests.rs` and the mempool's tests do that by hand.
+
+One honest network did reach the backstop. It ran `hotstuff` on seven validators, each offered 37,500 transfers a second, and every job took up to 800 ms.
+Four seeds had 1, 4, 0 and 4 turns, and with manifests switched off 0, 4, 0 and 3. So manifests are not the cause. The wait follows slow disks and late timers, but not slow
+checks or executions, and the simulator delays those without making timers late. That is not mended. One seed of `panel` there, and ten runs with lighter loads, had no turn.
