@@ -7,7 +7,7 @@ use std::sync::Arc;
 use switchyard_types::*;
 
 use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
-use crate::mempool::pool::{Pool, Pooled};
+use crate::mempool::pool::Pool;
 use crate::tuning::UNREADY_LIFETIME;
 use crate::wire::proposal_bytes;
 use crate::{Map, Set};
@@ -50,6 +50,8 @@ pub struct Node {
     pub proposal: Proposal,
     pub stage: Stage,
     backing: Backing,
+    /// The pool knows that its batches need no check.
+    is_vouched: bool,
     /// The signers of the newest quorum for it or a descendant, all of whom hold it unless they lie.
     pub backers: ValidatorSet,
     /// When it reached its stage.
@@ -256,6 +258,7 @@ impl Tree {
                     proposal,
                     stage: Stage::Waiting,
                     backing: Backing::Proposer,
+                    is_vouched: false,
                     backers,
                     since: now,
                     accepted: now,
@@ -302,15 +305,15 @@ impl Tree {
             if node.stage != Stage::Pinned {
                 continue;
             }
-            let mut held = node.proposal.batches.iter().map(|batch| pool.get(batch.id));
             // An honest signer of a Byzantine certificate has checked these batches. A validator that is short of
             // processor time thus falls no further behind than the certificates, which its receipts wait for anyway.
-            let is_vouched = node.is_final() && self.model == FaultModel::Byzantine;
-            let is_sound = |held: Option<&Pooled>| held.is_some_and(|held| held.checked || is_vouched);
-            if parent_stage == Stage::Ready && held.clone().all(is_sound) {
-                for batch in node.proposal.batches.iter().filter(|_| is_vouched) {
-                    pool.get_mut(batch.id).expect("it is held").checked = true;
-                }
+            if node.is_final() && self.model == FaultModel::Byzantine && !node.is_vouched {
+                node.is_vouched = true;
+                node.proposal.batches.iter().for_each(|batch| pool.vouch(batch.id));
+            }
+            let mut held = node.proposal.batches.iter().map(|batch| pool.get(batch.id));
+            if parent_stage == Stage::Ready && held.clone().all(|held| held.is_some_and(|held| held.checked))
+            {
                 (node.stage, node.since) = (Stage::Ready, now);
                 ready.push(node.proposal.clone());
             } else if !awaits_check {

@@ -69,6 +69,8 @@ pub struct Pool {
     short_queue_max: usize,
     held: Map<BatchId, Pooled>,
     pins: Map<BatchId, u32>,
+    /// The pinned batches that need no check, should they come.
+    vouched: Set<BatchId>,
     shares: Vec<Share>,
     committed: Map<BatchId, Committed>,
     committed_order: VecDeque<(BatchId, Height)>,
@@ -92,6 +94,7 @@ impl Pool {
             short_queue_max: short_queue_max(committee),
             held: Map::default(),
             pins: Map::default(),
+            vouched: Set::default(),
             shares: vec![Share::default(); committee.size()],
             committed: Map::default(),
             committed_order: VecDeque::new(),
@@ -159,7 +162,7 @@ impl Pool {
         };
         let new = Pooled {
             batch,
-            checked: false,
+            checked: self.vouched.contains(&id),
             origins: ValidatorSet::default(),
             spread_by: None,
             refreshed: now,
@@ -219,6 +222,14 @@ impl Pool {
         }
     }
 
+    /// Takes in that an honest validator has checked this pinned batch.
+    pub fn vouch(&mut self, id: BatchId) {
+        match self.held.get_mut(&id) {
+            Some(held) => held.checked = true,
+            None => _ = self.vouched.insert(id),
+        }
+    }
+
     /// Once no proposal names it, the batch goes back to each origin's share in which it fits.
     pub fn unpin(&mut self, id: BatchId) {
         let pins = self.pins.get_mut(&id).expect("every unpin follows a pin");
@@ -233,6 +244,7 @@ impl Pool {
             }
         }
         self.pins.remove(&id);
+        self.vouched.remove(&id);
         if self.origins(id).is_empty() {
             self.held.remove(&id);
         }
