@@ -112,8 +112,10 @@ fn a_restart_gives_no_second_vote_in_a_term() {
 
     network.lose(|_| true);
     network.restart(2);
-    let asked = network.sent.iter().filter(|packet| packet.from == 1 && !packet.is_proposal());
-    let request = asked.filter_map(Packet::note).next_back().unwrap().clone();
+    let told =
+        network.sent.iter().filter(|packet| packet.from == 1 && packet.to == 2 && !packet.is_proposal());
+    // The last note says that it leads, and the one before asks for the vote.
+    let request = told.filter_map(Packet::note).nth_back(1).unwrap().clone();
     let mut answers = |candidate| {
         network.step(2, Event::Note(ValidatorId(candidate), request.clone())).unwrap();
         network.world.in_flight.drain(..).count()
