@@ -28,6 +28,14 @@ const RETRIES: Allowance = Allowance { burst: 5000.0, per_second: 1000.0, per_an
 /// A request this old may borrow a second's allowance, and none may borrow more.
 const SENIORITY_MAX: Duration = Duration::from_secs(16);
 
+/// What a request looks for in a validator.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Want {
+    Speed,
+    /// If all that were turned away went to the quickest, they would find it full, and the others' room would go unused.
+    Room,
+}
+
 pub(crate) struct Health {
     committee: Committee,
     began: Instant,
@@ -141,7 +149,7 @@ impl Health {
     /// The most promising validator not in `asked`; among equals, a random one, which spreads the load.
     /// Those that have gone quiet come late: when many freeze, the others slow down, so theirs are the best waits.
     /// So do those not heard since a validator fell silent, as its whole region may have.
-    pub fn pick(&self, asked: &ValidatorSet, now: Instant) -> Option<ValidatorId> {
+    pub fn pick(&self, asked: &ValidatorSet, want: Want, now: Instant) -> Option<ValidatorId> {
         let overdue_ns = self.clock_ns(now).saturating_sub(self.patience().as_nanos() as u64 / 2);
         let rank = |validator: &ValidatorId| {
             let standing = &self.standings[validator.index()];
@@ -151,8 +159,7 @@ impl Health {
                 standing.suspected.load(Relaxed),
                 standing.heard_ns.load(Relaxed) < self.silence_ns.load(Relaxed),
                 is_quiet,
-                wait_ns == 0,
-                wait_ns / EQUAL_WAITS.as_nanos() as u64,
+                (want == Want::Speed).then_some((wait_ns == 0, wait_ns / EQUAL_WAITS.as_nanos() as u64)),
             )
         };
         let size = self.committee.size();
@@ -233,6 +240,20 @@ mod tests {
     }
 
     #[test]
+    fn requests_that_look_for_room_go_to_every_sound_validator() {
+        let (committee, nobody) = (Committee::new(4), ValidatorSet::default());
+        let health = Health::new(committee, PATIENCE_MIN);
+        committee
+            .validators()
+            .for_each(|its| health.record_answer(its, Duration::from_millis(50) * (1 << its.0)));
+        health.suspect(ValidatorId(2));
+        let picked = |want| -> ValidatorSet {
+            (0..200).filter_map(|_| health.pick(&nobody, want, Instant::now())).collect()
+        };
+        assert_eq!([Want::Speed, Want::Room].map(|want| picked(want).len()), [1, 3]);
+    }
+
+    #[test]
     fn a_slow_validator_that_answers_stands_in_before_a_quick_one_that_has_gone_quiet() {
         let (health, now) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
         let (quick, slow) = (ValidatorId(0), ValidatorId(1));
@@ -240,9 +261,9 @@ mod tests {
         [quick, slow].into_iter().for_each(|validator| health.record_request(validator, now));
         health.record_answer(slow, Duration::from_millis(400));
         let (nobody, later) = (ValidatorSet::default(), now + health.patience());
-        assert_eq!(health.pick(&nobody, now), Some(quick));
-        assert_eq!(health.pick(&nobody, later), Some(slow));
+        assert_eq!(health.pick(&nobody, Want::Speed, now), Some(quick));
+        assert_eq!(health.pick(&nobody, Want::Speed, later), Some(slow));
         health.record_answer(quick, Duration::from_millis(200));
-        assert_eq!(health.pick(&nobody, later), Some(quick));
+        assert_eq!(health.pick(&nobody, Want::Speed, later), Some(quick));
     }
 }

@@ -3,7 +3,7 @@
 //! 1. The first attempt goes to the preferred validator, unless that is a suspect.
 //! 2. A validator that is down, [silent](crate::silence), behind or lying becomes a suspect, and another is asked at once.
 //! 3. After `busy`, and before turning to a suspect, the request pauses and needs a retry token. The
-//!    oldest requests get those first.
+//!    oldest requests get those first. After `busy` it chooses among the sound validators by chance.
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
@@ -31,7 +31,7 @@ use self::attempt::{Attempt, Attempts};
 use self::tally::Tally;
 pub(crate) use self::tally::is_final;
 use crate::backlog::Place;
-use crate::health::Health;
+use crate::health::{Health, Want};
 use crate::line::TRICKLE_MAX;
 use crate::setback::Setback;
 use crate::{Client, Error};
@@ -83,17 +83,17 @@ impl Client {
         let mut deadline = race.began + self.timeout;
         if race.queues && self.shared.backlog.is_full() {
             race.health.give_retry();
-            timeout_at(deadline, race.take_place()).await.map_err(|_| Error::Unavailable {
+            let place = timeout_at(deadline, self.shared.backlog.place_for_newcomer()).await;
+            race.hold(place.map_err(|_| Error::Unavailable {
                 detail: "busy: this client's older submissions still wait for the network".into(),
-            })?;
+            })?);
         }
         race.start(&plan);
         loop {
             if race.queues && race.running.is_empty() {
                 let must_wait = self.shared.backlog.is_full();
-                if timeout_at(deadline, race.take_place()).await.is_err() {
-                    break;
-                }
+                let Ok(place) = timeout_at(deadline, self.shared.backlog.place()).await else { break };
+                race.hold(place);
                 if must_wait {
                     race.start_again(&plan);
                 }
@@ -146,6 +146,7 @@ struct Race<'a, T, A> {
     running: Attempts<T>,
     /// In this round of the validators.
     asked: ValidatorSet,
+    want: Want,
     /// How many more good answers it takes, at least.
     needed: usize,
     /// Attempts that are wanted and have not started.
@@ -177,6 +178,7 @@ where
             began,
             running: Attempts::default(),
             asked: ValidatorSet::default(),
+            want: Want::Speed,
             needed: plan.width,
             owed: 0,
             pauses: 0,
@@ -192,9 +194,8 @@ where
     }
 
     /// Rule 8.
-    async fn take_place(&mut self) {
-        self.place = Some(self.client.shared.backlog.place().await);
-        self.queues = false;
+    fn hold(&mut self, place: Place<'a>) {
+        (self.place, self.queues) = (Some(place), false);
     }
 
     /// After a wait for a place, which has paced it as a pause and a token would.
@@ -220,7 +221,7 @@ where
     fn pick(&self) -> Option<ValidatorId> {
         match self.client.only {
             Some(only) => Some(only).filter(|only| !self.asked.contains(*only)),
-            None => self.health.pick(&self.asked, Instant::now()),
+            None => self.health.pick(&self.asked, self.want, Instant::now()),
         }
     }
 
@@ -280,6 +281,7 @@ where
                 if cause != Some(Cause::Busy) {
                     (self.queues, self.place) = (false, None);
                 }
+                self.want = Want::Room;
                 self.pause();
             }
             // The height asked for may be at fault, and all may say the same: get through them quickly.
