@@ -11,8 +11,9 @@ use crate::wire::Circle;
 /// Among fewer validators a relay's extra hop costs more than the packets that it saves.
 const VALIDATORS_MIN: usize = 13;
 /// Busy machines look far apart, just when they most need to save packets. So a validator leaves its site only
-/// at this many times the distance at which it would join.
+/// at this many times the distance at which it would join, and only once that has lasted so long.
 const STICKINESS: u32 = 6;
+const LEAVING_AFTER: Duration = Duration::from_secs(30);
 /// Among more validators than this, pings are rarer and wait behind longer bursts, and a site that fell apart would
 /// cost far more than a longer hop. So each widens a neighbourhood a little.
 const LEEWAY_FROM: usize = 64;
@@ -22,12 +23,18 @@ pub struct Sites {
     /// For each validator, the one after which its site is named. A liar can seem further from that one than it is,
     /// but not nearer.
     hubs: Vec<ValidatorId>,
+    /// For each validator, when it was last close enough to that one to stay.
+    close_at: Vec<Time>,
     next_review: Time,
 }
 
 impl Sites {
     pub fn new(committee: Committee) -> Self {
-        Self { hubs: committee.validators().collect(), next_review: Time(0) }
+        Self {
+            hubs: committee.validators().collect(),
+            close_at: vec![Time(0); committee.size()],
+            next_review: Time(0),
+        }
     }
 
     pub fn review(&mut self, now: Time, distance: impl Fn(ValidatorId, ValidatorId) -> Option<Duration>) {
@@ -40,9 +47,12 @@ impl Sites {
         let mut hubs = Vec::new();
         for (validator, index) in (0..).map(ValidatorId).zip(0..self.hubs.len()) {
             let old = self.hubs[index];
+            if distance(old, validator).is_none_or(|its| its <= near * STICKINESS) || old == validator {
+                self.close_at[index] = now;
+            }
             let stays = old != validator
                 && self.hubs[old.index()] == old
-                && distance(old, validator).is_none_or(|its| its <= near * STICKINESS);
+                && now - self.close_at[index] < LEAVING_AFTER;
             let is_near = |hub: &ValidatorId| distance(*hub, validator).is_some_and(|its| its <= near);
             if !stays {
                 self.hubs[index] = hubs.iter().copied().find(is_near).unwrap_or(validator);
@@ -92,4 +102,26 @@ fn circle(
     let able = relays.iter().filter(|&&member| member != author && may_serve(member)).count();
     let rest = relays.split_off(able.max(relays.len().div_ceil(2)));
     Circle { relays, rest }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    #[test]
+    fn a_site_outlasts_a_busy_spell_but_not_a_move() {
+        let (committee, mut now) = (Committee::new(20), Time(0));
+        let mut sites = Sites::new(committee);
+        let mut circles_after = |seconds: u32, within_site| {
+            for _ in 0..seconds {
+                now = now + ms(1000);
+                sites.review(now, |one, other| {
+                    Some(ms(if one.0 % 4 == other.0 % 4 { within_site } else { 70 }))
+                });
+            }
+            sites.circles(ValidatorId(0), committee.validators().collect(), |_| true).len()
+        };
+        assert_eq!([circles_after(2, 1), circles_after(20, 60), circles_after(20, 60)], [4, 4, 0]);
+    }
 }
