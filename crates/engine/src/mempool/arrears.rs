@@ -15,7 +15,7 @@
 //! in a turn. The rotation goes on from one debt to the next, so liars have their turns once.
 //!
 //! A lying origin gains nothing. Whatever is owed, more than f honest validators hold and offer to the leader, which
-//! has the time to fetch it. Each batch has its own grace, so no order of reports keeps a clock running.
+//! has the time to fetch it. Each batch has its own grace in each manifest, so no order of reports keeps a clock running.
 
 use std::time::Duration;
 
@@ -67,7 +67,7 @@ impl Arrears {
             self.owed_for.insert(work, owed_for);
             let turns = (backlog_bytes * self.validators) as f64 / ORDERED_BYTES_PER_SECOND;
             // The leader may have to fetch the manifest first.
-            let grace = if matches!(work, Work::Listed(_)) { wait } else { wait / 2 };
+            let grace = if matches!(work, Work::Listed(..)) { wait } else { wait / 2 };
             *is_past_grace.entry(origin).or_default() |= owed_for > grace + Duration::from_secs_f64(turns);
         }
         for (_, arrears) in

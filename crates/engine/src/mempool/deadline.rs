@@ -35,8 +35,9 @@ pub enum Work {
     Own(BatchId),
     /// A batch that the leader has been shown.
     Owed(BatchId),
-    /// The same by a manifest, for which only the backstop holds the leader to account.
-    Listed(BatchId),
+    /// The same by a manifest, for which only the backstop holds the leader to account. Each manifest has its own
+    /// clocks, since the leader must fetch it first.
+    Listed(BatchId, Digest),
     /// The block that an ending epoch calls for, after this many proposals or blocks.
     Block(u64),
 }

@@ -54,7 +54,7 @@ fn withdraw(holdings: &mut Holdings, place: usize) {
 
 pub struct Manifests {
     committee: Committee,
-    /// Each is sorted.
+    /// Each is sorted, and has no repeats.
     kept: BTreeMap<Key, Vec<BatchId>>,
     /// Each origin's newest, and when it last sent that.
     newest: BTreeMap<ValidatorId, (Digest, Time)>,
@@ -82,6 +82,7 @@ impl Manifests {
             return;
         }
         batches.sort_unstable();
+        batches.dedup();
         batches.shrink_to_fit();
         let digest = DOMAIN.hash_value(&batches);
         self.newest.extend(sent.map(|now| (origin, (digest, now))));
@@ -157,11 +158,11 @@ impl Manifests {
     }
 
     /// Rule 2: the batch's count in each manifest that lists it, beside that manifest.
-    pub fn counts_of(&self, batch: BatchRef) -> impl Iterator<Item = (Count, &[BatchId])> {
+    pub fn counts_of(&self, batch: BatchRef) -> impl Iterator<Item = (Count, Digest, &[BatchId])> {
         let of_origin = (batch.source, Digest::ZERO)..=(batch.source, Digest([u8::MAX; 32]));
         self.counted.range(of_origin).filter_map(move |(key, all)| {
             let batches = self.kept.get(key)?;
-            Some((count_at(all, batches.binary_search(&batch.id).ok()?), &batches[..]))
+            Some((count_at(all, batches.binary_search(&batch.id).ok()?), key.1, &batches[..]))
         })
     }
 

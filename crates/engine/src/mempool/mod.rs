@@ -171,6 +171,10 @@ impl Mempool {
         for &named in &lacking {
             self.pool.make_room(named);
             self.add(outlook.now, batch.clone(), from, Some(named.source));
+            // Otherwise the next one to come would displace it.
+            if self.reports.is_available(named, outlook) {
+                self.pool.mark_newest_available(named);
+            }
         }
         !lacking.is_empty()
     }
@@ -379,12 +383,13 @@ impl Mempool {
                 if self.reports.is_owed(BatchRef { id: *id, source }, outlook) {
                     owed.push(Owed { work: Work::Owed(*id), origin: Some(source), backlog_bytes });
                 }
-                if let Some(manifest) = self.reports.owed_by(BatchRef { id: *id, source }, outlook) {
+                if let Some((digest, manifest)) = self.reports.owed_by(BatchRef { id: *id, source }, outlook)
+                {
                     // Its size earns it what it would as a queue of full batches, which is the time for the first.
                     let bytes =
                         || manifest.iter().copied().map(pool::cost).sum::<usize>().min(BATCH_BYTES_MAX);
                     let backlog_bytes = *listed_bytes.get_or_insert_with(bytes);
-                    owed.push(Owed { work: Work::Listed(*id), origin: Some(source), backlog_bytes });
+                    owed.push(Owed { work: Work::Listed(*id, digest), origin: Some(source), backlog_bytes });
                 }
             }
         }

@@ -296,6 +296,12 @@ impl Pool {
         is_news
     }
 
+    /// The same for one that has just been added, if it found room.
+    pub fn mark_newest_available(&mut self, batch: BatchRef) {
+        let newest = self.shares[batch.source.index()].queue.back_mut();
+        newest.filter(|queued| queued.id == batch.id).into_iter().for_each(|queued| queued.available = true);
+    }
+
     /// Up to `bytes_max` of checked batches for a proposal, by their turns. So the smallest backlog goes first,
     /// each origin's batches stay in order, and no stream of small batches can keep a large one out.
     pub fn select(

@@ -352,3 +352,48 @@ fn a_flood_of_manifests_and_holdings_stays_within_its_term_of_the_budget() {
     let bytes = victim.manifests().bytes();
     assert!((len * size_of::<BatchId>()..manifests::bytes_per_origin_max(committee())).contains(&bytes));
 }
+
+#[test]
+fn the_batches_of_a_manifest_do_not_displace_each_other_from_a_full_share() {
+    let (mut leader, now) = (mempool(), outlook(Time(0)));
+    let batches: Vec<_> = (0..500).map(|number| batch(number, 100)).collect();
+    let holdings = holdings_of(&mut mempool(), &batches);
+    quarantine(&mut leader, LIAR);
+    let mut decoys = (1000..).map(|number| batch(number, 100));
+    decoys.find(|decoy| leader.add(Time(0), decoy.clone(), LIAR, Some(LIAR)) == Arrival::NoRoom);
+    hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings);
+    leader.take_manifest(LIAR, batches.iter().map(Batch::id).collect(), None);
+    batches.iter().for_each(|batch| assert!(leader.add_reported(&now, batch, OTHER)));
+    assert_eq!(batches.iter().filter(|batch| leader.pool.get(batch.id()).is_some()).count(), 500);
+}
+
+#[test]
+fn a_leader_asks_once_for_a_batch_that_a_manifest_repeats() {
+    let (mut leader, batches) = (mempool(), vec![batch(0, 100); 500]);
+    hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings_of(&mut mempool(), &batches));
+    leader.take_manifest(LIAR, batches.iter().map(Batch::id).collect(), None);
+    assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0))).values().map(Vec::len)), [1, 1]);
+}
+
+/// When work is first overdue, if the liar lists one queue in a new manifest `every` so many ticks.
+fn overdue_with_a_new_manifest(every: u16) -> Option<Duration> {
+    let (mut follower, batches) = (mempool(), Vec::from_iter((0..20).map(|number| batch(number, 100))));
+    holdings_of(&mut follower, &batches);
+    let mut ticks = 0..;
+    time_until(|now| {
+        let filler = batch(1000 + ticks.next().unwrap() / every, 100);
+        follower.take_manifest(LIAR, batches.iter().chain([&filler]).map(Batch::id).collect(), Some(now));
+        let (_, holdings) = follower.report(&outlook(now), &idle(), Height(0));
+        hear_holdings(&mut follower, &[OTHER, LIAR], &holdings);
+        let owed = follower.owed(&outlook(now));
+        assert_eq!(owed.len(), 20);
+        follower.arrears.check(now, TRIP, Duration::ZERO, owed);
+        follower.arrears.overdue.is_some()
+    })
+}
+
+#[test]
+fn manifests_that_change_before_a_leader_can_fetch_them_make_nothing_overdue() {
+    assert_eq!(overdue_with_a_new_manifest(2), None);
+    assert!(overdue_with_a_new_manifest(u16::MAX).is_some());
+}
