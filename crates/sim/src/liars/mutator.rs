@@ -1,6 +1,6 @@
 //! Small changes to real messages, after ByzzFuzz. They pass the first checks, so they reach the deep ones.
 
-use switchyard_engine::wire::{Heartbeat, Message, Piece, Plan, Position, Request, WireNote};
+use switchyard_engine::wire::{Heartbeat, Holdings, Message, Piece, Plan, Position, Request, WireNote};
 use switchyard_types::*;
 
 use super::{Liar, Pen};
@@ -42,6 +42,17 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
             let mut bytes = batch.bytes().to_vec();
             mutate_bytes(pen.dice, &mut bytes);
             *batch = Batch::new(bytes.into()).unwrap_or(batch.clone());
+        }
+        Message::FetchedManifest { origin, .. } | Message::Request(Request::Manifest { origin, .. })
+            if pen.dice.percent(50) =>
+        {
+            *origin = ValidatorId(pen.dice.pick(&[0, 1, 255, u16::MAX]))
+        }
+        Message::Manifest(batches) | Message::FetchedManifest { batches, .. } => {
+            mutate_manifest(pen.dice, batches)
+        }
+        Message::Heartbeat(heartbeat) if !heartbeat.holdings.is_empty() && pen.dice.percent(50) => {
+            mutate_holdings(pen.dice, &mut heartbeat.holdings)
         }
         Message::Heartbeat(heartbeat) => mutate_heartbeat(pen, heartbeat),
         Message::Piece(piece) => mutate_piece(pen.dice, piece),
@@ -179,6 +190,28 @@ fn mutate_plan(dice: &mut Dice, plan: &mut Plan) {
         (3, _) => nudge(dice, &mut plan.dealt),
         (4, _) => nudge(dice, &mut plan.start),
         _ => nudge(dice, &mut plan.round.0),
+    }
+}
+
+fn mutate_manifest(dice: &mut Dice, batches: &mut Vec<BatchId>) {
+    match dice.below(4) {
+        0 => batches.truncate(dice.below(batches.len() + 1)),
+        1 => *batches = batches.iter().copied().cycle().take(dice.pick(&[400, 5_000])).collect(),
+        2 => batches.iter_mut().take(1).for_each(|id| id.bytes = dice.pick(&[0, u32::MAX])),
+        _ => batches.push(BatchId { digest: Digest(dice.bytes()), bytes: dice.pick(&[0, 200, u32::MAX]) }),
+    }
+}
+
+fn mutate_holdings(dice: &mut Dice, all: &mut Vec<Holdings>) {
+    let place = dice.below(all.len());
+    let (holdings, len) = (&mut all[place], dice.pick(&[0, 1, 50, 5_000]));
+    match dice.below(6) {
+        0 => holdings.origin = ValidatorId(dice.pick(&[0, 1, 255, u16::MAX])),
+        1 => holdings.manifest = Digest(dice.bytes()),
+        2 => holdings.held.resize(len, u8::MAX),
+        3 => holdings.available.resize(len, u8::MAX),
+        4 => (holdings.held, holdings.available) = (vec![u8::MAX; len], vec![u8::MAX; len]),
+        _ => all.push(all[place].clone()),
     }
 }
 

@@ -1,6 +1,6 @@
 //! One validator sends the others arbitrary bytes, and real frames with bytes or fields changed.
 
-use switchyard_engine::wire::{Circle, Label, Message, Parcel, Piece, Plan};
+use switchyard_engine::wire::{Circle, Label, Message, Parcel, Piece, Plan, Request};
 
 use crate::fixture::*;
 use crate::relays::among_relays;
@@ -42,6 +42,47 @@ fn no_frame_stops_a_validator_or_the_chain() {
             }
             cluster.expect_voting(&[0, 1, 2], SOON);
             all_settle(cluster, &[0, 1, 2]);
+        });
+    }
+}
+
+/// A calm network sends no manifest, so the liars show queues to all but the leader, and everybody reports those.
+#[test]
+fn no_manifest_or_holdings_stop_a_validator_or_the_chain() {
+    for (seed, protocol) in (0..SEEDS).flat_map(|seed| [(seed, "pbft"), (seed, "hotstuff")]) {
+        run(Setup { seed, ..Setup::new(protocol, 7) }, |cluster| {
+            let liars = cluster.others(&[cluster.leader().unwrap()])[..2].to_vec();
+            for &liar in &liars {
+                let lie = |pen: &mut liars::Pen, _, message| match &message {
+                    Message::Heartbeat(heartbeat) if heartbeat.holdings.is_empty() => vec![message],
+                    Message::Heartbeat(_)
+                    | Message::FetchedManifest { .. }
+                    | Message::Request(Request::Manifest { .. }) => vec![liars::mutate(pen, message)],
+                    _ => vec![message],
+                };
+                cluster.corrupt(liar, Box::new(lie));
+            }
+            let mut is_fetched = false;
+            for burst in 0..BURSTS {
+                let (liar, leader) = (liars[burst % 2], cluster.leader().unwrap());
+                let queue: Vec<_> = (0..20).map(|_| batch_of(&cluster.payment(1))).collect();
+                let batches: Vec<_> = queue.iter().map(Batch::id).collect();
+                let answer = Message::FetchedManifest { origin: id(liars[0]), batches: batches.clone() };
+                for to in cluster.others(&[liar, leader]) {
+                    queue.iter().for_each(|its| cluster.inject(liar, id(to), &Message::Batch(its.clone())));
+                    for mut message in [Message::Manifest(batches.clone()), answer.clone()] {
+                        if cluster.dice.percent(30) {
+                            message = liars::mutate(&mut cluster.pen(liar), message);
+                        }
+                        cluster.inject(liar, id(to), &message);
+                    }
+                }
+                cluster.run_for(millis(200));
+                let is_request = |its: &Message| matches!(its, Message::Request(Request::Manifest { .. }));
+                is_fetched |= cluster.overheard.about(Topic::Other).any(is_request);
+            }
+            assert!(is_fetched, "no leader has asked for a manifest");
+            all_settle(cluster, &cluster.honest());
         });
     }
 }
