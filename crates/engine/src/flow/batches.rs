@@ -88,7 +88,7 @@ impl Core {
     }
 
     pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>) {
-        for (sent, verdict) in self.mempool.checker.finish(job).into_iter().zip(verdicts) {
+        for (sent, verdict) in self.mempool.checker.finish(self.now, job).into_iter().zip(verdicts) {
             match verdict {
                 Some(batch) => self.mark_checked(batch.id()),
                 None => {

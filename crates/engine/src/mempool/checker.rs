@@ -7,12 +7,15 @@ use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
 use super::pool::Pool;
-use crate::{Map, Output};
+use crate::tuning::{SYNC_MEMORY, SYNC_TIME_MAX};
+use crate::{Map, Output, ms};
 
 /// Beyond this a larger job saves little, so it need not wait.
 const JOB_BYTES_AMPLE: usize = 64 << 10;
 /// What a proposal waits for is shared between the free verifiers, in jobs of at least this: about 60 signatures.
 const JOB_BYTES_MIN: usize = 8 << 10;
+/// A job has about 1,000 signatures at most, so liars cannot make one last this long on a healthy machine.
+const JOB_TIME_HEALTHY: Duration = ms(200);
 
 pub struct Unchecked {
     pub id: BatchId,
@@ -27,7 +30,9 @@ pub struct Checker {
     waiting_bytes: usize,
     /// A proposal may be waiting for one of them.
     urgent: bool,
-    running: Map<u64, Vec<Unchecked>>,
+    running: Map<u64, (Time, Vec<Unchecked>)>,
+    /// The longest that a job has lately taken, and when it ended.
+    slowest: (Duration, Time),
     last_job: u64,
     last_started: Time,
 }
@@ -40,6 +45,7 @@ impl Checker {
             waiting_bytes: 0,
             urgent: false,
             running: Map::default(),
+            slowest: Default::default(),
             last_job: 0,
             last_started: Time(0),
         }
@@ -56,7 +62,8 @@ impl Checker {
 
     /// Whether there is more to check than a quiet network ever has.
     pub fn is_busy(&self) -> bool {
-        let running_bytes: usize = self.running.values().flatten().map(|batch| batch.id.bytes as usize).sum();
+        let running = self.running.values().flat_map(|(_, batches)| batches);
+        let running_bytes: usize = running.map(|batch| batch.id.bytes as usize).sum();
         self.waiting_bytes + running_bytes >= JOB_BYTES_AMPLE
     }
 
@@ -89,11 +96,21 @@ impl Checker {
         self.urgent &= self.waiting.front().is_some_and(|next| pool.is_pinned(next.id));
         self.last_job += 1;
         self.last_started = now;
-        self.running.insert(self.last_job, senders);
+        self.running.insert(self.last_job, (now, senders));
         Output::Check { job: self.last_job, batches }
     }
 
-    pub fn finish(&mut self, job: u64) -> Vec<Unchecked> {
-        self.running.remove(&job).unwrap_or_default()
+    pub fn finish(&mut self, now: Time, job: u64) -> Vec<Unchecked> {
+        let Some((started, batches)) = self.running.remove(&job) else { return Vec::new() };
+        if now - started > JOB_TIME_HEALTHY + self.slowness(now) {
+            self.slowest = ((now - started).min(SYNC_TIME_MAX), now);
+        }
+        batches
+    }
+
+    /// By how much jobs have lately taken longer than any does on a healthy machine.
+    pub fn slowness(&self, now: Time) -> Duration {
+        let (took, ended) = self.slowest;
+        if now - ended < SYNC_MEMORY { took.saturating_sub(JOB_TIME_HEALTHY) } else { Duration::ZERO }
     }
 }

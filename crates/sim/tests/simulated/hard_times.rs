@@ -86,3 +86,27 @@ fn overload_that_calls_for_manifests_does_not_reach_the_backstop() {
         }
     }
 }
+
+/// A batch takes seconds to be certified, in rounds that each wait for checks as well as for disks.
+#[test]
+#[ignore = "slow"]
+fn overload_with_slow_checks_does_not_reach_the_backstop() {
+    for seed in [1, 3].map(|offset| seed() + offset) {
+        let (map, job_max) = (Some(Map::new(vec![vec![80]])), millis(800));
+        let mut cluster = Cluster::start(Setup { seed, map, job_max, ..lean("hotstuff", 7) }, None);
+        let everyone = cluster.everyone();
+        cluster.expect_voting(&everyone, seconds(60));
+        for _ in 0..3000 {
+            for &machine in &everyone {
+                if cluster.takes_submissions(machine) {
+                    let payment = cluster.payment(300);
+                    cluster.submit(machine, &payment);
+                }
+            }
+            cluster.run_for(millis(8));
+        }
+        for machine in everyone {
+            assert_eq!(cluster.status(machine).unwrap().counters.backstop_turns, 0, "seed {seed}\n{cluster}");
+        }
+    }
+}
