@@ -18,9 +18,8 @@ const REPLAY_BLOCKS_MAX: u64 = 10_000;
 
 #[derive(Default)]
 pub struct CatchUp {
-    /// Since when near peers have been asked. After a round trip any peer is, so that near liars cannot hold a
-    /// laggard back.
-    near_since: Option<Time>,
+    /// Every other request goes to any peer, so that near liars cannot hold a laggard back.
+    asks_far: bool,
     /// The last commit, or the last fresh start from the anchor.
     moved: Time,
     /// Those that lack what follows this validator's position.
@@ -33,7 +32,7 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn committed(&mut self, now: Time, ends_epoch: bool) {
         (self.moved, self.pruned) = (now, ValidatorSet::default());
-        self.near_since.take_if(|_| ends_epoch);
+        self.asks_far &= !ends_epoch;
     }
 
     pub fn note_piece(&mut self, now: Time) {
@@ -71,11 +70,10 @@ impl CatchUp {
         let holders: ValidatorSet =
             context.reached(after.next()).filter(|&peer| gap || has_just_started || has_led(peer)).collect();
         // While batches are being gathered, the request may only be waiting behind them in the peer's queue.
-        let far = self.near_since.is_some_and(|since| now - since >= peers.round_trip());
-        let sources = Sources { holders, far, blames: !gathering, ..Sources::default() };
+        let sources = Sources { holders, far: self.asks_far, blames: !gathering, ..Sources::default() };
         let request = Request::Stretch { epoch: position.epoch, after };
         if !holders.is_empty() && context.ask(requester, &[Item::Stretch(reach)], sources, request) {
-            self.near_since = self.near_since.or(Some(now)).filter(|_| !far);
+            self.asks_far = !self.asks_far;
             self.moved = if stuck { now } else { self.moved };
         }
     }
