@@ -69,7 +69,7 @@ for 3 s at the reference load.
 ## What failed, and wrong guesses
 
 - **Suspecting a panel whose members have fallen silent**, as a frozen leader is suspected. In the simulator the slowest transfer with three members frozen went from 478
-  to 472 ms, and with three neighbours frozen from 431 to 427. It was not tried on separate machines, and is not kept.
+  to 472 ms, and with three neighbours frozen from 431 to 427. It was [taken up again later](what-the-large-drills-found.md#three-frozen-neighbours).
 - **A throttle.** The leader cut its dealing whenever heartbeats queued on the way to more than *f* peers. It needed excuses in the leader's deadline
   too. Behind a line that was narrower than the traffic it did not prevent the collapse: at best 3,000 of 10,000 transfers/s
   committed, since origins resend their backlog at each change of leader. Behind a wider one it gained nothing. It is in the commits "Throttle dealing when heartbeats queue" and the next.

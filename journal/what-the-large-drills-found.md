@@ -22,12 +22,21 @@ machine, so a backlog drains slowly. A trial build logged the bytes of each kind
 
 They lose 30% of the leader's pieces, which is more than parity covers. No proposal is then whole, so nobody is waiting for a quorum, and the panel's clock does not start
 until the pieces have been asked for, 90 ms later. [An earlier trial](heavy-loads.md#what-failed-and-wrong-guesses) of suspecting a silent panel had gained only 6 ms, probably since the simulator's
-parcels are too small to run short. We took it up again, and now also ask after 40 ms once a later parcel has begun to come. The two were timed only together.
+parcels are too small to run short. We took it up again, and now also ask after 40 ms once a later parcel has begun to come. First the two were timed together.
 
 | 49 validators at 8,000/s on one machine, in turn, beside another network | Before | After |
 |---|---|---|
 | From the freeze to the change of view | 310, 290, 320 | 210, 210, 200 |
 | Slowest transfer | 768, 872, 819 | 674, 739, 797 |
+
+[The referee](refereeing-manifests.md#a-silent-panel) found that the rule for a silent panel loses in the simulator when all nine neighbours freeze, and advised taking it out. So it
+was timed by itself in the same way. It won four of six pairs by 70 to 220 ms, and lost two by under 20, so it stays. It has no test of its own.
+
+| Slowest transfer | Without it | With it |
+|---|---|---|
+| Three neighbours frozen | 715, 920, 737 | 584, 698, 750 |
+| All nine | 1,532 | 1,311 |
+| Those and the leader | 952, 981 | 881, 999 |
 
 Misses now also outlast a leader. Before, a run of short-lived leaders kept dead relays from ever being benched. That was read from a log, and its gain was not timed.
 
