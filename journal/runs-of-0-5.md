@@ -1,8 +1,7 @@
 # The runs of 0.5.0
 
-These are all the runs of 301cef1 on separate machines, in the order of running, by [the manual's method](../docs/performance.md#method). Waits are in ms. Every answer
-was checked, and none was wrong, refused or missing. Only three changes to the product came later: a search while catching up, whom a client calls when all other validators
-are suspects, and how `recover` proves a height.
+[The last section](#the-final-code) has the runs of the final code. Before it are all the runs of 301cef1 on separate machines, in the order of running, by [the manual's method](../docs/performance.md#method). Waits are in ms. Every answer
+was checked, and none was wrong, refused or missing.
 
 **Missed:** both kinds of burst, three frozen neighbours, 16 scheming liars, the file by 5 ms, and the busiest validator's memory by 10 MB. On a calm network, the better of
 0.4.0's two runs was quicker than any of 0.5.0's. Only the calm, lossy and 100,000/s cases were run three times, and only they were run with 0.4.0 too.
@@ -58,3 +57,49 @@ The honest members sent 15,000 transfers/s among the liars. In the first second 
 | 0.5.0 | leader killed | 174 | 8 | 245 | 508 | 676 | 0.843; 1.21 | 3.85; 5.68 | 0.182 |
 
 Release 0.4.0 was not run again at this size. It took [17 s](runs-with-199-and-1000.md) on other machines.
+
+## The final code
+
+These are all the runs of ec7656e, on another set of 49 machines. Release 0.4.0 was not run beside them, for want of machine time.
+
+**The clients' results of all but the first three runs were lost.** The machines were given back before we saw that those files had not been copied. So the waits of those runs,
+and the checks of their answers, are unknown. Only the validators' own metrics remain. *Far mean* is the time from taking a submission to sending its receipt, at the median validator
+in San Francisco. Under 301cef1, the median wait there on a calm network was 173.
+
+| Case | Seed | Seconds | p50 | p99 | Slowest | Far mean | Cores, median and most | Changes of view a second |
+|---|---|---|---|---|---|---|---|---|
+| 1% loss | 201 | 10 | 141 | 202 | 274 | 176 | 1.58; 2.24 | 0 |
+| 1% loss | 202 | 10 | 156 | 196 | 371 | 175 | 1.63; 2.07 | 0 |
+| 1% loss | 203 | 10 | 140 | 185 | 214 | 171 | 1.61; 2 | 0 |
+| calm | 204 | 60 | | | | 172 | 1.6; 2.07 | 0 |
+| calm | 205 | 20 | | | | 172 | 1.64; 2.23 | 0 |
+| calm | 206 | 20 | | | | 171 | 1.59; 2.16 | 0 |
+| 100,000/s | 207 | 8 | | | | 245 | 2.34; 2.84 | 0 |
+| 100,000/s | 208 | 8 | | | | 252 | 2.29; 2.75 | 0 |
+| 100,000/s | 209 | 8 | | | | 248 | 2.3; 2.86 | 0 |
+| three neighbours frozen | 210 | 6 | | | | 197 | 1.65; 2.16 | 0.22 |
+| 16 liars, `scheme` | 211 | 10 | | | | 423 | 1.43; 1.76 | 2.3 |
+| leader frozen | 212 | 6 | | | | 186 | 1.53; 2.25 | 0.22 |
+| three neighbours frozen | 213 | 6 | | | | 201 | 1.69; 2.3 | 0.22 |
+| leader's region frozen | 214 | 6 | | | | 254 | 1.58; 2.29 | 0.89 |
+
+The liars caused three times as many changes of view as in the earlier run. They draw their moves from the time, so the two runs had different ones. A loss to the later changes is not ruled out.
+
+The code before the last fixes (21b283d) and after them also took turns on one machine of 32 cores, which both loads overwhelmed. No answer was wrong.
+
+| `scripts/measure.sh` | Before | After |
+|---|---|---|
+| 25 validators at 20,000/s: p50 | 423, 434, 470 | 519, 462, 541 |
+| The same: p99 | 705, 1,294, 1,163 | 911, 883, 817 |
+| 16 validators offered 60,000/s: receipts a second | 39,518, 39,425, 40,232 | 37,581, 40,644, 39,528 |
+
+## An hour
+
+`VALIDATORS=16 scripts/soak.sh` ran b1e4fe9, which lacks the referee's last fixes, with its folders in memory. Builds, tests and drills shared the machine for most of the hour.
+It made 60 switches and 60 restarts, and all 72,098,430 transfers settled with no wrong answer. It was not run with 49 validators. Memory rose by about 2% after minute 25, and the cause was not looked for.
+
+| From minute | 0 | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| p99 | 280 | 272 | 323 | 380 | 281 | 275 | 604 | 298 | 743 | 530 | 272 | 282 |
+| Median validator, MB | 368 | 400 | 405 | 410 | 427 | 434 | 425 | 419 | 424 | 422 | 431 | 437 |
+| The one that never restarted, MB | 383 | 392 | 405 | 405 | 413 | 411 | 418 | 421 | 419 | 422 | 419 | 436 |
