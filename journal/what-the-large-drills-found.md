@@ -1,7 +1,7 @@
 # What the large drills found
 
-**Result.** Six faults were mended. Three drills at 49 validators still fail, for want of processor time on one machine or because liars may depose leaders.
-A fourth fails now and then. [The last check](the-eighth-check.md) has the runs on the final code.
+**Result.** Six faults were mended. [The last check](the-eighth-check.md) still saw six of the 24 drills at 49 validators break limits on time. Three of those are among scheming liars,
+and one is a slow return. Two failed in the first seconds of load, and that was not traced.
 
 **Problem.** [The sixth check](the-sixth-check.md) saw all ten of its `full/` drills break limits on time, and traced none. Builds had run beside them, and 49
 validators had shared one disk. We ran them again on an idle machine of 32 cores, with the folders in memory as in the fifth check. A calm run fills 83% of that
