@@ -121,3 +121,8 @@ for each resend. Smaller networks are unchanged. This was tested on 97 modules w
 - The wait allows for this validator's own disk, and not for its peers'.
 - The deadline's excuses stay, since they keep honest leaders in place. PBFT's timeout for certificates that drip is gone. Its rule that ranks stop
   counting after 49 failed views stays, since it also serves a network in which nothing is owed.
+
+## On the final code
+
+On ec7656e, all 50 planted bugs were caught. The liar with no script found nothing in seeds 99000000 to 99016499, where the longest wait on a healed network was 7.08 s.
+With the 3,500 of [the last check](the-eighth-check.md), that makes 20,000.
