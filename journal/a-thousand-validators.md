@@ -40,7 +40,8 @@ that are harmless among 49, and only a run showed them.
 
 ## What is left
 
-- Each claim brings the new leader a whole quorum, 24 to 45 KB at 1,000.
+- A leader on one core cannot be relied on. [The runs](runs-with-199-and-1000.md) say why.
+- In a turn of the backstop, each first claim still brings the new leader a whole quorum, 24 to 45 KB at 1,000.
 - HotStuff's votes and timeouts go from all to all, and each timeout carries a quorum. It fits its frames at 1,024, but will be slow.
 - The backstop sends directly, which one core cannot sustain for 1,000 validators under load.
 - A leader with few neighbours carries no batches, and every origin then sends to everybody.

@@ -106,5 +106,5 @@ So the confined drill can still break `progress`. In the three such runs without
 list had been due around the kill of all validators, before the wipe. The whole network was slow in those runs and in the one with the search, with a median
 wait of 0.9 to 1.8 s. It probably lacked processor time, but that was not traced.
 
-**Left.** Under `raft` the limit is now the check of clients' signatures. A validator within 200 blocks of its peers still searches while the leader
+**Left.** Under `raft` the limit is now the check of clients' signatures, [until the pilot ends](what-a-return-costs.md). A validator within 200 blocks of its peers still searches while the leader
 carries batches. Each turn still makes a few passes over the backlog.

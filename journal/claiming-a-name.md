@@ -29,6 +29,9 @@ its rival is ahead, so both cannot think that they have won. Only the first clai
 These runs had eight claims in turn. Over a wide area, a job now takes two more commits. A job that 0.4.0 left shared out can now be finished:
 each file pays the payers that are free, and reports the others' lines as `conflict`.
 
+Later, with dev builds of both on a busy machine, 100,000 payers took 1.8 to 2.8 s under 0.4.0 and 2.0 to 2.3 s with claims, in four runs each. The claims took 1.0 s
+of that, as long as the payments. They cannot be fewer: a name belongs to one payer, and a rival may share any single payer.
+
 ## Refused lines
 
 `--only-refused` took any new name, so the same results could be paid under a second name and again under a third. A claim on the first
@@ -38,6 +41,22 @@ follows from it.
 That left a double payment, which the changelog only warned of: refused lines that 0.4.0 had sent under a name of the user's choosing were
 paid again under the new one. Names cannot be listed, so the command cannot find that run. But it can tell an old job, which has no claims.
 For such a job it now pays nothing until the user gives the earlier run's name, or the new name on purpose.
+
+## A leftover command
+
+A command of 0.4.0 that stayed on some machine could still send a new job's refused lines under any name. With real builds of both releases, the payee
+gained 40 for 20 in either order, and on validators of either release.
+
+| Option | Verdict |
+|---|---|
+| Look for the old run among the payer's movements | It helps in one order only. A mended line may have another payee and amount, and the blocks may be pruned. |
+| Write results that the old command cannot read | It advises `--ignore-column`, and can write the results anew. |
+| Have the ledger refuse named payments without a claim | `transfer` and both clients make none. |
+| **Refuse the old command's first request** | Chosen. It looks its name up before it sends, and names no job there. `GetNames` now refuses such a request if a part is unused. |
+
+The reply says that the validator has this rule, and the new command takes no reply without it. So a job has claims only where the old command cannot run.
+The price is that 0.4.0's `submit` and `order send` begin nothing after the upgrade. Its `transfer` still pays.
+At first every such request was refused, which [told an old client that a settled payment was refused](a-reader-of-three-fixes.md).
 
 ## Receipts from before a checkpoint
 

@@ -88,4 +88,4 @@ Some transfers still wait 2 to 5 s in the first 5 s of a freeze, although no gap
 has not been traced.
 
 **Mute liars** keep in touch, so nobody found them unfit, and each cost a full timeout.
-[doubting-leaders.md](doubting-leaders.md) takes that up.
+[doubting-leaders.md](doubting-leaders.md) takes that up, and [leaders-that-turn.md](leaders-that-turn.md) those that do all but propose.

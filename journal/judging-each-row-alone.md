@@ -10,10 +10,10 @@ balances had a second, weaker reader, which founded `KEY,250,000` with 250.
 |---|---|---|
 | Better evidence from other rows | Every such rule has a file that fools it, and the failure is silent | No |
 | Demand `--expect-total` for every file | Breaks every script, and most files have no doubtful row | No |
-| Refuse a row that has two readings, whatever its neighbours hold | Files whose references are unquoted numbers of up to three digits need quotation marks or the total | Chosen |
+| Refuse a row that has two readings, whatever its neighbours hold | Files whose references are unquoted numbers need quotation marks or the total | Chosen |
 
 Any text after the digits counts as a possible unit, so there is no list of currencies. A column describes only if the last word of its
-name is a kind of text, such as `name` or `note`. One reader now serves both kinds of file, and the rule on cut amounts went from 102 lines to 40.
+name is a kind of text, such as `name` or `note`. One reader now serves both kinds of file.
 
 Of 203 variants of three payment files and one accounts file, as spreadsheets and people save them, none was misread. The 69 that were
 refused got a message with the cause. One more, an accounts file with only a header, added a member without accounts, and is now refused.
@@ -27,12 +27,13 @@ would refuse what many editors write. `--expect-total` catches both.
 
 | Option | Cost | |
 |---|---|---|
-| Any number after the amount is a doubt | The simplest rule, and it misreads nothing. It refuses every comma file whose references are invoice numbers, and spreadsheets do not quote those. | No |
 | Up to four digits are a doubt | It refuses invoices 1000 to 9999, and still pays 33 for `33,333333` | No |
-| Count cells: any number is a doubt unless every row has exactly the header's cells | A typed file that has invoice numbers and also leaves cells off needs quotation marks or the total | Chosen |
+| Count cells: any number is a doubt unless every row has exactly the header's cells | Other rows still clear a doubt. A file of the one row `0,1,12,3456` pays 12. | Tried, and removed |
+| Any number after the amount is a doubt | A comma file whose references are bare invoice numbers needs the total, quotation marks or semicolons. Spreadsheets do not quote those. | Chosen |
 
-A cut adds a cell. Long decimals come from programs, which write every cell, so the cut row is too wide. Before, that passed if the spare cell was empty,
-as in `0,1,12,3456,`. A person who leaves the last cell off does so in other rows too. Other rows only ever raise this doubt.
+**Wrong guesses.** We reasoned that long decimals come only from programs, which write every cell. And we listed the notations that we knew, so
+`1,234'567` paid 1, and so did `1,234€50` and `1,234-50`. The rule now names what is *not* a number: an ordinal, a date, or an id whose digits go on past a letter,
+a dash or a slash further than cents or an exponent would. A test crosses 26 notations with 9 units and 4 kinds of neighbouring row.
 
-**What is left.** A file still pays 12 if every row that leaves off its last cell also has four or more digits after a comma in its amount. That file is,
-byte for byte, an ordinary one with invoice numbers. Only the first option refuses it.
+The same reading found two more cuts that passed. An amount with two commas, in a column before the accounts, moved them by two places where
+the rule looked for one. And results were never judged, since a cut spoils their status, which is so only while the status stands after the amount.

@@ -47,3 +47,23 @@ A submission can be ordered for 60 s after the time in its id, which is too shor
 [An earlier entry](reports-at-a-restart.md) rejected going on once everyone has answered. That left three Raft validators waiting for
 ever after one was wiped while a laggard restarted. The rule is now taken, but only while no more disks are lost than the protocol can
 spare. The earlier counter-example, a wiped disk beside a rollback that nobody can expose, is then one fault more than Raft tolerates.
+
+## A liar that hides its seal
+
+Take n validators, a quorum of q, f liars, and s that answer from their own disks. A block with a receipt has at least s + q − n sealers among those s,
+and no more can be counted on. So nothing is lost without a liar if s > n − q, and nothing is lost at all only if s > n − q + f. Where n = 3f + 1, that is a quorum,
+and a network with a quorum has not stalled. Three disks of five are a proof, though. A test tries every quorum of up to ten validators.
+
+Below that bound no design can know. The world in which liars hide a block and the one in which it never existed give the same answers. Yet `recover`
+wrote such a decision with no option, reported `may_lose_receipts: false`, and had members sign "that no later block has a receipt".
+
+| Option | Verdict |
+|---|---|
+| Count what others hold | Already so: every answering validator's certificate and seal is kept, whatever its disk. |
+| Demand `--accept-loss` | It would become a habit, and then a sound validator that is silent for 2 s costs receipts again. Such decisions also cannot be joined after a split. |
+| **An option of its own, `--trust-answers`** | Chosen. It does not cover a loss that needs no liar. |
+| **Let members bring receipts** | Chosen too. A receipt cannot restore its block, but it turns the risk into a refusal. |
+| An option for `approve` | It cannot weigh the risk offline, so it would always need one. It states the risk before it signs, and asks at a terminal. |
+
+**Two wrong guesses** came out of the count. A liar can name a rival of an honest validator's seal in a higher round, so only validators whose seal is the
+base, or is overtaken, count towards the proof. And one liar that said it had sealed the decision switched the check off in `show`, which now never skips it.

@@ -1,13 +1,74 @@
 # Runs with 199 to 1,000 validators
 
-**Result. The aim for 1,000 validators is missed.** In the only try, they started cold and agreed on empty proposals. Then the idle
-network flooded itself during a change of view, and never recovered. It carried no transfer. The faults that were found are mended
-below, but there was no machine time left for a second try, so **the cures are unproved at that size**.
+**Result. A thousand validators carry the load, but the target is missed twice over.** Eight to a machine of eight cores, at 20,000
+transfers a second and with the leader killed, p99 was **1,581 ms**, against a target of 1,500 and a goal of 600. Away from the kill it was about
+1,000. Every transfer settled, and every answer was right.
 
-The largest network that has worked had 520 validators, with those cures. At 20,000 transfers a second and with the leader killed, its
-p99 was 784 ms. Among 199, p99 fell from 3,629 ms to 312 and 321 ms, which misses the goal of 220.
+**The run on 1,000 machines of one core was not made.** Both runs in which such machines had to lead stalled for about 20 s. What was then
+left of the machine time would not have started 1,000 machines. No size was refused.
 
-## From 400 to 1,000
+## Four runs with 1,000
+
+Each had 2 million accounts, `panel`, the settings that `testnet` writes, the round trips of `wan5.toml` and packets of 60,000 bytes.
+Each region had a client machine of four cores. The same load ran for 35 s, of which the first 5 are not counted. The leader
+was killed once 380,000 transfers had committed. Every validator had a core's share, and most were eight to a virtual machine. In runs 1 to 3, 25 had
+a machine of one core, and were profiled. Traffic went through tunnels that use the machines' own cores, and machines differ in speed by up to a factor of two.
+
+| Run | Commit | Machines of one core | p50 | p99 | Slowest | Unanswered of 699,065 | Wrong | Changes of view |
+|---|---|---|---|---|---|---|---|---|
+| 1 | a7449e6, on an older base | The first 24 in line to lead | 864 | **29,032** | No answer | 847 | 0 | About 15, after the kill |
+| 2 | de3fdd8 | The same | 28,901 | **No answer** | No answer | 185,153 | 0 | About 10, from the start of the load |
+| 3 | de3fdd8 | Only followers | 756 | **1,610** | 3,105 | 0 | 0 | 1 |
+| 4 | 83a7f44 | None | 721 | **1,581** | 2,359 | 0 | 0 | 1 |
+
+Runs 3 and 4 are easier than runs 1 and 2, and do not show that those would now pass.
+
+In run 4, each second's p99 was 895 to 1,081 ms, but for five seconds around the kill, of which the worst had 2,269. The first two seconds
+of the warm-up were as slow. The median machine used 4.8 of its 8 cores, and no sampled validator held more than 329 MB. All 999 survivors
+had the same newest block. No cold start changed view. The median validator was in touch with 98% of its peers after about 30 s.
+
+### Why one core could not lead
+
+In run 1, a leader with one core served for 20 s, with a p99 of about 1,000 ms and 0.55 of its core. Its machine was among the quickest. None of its
+dozen successors with one core got anywhere, and the first with eight cores did. In run 2 the first leader failed too.
+
+A leader takes about 3,500 packets a second, of which 2,600 are batches. On a machine that had fallen behind, the profile shows the kernel
+clearing fresh pages for the tunnel, and the validator with under a tenth of the core. It sent next to nothing, and so was found absent. These machines
+hand free memory back to their host within seconds, and take it again at about 200 MB/s. So a queue probably costs more than the core has left to
+drain it. That is an inference, and a machine with memory of its own may do better.
+
+Followers with one core used 0.75 to 0.86 of it at the median. In each of runs 1 and 3, three of the 25 fell behind in the same way, and did not catch up under
+load. Their fetcher spent its time on looking over what was missing. It now rests between looks, which has not been tried on one core.
+
+### What was changed
+
+None of this does anything up to 64 validators. The changes were not timed apart.
+
+| Before run | Change | From | Reason |
+|---|---|---|---|
+| 1 | A leader that has not been heard yet gets 16 ms longer for each validator past 64 | 65 | Voting begins with a third of the links missing, and those peers complained. A first form also spared a leader whose link had gone down, which a simulator test caught |
+| 1 | Each validator's heartbeats go round the ring from its own place | 65 | All sent to the same few at once |
+| 1 | Heartbeats with news go to 32 peers every 8 ms, and urgent datagrams leave 48 µs apart after a burst of 256 | 257 | Bursts. A machine now drops at most a few hundred packets a second, and that seldom |
+| 1 | Pings and acknowledgements are rarer | 257 | Each takes a packet. A lost batch among 1,000 is now sent again only after a second, and a longer route takes about a minute to show |
+| 1 | Nobody announces that it has entered a view | 257 | It cost 1,000 packets to spare a few summonses |
+| 1 | One claim in 16 brings its quorum | 257 | All of them came to 24 MB |
+| 2 | That holds for repeats too, in turns | 257 | In run 1 every repeat brought it, so the leader was sent 24 MB a second |
+| 2 | A validator waits up to half a round trip while further complaints could lead to a later view | 257 | In run 1, two fifths went to one view and the rest to another, which cost a second. It still happened in run 2, when leaders were failing |
+| 2 | A new leader cannot be found frozen, and no batch is sent again, for 3.2 ms for each validator past 64 | 65 | In run 1, successors were dropped after a second each |
+
+Two ideas were dropped. Proposing twice as often would cut about 170 ms by estimate, but machines of one core have no time for it. It was never run.
+In runs 2 and 3, an origin with late batches held its next one back for a second longer. That saved no leader, and made late transfers later.
+
+One guess was wrong: that the quorums in claims were what stopped the new leaders. Run 2 failed without them.
+
+### What is left
+
+- A leader with one core needs fewer packets. A relay in each circle could gather the batches, as it does the votes.
+- The kill adds about 1,300 ms to the slowest transfers. Without it, waiting for the next batch and the next proposal takes up to 600 ms, so the goal of 600 needs a quicker pace.
+- A cold start takes half a minute.
+- Only a killed leader under `panel` was tried. The backstop, a frozen leader, added loss and packets of 1,500 bytes were not. HotStuff's timeouts were not looked at.
+
+## Earlier runs, from 400 to 1,000
 
 Eight validators shared each virtual machine of eight cores, and each region had a client machine. The network had 2 million
 accounts, `panel`, the round trips of `wan5.toml` and packets of 60,000 bytes. The settings were those that `testnet` writes, which
@@ -54,14 +115,6 @@ None of these changes does anything up to 64 validators, and E, H and I nothing 
 | J | A peer is live until a second heartbeat is missing, as among 49 | Among 1,000, one lost heartbeat made a leader absent |
 
 One guess was wrong: that the danger would be the kill, or the cores. The network failed while idle.
-
-### What is left
-
-- Laggards now [ask for the backstop's summons](the-backstop.md#a-summons-among-1000), which has not been run among 1,000. HotStuff's timeouts were not looked at.
-- A cold start is slow and changes view without need: four times among 520. Dials probably queue behind full lobbies.
-- A heartbeat with news or with overdue batches still goes to all at once.
-- From 199 to 520, p99 grew by about 0.85 ms for each validator. That would give about 1,000 ms among 1,000, so the goal of 600 needs
-  another pace.
 
 ## Among 199
 

@@ -32,7 +32,7 @@ receipts. But two of four have then failed, and `status` had said that none more
 | Validator 0 to put its data aside and rejoin by itself | It is required to halt. Its disk may hold the last copy of payments that had receipts, so its operator moves it. |
 
 Both ways out were run as variants of the script, and in both the payment settled and the rerun got its first receipt. In one, validator 0's data is
-moved away before the next disk dies, as the runbook says. In the other, the members recover a second time, which needs no `--accept-loss`.
+moved away before the next disk dies, as the runbook says. In the other, the members recover a second time, which takes `--trust-answers`.
 
 ## Tests that waited for a receipt's height
 
@@ -48,19 +48,19 @@ A model that had written none of f31fb12, 1d03834 and 816ce40 tried them on netw
 | Tried | Result |
 |---|---|
 | Three validators pruned under 0.3.0. After the upgrade, one of them stopped pruning and fetched the history. | **The other two went on refusing new names**, since each asked a peer only once, and their message advised `accept_lost_names`. They now ask again while they refuse, and keep room for a peer's whole copy. The manual gives this way out first, since it loses no name. |
-| 26 files with a comma in or near an amount | **`0,1,1,2345E7,` paid 1**, although its row is too wide. An exponent now raises the doubt too where rows do not match the header. `1,234'567` still pays 1: no notation mixes those marks. |
+| 26 files with a comma in or near an amount | **`0,1,1,2345E7,` paid 1**, although its row is too wide. `1,234'567` paid 1 too. [Any number](judging-each-row-alone.md#longer-numbers) now raises the doubt. |
 | The changelog's steps from 0.4.0, with refused lines that had been sent again never, once and twice, and with wrong names | Each line was paid once |
 | The steps from 0.3.0, with two and with three validators pruned | Old names paid once, and an old receipt verified |
 | A network founded on 0.4.0, nine days on, with one disk wiped and one validator down | New names settled at once |
-| 13 layouts of a file with invoice numbers, as spreadsheets write them | Each paid its total. A comma file in which only some rows leave off an empty last cell is refused, as intended. |
-| Results of 0.5.0, given to `--only-refused` of 0.4.0 and then of 0.5.0 | **Paid twice, and not mended.** The old command takes any name, and leaves no trace that the new one can find. A column that it refuses would not help: it advises `--ignore-column`, and can write the results anew. |
+| 13 layouts of a file with invoice numbers, as spreadsheets write them | Each paid its total. Those with commas have since come to need `--expect-total`. |
+| Results of 0.5.0, given to `--only-refused` of 0.4.0 and then of 0.5.0 | **Paid twice.** The old command takes any name, so [validators now refuse it](claiming-a-name.md#a-leftover-command). |
 
 The three assertions that f31fb12 changed are rightly stricter. But after them no test showed a refusing validator taking names again, and one now does.
+
+[A second reader](a-reader-of-three-fixes.md) tried the fixes that followed.
 
 ## What can still go wrong without an option
 
 | Case | Why it stays |
 |---|---|
-| `0,1,12,3456` pays 12 where every row has exactly the header's cells | It is [the same file](judging-each-row-alone.md#longer-numbers) as one with invoice numbers |
 | A file that is cut inside its last amount pays the shorter amount, if that is the last column | It is the same file as one whose editor writes no last line break |
-| In a recovery without `--accept-loss`, a liar with its own disk hides its seal, and a receipt is undone | After 17 lost disks, as few as 16 of a block's sealers remain, and all may lie. So every recovery would need the option, and it would no longer mark those that can lose a receipt with no liar. `recover show` states the assumption before anybody signs. |

@@ -42,6 +42,8 @@ Misses now also outlast a leader. Before, a run of short-lived leaders kept dead
 
 ## Not mended
 
+Later work on these is in [liars that chose the leader](liars-that-chose-the-leader.md), [huge pages](huge-pages.md) and [what a return costs](what-a-return-costs.md).
+
 - **Scheming liars.** The steady p99 is about 9 s, against a limit of 1 s. Sixteen liars and one honest complaint change the leader, and on a full machine some honest validator is always
   late. A third of the successors lie, and each costs 200 to 600 ms. One run had 20 changes in 20 s. The machine then clears the backlog at about 10,000 transfers/s. In the simulator, where
   processors are free, the worst of 24 kinds and mixes of lies had a p99 of 686 (`two-faced`). Asking for more than 17 complaints would stop that. But it would delay every real change, and leave a leader

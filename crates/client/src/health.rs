@@ -15,6 +15,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(3);
 const SAMPLES_MAX: u64 = 256;
 /// Validators whose waits differ by less than about this are equally good stand-ins.
 const EQUAL_WAITS: Duration = Duration::from_millis(30);
+/// After a stall, honest validators answer within about this time of each other.
+pub(crate) const OVERTAKING_MARGIN: Duration = Duration::from_millis(100);
 /// A suspect is probed this often at first, and half as often for each relapse.
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(250);
 const RELAPSES_MAX: u32 = 6;
@@ -32,7 +34,8 @@ const SENIORITY_MAX: Duration = Duration::from_secs(16);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Want {
     Speed,
-    /// If all that were turned away went to the quickest, they would find it full, and the others' room would go unused.
+    /// After `busy`, `full`, `early` or `out_of_order`. If all that were turned away went to the quickest, they would
+    /// find it full, and the others' room would go unused.
     Room,
 }
 
@@ -57,6 +60,8 @@ struct Standing {
     asked_ns: AtomicU64,
     /// When it last answered or stood in, by the same clock.
     heard_ns: AtomicU64,
+    /// When the newest request that it has answered was sent, by the same clock.
+    reached_ns: AtomicU64,
     suspicion: Mutex<Option<Suspicion>>,
 }
 
@@ -105,6 +110,8 @@ impl Health {
             .store((self.normal_wait_ns.load(Relaxed) * (samples - 1) + sample) / samples, Relaxed);
         self.standings[validator.index()].asked_ns.store(0, Relaxed);
         self.record_sign_of_life(validator);
+        let sent_ns = self.clock_ns(Instant::now()).saturating_sub(wait.as_nanos() as u64);
+        self.standings[validator.index()].reached_ns.fetch_max(sent_ns, Relaxed);
         let its = &self.standings[validator.index()].wait_ns;
         let before = Some(its.load(Relaxed)).filter(|&wait| wait > 0).unwrap_or(sample);
         its.store(((before * 7 + sample) / 8).max(1), Relaxed);
@@ -112,6 +119,19 @@ impl Health {
 
     fn record_sign_of_life(&self, validator: ValidatorId) {
         self.standings[validator.index()].heard_ns.store(self.clock_ns(Instant::now()), Relaxed);
+    }
+
+    /// How many validators have answered a request that was sent after `time`.
+    pub fn count_beyond(&self, time: Instant) -> usize {
+        let time_ns = self.clock_ns(time);
+        self.standings.iter().filter(|standing| standing.reached_ns.load(Relaxed) > time_ns).count()
+    }
+
+    /// Whether it has answered since `lately`, and nothing newer than a request that was `sent` then. So it has a queue.
+    pub fn is_on_its_way(&self, validator: ValidatorId, sent: Instant, lately: Instant) -> bool {
+        let Standing { heard_ns, reached_ns, .. } = &self.standings[validator.index()];
+        heard_ns.load(Relaxed) > self.clock_ns(lately)
+            && reached_ns.load(Relaxed) < self.clock_ns(sent + OVERTAKING_MARGIN)
     }
 
     /// `silent` had stopped by the time `silent_by`, and `stand_in` has been heard just now.
@@ -220,6 +240,22 @@ impl Bucket {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_validator_with_a_queue_is_on_its_way_but_not_one_that_is_quiet_or_answers_later_requests() {
+        let seconds = Duration::from_secs;
+        let mut health = Health::new(Committee::new(4), PATIENCE_MIN);
+        health.began -= seconds(20);
+        let (sent, lately) = (Instant::now() - seconds(10), Instant::now() - seconds(1));
+        let [quiet, queued, skipping] = [0, 1, 2].map(ValidatorId);
+        health.record_answer(queued, seconds(15));
+        health.record_answer(skipping, seconds(2));
+        assert_eq!(health.count_beyond(sent), 1);
+        assert_eq!(
+            [quiet, queued, skipping].map(|its| health.is_on_its_way(its, sent, lately)),
+            [false, true, false]
+        );
+    }
 
     #[test]
     fn young_requests_cannot_use_up_an_old_ones_retries() {

@@ -16,6 +16,7 @@ use crate::{Client, Confirmation, Error, now};
 
 const REQUESTS_AT_ONCE: usize = 4;
 const BULK_PARTS_MIN: usize = 100;
+const ANY_JOB: [u8; 16] = [0; 16];
 
 #[derive(Clone, Debug, Default)]
 pub struct FirstUses {
@@ -60,7 +61,7 @@ impl FirstUses {
 impl Client {
     /// The first uses of any number of a name's parts, each the same from more validators than can lie.
     pub async fn first_uses(&self, label: &str, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
-        self.uses(&NamesRequest { name: label.into(), ..NamesRequest::default() }, parts).await
+        self.uses_by_job(label, &ANY_JOB, parts).await
     }
 
     /// The same. But where version 1 let the name be used several times, a use by this `job` goes before a newer one.
@@ -70,11 +71,7 @@ impl Client {
         job: &[u8; 16],
         parts: &[(Scope, u32)],
     ) -> Result<FirstUses, Error> {
-        let job = Bytes::copy_from_slice(job);
-        self.uses(&NamesRequest { name: label.into(), job, parts: Vec::new() }, parts).await
-    }
-
-    async fn uses(&self, name: &NamesRequest, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
+        let name = &NamesRequest { name: label.into(), job: Bytes::copy_from_slice(job), parts: Vec::new() };
         let prefer = parts.first().and_then(|(scope, _)| self.validator_for(*scope));
         let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
         let client = if parts.len() >= BULK_PARTS_MIN { &self.for_bulk() } else { self };
@@ -142,6 +139,10 @@ pub(crate) fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
 async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setback> {
     let asked = request.parts.len();
     let reply: NamesReply = link.witness(Call::GetNames(request)).await?;
+    // Such a validator still serves the command of 0.4.0, which could pay a job's refused lines unseen.
+    if !reply.needs_job {
+        return Err(Setback::unreachable("it runs release 0.4.0: upgrade the validators first"));
+    }
     let is_full = reply.first_uses.iter().map(|first| first.len()).sum::<usize>() >= REPLY_NAMES_BYTES;
     if reply.first_uses.len() > asked || reply.first_uses.len() < asked && !is_full {
         return Err(Setback::lie("it answers another question"));

@@ -124,8 +124,7 @@ impl Run {
         let folder = folder.context("cannot create the drill's folder")?;
         eprintln!("seed {}, in {}", self.load.seed, folder.display());
         let record = folder.join("record");
-        let script = (&self.faults[..], self.tuning, self.verdict.limits);
-        run::drill(&folder, &self.layout, launch, &self.load, script, &record)?;
+        run::drill(&folder, &self.layout, launch, &self.load, (&self.faults, self.tuning), &record)?;
         let kept = self.verdict.on(&record)?;
         if kept && self.dir.is_none() {
             std::fs::remove_dir_all(&folder)?;

@@ -21,11 +21,10 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 
-use crate::check::Limits;
 use crate::clients::{load, probes};
 use crate::faults::{Fault, Launch, Stage, Tuning};
 use crate::observers::{chain, machines};
-use crate::record::{End, Event, Incident, IncidentKind, Metrics, Question, Recorder, Setup, Span};
+use crate::record::{End, Event, Incident, IncidentKind, Question, Recorder, Setup, Span};
 use crate::scene::Scene;
 
 /// Load before the first fault, between faults and after the last.
@@ -34,8 +33,6 @@ const LOAD_DURATION_MAX: Duration = Duration::from_secs(24 * 3600);
 const POLL: Duration = Duration::from_millis(20);
 /// For a network that has had its last fault to be whole again, and for the drill to hold its chain.
 const SETTLE_PATIENCE: Duration = Duration::from_secs(60);
-/// How much longer the load goes on for what the drill needs to see. Validators wait longer on a busy machine.
-const NEEDS_PATIENCE: Duration = Duration::from_secs(30);
 const FINAL_ACCOUNTS: usize = 2_000;
 /// Leaves most of a shared machine to the validators.
 const CLIENT_THREADS_MAX: usize = 8;
@@ -87,7 +84,7 @@ pub fn drill(
     layout: &Layout,
     launch: Launch,
     load: &Load,
-    (faults, tuning, limits): (&[Fault], Tuning, Limits),
+    (faults, tuning): (&[Fault], Tuning),
     record: &Path,
 ) -> Result<()> {
     let (network, runtime) = (write_network(folder, layout)?, runtime(CLIENT_THREADS_MAX)?);
@@ -107,24 +104,11 @@ pub fn drill(
     let (clients, began) = (Clients::start(&runtime, &scene, load), Instant::now());
     let played = stage.wait(CALM + Duration::from_secs(tuning.lead_in_seconds)).and_then(|()| {
         faults.iter().try_for_each(|fault| stage.inject(*fault, tuning).and_then(|()| stage.wait(CALM)))?;
-        stage.wait(Duration::from_secs(load.seconds).saturating_sub(began.elapsed()))?;
-        runtime.block_on(poll(NEEDS_PATIENCE, || {
-            scene.interrupted.load(Ordering::Relaxed) || shows_needs(&scene, limits)
-        }));
-        Ok(())
+        stage.wait(Duration::from_secs(load.seconds).saturating_sub(began.elapsed()))
     });
     // After a fault that went wrong, the rest of the record is still worth having.
     let finished = stage.wait(Duration::ZERO).and_then(|()| runtime.block_on(clients.finish(&scene, load)));
     close(&scene, played.and(finished).and(stage.wait(Duration::ZERO)))
-}
-
-fn shows_needs(scene: &Scene, limits: Limits) -> bool {
-    let has_counted = |counter: fn(&Metrics) -> u64| {
-        scene.machines.iter().any(|its| its.lock().metrics.as_ref().is_some_and(|(_, its)| counter(its) > 0))
-    };
-    (!limits.needs_relays || has_counted(|metrics| metrics.quorums_relayed))
-        && (!limits.needs_panel || has_counted(|metrics| metrics.narrow_quorums))
-        && (!limits.needs_view_change || has_counted(|metrics| metrics.view_changes))
 }
 
 /// Records against a running test network, whose faults are somebody else's work.

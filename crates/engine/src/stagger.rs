@@ -15,8 +15,8 @@ use crate::wire::Lane;
 use crate::{Output, Recipient};
 
 /// A broadcast takes 0.25 ms for each validator, which is within what each adds to the round trip of all timeouts.
-const TURN_PEERS: usize = 32;
-const TURN_INTERVAL: Duration = Duration::from_millis(8);
+pub const TURN_PEERS: usize = 32;
+pub const TURN_INTERVAL: Duration = Duration::from_millis(8);
 
 pub struct Stagger {
     me: ValidatorId,

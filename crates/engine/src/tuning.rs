@@ -12,6 +12,7 @@ pub const LAG_SLACK: Duration = ms(2);
 /// The most that one round trip counts towards a peer's lag.
 pub const LAG_SAMPLE_MAX: Duration = ms(25);
 /// Between two pings of one peer. A distance is the least of four, so it follows a longer route within 4 s.
+/// Each answer takes a packet, so the interval grows with the square of the number of groups.
 pub const PING_INTERVAL: Duration = ms(1000);
 /// The least distance that has been seen rises by a tenth of a millisecond in this time. So a lie takes an hour to
 /// move a validator across a continent, and validators that started before and after a true change come to agree.
@@ -49,6 +50,10 @@ pub const ROUND_TRIP_ASSUMED: Duration = ms(100);
 /// How long an offence counts against a peer. It lapses, since a faulty peer may have been mended.
 pub const DISTRUST: Duration = ms(60_000);
 
+/// How long a peer stays unfit once it has stopped voting. Honest disks can hang together, so relapses add only so much.
+pub const LAPSE_FIRST: Duration = ms(500);
+pub const LAPSE_MAX: Duration = ms(8000);
+
 /// How long a peer that left a request unanswered is asked only as a last resort.
 pub const SHUN: Duration = ms(10_000);
 
@@ -72,6 +77,8 @@ pub const ATTENDANCE_SLACK: Duration = ms(50);
 
 /// The round trip within which a validator is a neighbour. A relay's hop costs half of it, three times a proposal.
 pub const NEIGHBOUR_DISTANCE_MAX: Duration = ms(5);
+/// Where timers are usually late by some time, a ping and its pong wait for cores about this many times as long.
+pub const PING_STRAIN_WEIGHT: u32 = 6;
 /// How long a parcel may go without a new piece before more are asked for, once a later one is whole. A neighbour has
 /// as long to answer.
 pub const PIECE_GRACE: Duration = ms(10);
@@ -85,6 +92,7 @@ pub const PIECES_FIRST: Duration = ms(250);
 pub const PIECE_LIFETIME: Duration = ms(1000);
 /// How long a relay that keeps pieces back is benched at first. Each relapse lengthens it, so liars cost ever less.
 pub const RELAY_BENCH_FIRST: Duration = ms(10_000);
+pub const RELAY_BENCH_MAX: Duration = ms(2_560_000);
 
 /// What each validator, and each relay, adds to the time between two proposals. Together they keep a proposal's fixed
 /// cost under a third of a core. On busy machines a quicker pace costs more in queueing than it saves in waiting
@@ -136,6 +144,8 @@ pub const SYNC_MEMORY: Duration = ms(4000);
 pub const LATE_BATCH_INTERVAL_MAX: Duration = ms(250);
 /// How long a validator that has just begun to vote waits to hear from its leader.
 pub const START_GRACE: Duration = ms(1000);
+/// What each of a crowd adds to that, unless the leader has come and gone. A third of the links may still be to come.
+pub const START_GRACE_PER_VALIDATOR: Duration = ms(16);
 /// A write that takes longer shows that this machine is overloaded, and so may the leader's be.
 pub const BUSY_DISK_WAIT: Duration = ms(20);
 /// How long a batch may queue before its window narrows: once to be proposed, and once more to be committed.
@@ -164,6 +174,8 @@ pub const UPGRADE_REPEAT: Duration = ms(2000);
 pub const FETCH_POLL: Duration = ms(5);
 /// The same while a few final proposals lack batches, for which clients are waiting.
 pub const FETCH_POLL_HURRIED: Duration = ms(1);
+/// The fetcher rests this long for each batch that it awaits, so that its looks at a backlog take a small part of a core.
+pub const FETCH_REST_PER_BATCH: Duration = Duration::from_micros(3);
 /// A proposal or a small batch may only have been overtaken, as neighbours relay in turn, for this long.
 pub const REORDER_GRACE: Duration = ms(5);
 /// A large batch comes from its origin, and is given this and a quarter of a round trip after its proposal.
@@ -184,6 +196,8 @@ pub const SNAPSHOT_REMINDER: Duration = ms(2000);
 pub const DOWNLOAD_YIELD: Duration = ms(1000);
 /// Liars can send true pieces for ever and never the last, so a replay waits no longer than this in all.
 pub const DOWNLOAD_YIELD_MAX: Duration = ms(30_000);
+/// A laggard asks for no batches while its trail grows, but for no longer than this, since liars can make it crawl.
+pub const TRAIL_YIELD_MAX: Duration = ms(1000);
 /// After this a restarted validator in a Byzantine epoch settles for one report fewer, or silent members could lock it out.
 pub const FULL_QUORUM_WAIT: Duration = ms(1000);
 /// A validator without its votes asks this often for a new epoch, since its request may be lost or refused.

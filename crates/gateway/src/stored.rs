@@ -66,17 +66,27 @@ impl StoredBlock {
         let finality =
             EncodedFinality::of(&commit).filter(|_| commit.headers().any(|its| its.height == height));
         let finality = finality.ok_or_else(|| at_odds(height))?;
+        Ok(commit.steps.iter().flat_map(|step| Self::all_of(step, &finality)).collect())
+    }
+
+    /// The same for the others of its proposal only.
+    pub fn read_step(context: &Context, height: Height) -> Result<Vec<Self>, Refusal> {
+        let (step, finality) = context.sources.reader.history().step(height).map_err(refusal)?;
+        Ok(Self::all_of(&step, &EncodedFinality::new(&finality).ok_or_else(|| at_odds(height))?))
+    }
+
+    fn all_of(step: &Step, finality: &Arc<EncodedFinality>) -> Vec<Self> {
         let stored = |block| Self {
             block,
             finality: finality.clone(),
             tree: OnceCell::new(),
             positions: OnceCell::new(),
         };
-        Ok(commit.steps.iter().flat_map(Step::blocks).map(stored).collect())
+        step.blocks().into_iter().map(stored).collect()
     }
 
     pub fn read(context: &Context, height: Height) -> Result<Self, Refusal> {
-        let mut blocks = Self::read_commit(context, height)?.into_iter();
+        let mut blocks = Self::read_step(context, height)?.into_iter();
         blocks.find(|stored| stored.height() == height).ok_or_else(|| at_odds(height))
     }
 

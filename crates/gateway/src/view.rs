@@ -21,9 +21,13 @@ pub struct EncodedFinality {
 impl EncodedFinality {
     /// None if the commit has no block.
     pub fn of(commit: &Commit) -> Option<Arc<Self>> {
-        let (first, last) = (commit.headers().next()?.height, commit.headers().next_back()?.height);
-        let bytes = encode(&commit.finality(first)?).into();
-        Some(Arc::new(Self { epoch: commit.epoch, first, last, bytes }))
+        Self::new(&commit.finality(commit.headers().next()?.height)?)
+    }
+
+    pub fn new(finality: &Finality) -> Option<Arc<Self>> {
+        let (first, last) = (finality.headers.first()?, finality.headers.last()?);
+        let bytes = encode(finality).into();
+        Some(Arc::new(Self { epoch: first.epoch, first: first.height, last: last.height, bytes }))
     }
 }
 

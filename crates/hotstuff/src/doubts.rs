@@ -15,7 +15,7 @@ const PROMPT_SLACK: Duration = Duration::from_millis(40);
 /// Doubts shorten or skip only so many rounds after a quorum. Every later leader gets its whole time, so that
 /// wrong or differing opinions cannot keep the chain from growing.
 const HASTY_ROUNDS: u64 = 2;
-/// The same for the rounds that follow a failed one, and whose leaders have sent nothing.
+/// The same for the rounds whose leaders have sent nothing.
 const WARY_ROUNDS: u64 = 6;
 
 #[derive(Default)]
@@ -32,8 +32,19 @@ pub enum Promptness {
     /// It has had nothing to propose so far.
     #[default]
     Idle,
+    /// It is asked for its proposal then, with half the slack left.
+    AskAt(Time),
     DueBy(Time),
     Judged,
+}
+
+impl Promptness {
+    pub fn timer(self) -> Option<Time> {
+        match self {
+            Self::AskAt(time) | Self::DueBy(time) => Some(time),
+            Self::Idle | Self::Judged => None,
+        }
+    }
 }
 
 impl Replica {
@@ -67,7 +78,7 @@ impl Replica {
             let has_work = host.is_due(parent.id);
             self.has_skipped_idle &= !has_work;
             if has_work || self.round > parent.round.next() {
-                self.current.promptness = Promptness::DueBy(now + PROMPT_SLACK + self.usual_round(host));
+                self.current.promptness = Promptness::AskAt(now + self.usual_round(host) + PROMPT_SLACK / 2);
             }
         }
         if self.voted >= self.round {
@@ -75,21 +86,26 @@ impl Replica {
         }
     }
 
-    /// Whether the last round failed although there were validators to spare. Liars that look healthy may then
-    /// lead in a row, and one validator's haste cannot sink a round.
-    fn is_wary(&self) -> bool {
-        let (last, parent) = (Round(self.round.0 - 1), self.highest().round);
-        let present = self.committee.validators().filter(|peer| self.timeouts.has_left(*peer, last));
-        last > parent
-            && self.round.0 <= parent.0 + WARY_ROUNDS
-            && present.count() > self.committee.quorum(FaultModel::Byzantine)
+    /// Whether there are validators to spare, so that one validator's haste cannot sink a round. After a failed
+    /// round, only those that gave it up count.
+    fn can_spare_a_vote(&self, host: &dyn Host) -> bool {
+        let last = Round(self.round.0 - 1);
+        let is_present = |peer: &ValidatorId| match last > self.highest().round {
+            true => self.timeouts.has_left(*peer, last),
+            false => host.standing(*peer) != Standing::Unfit,
+        };
+        self.committee.validators().filter(is_present).count() > self.committee.quorum(FaultModel::Byzantine)
     }
 
     /// Gives up on a doubted leader that has not earned a vote in time. One that has sent nothing is doubted
-    /// from now on, and is given up on too by a wary validator.
+    /// from now on, and is given up on too if a vote can be spared: liars look healthy until their turn.
     pub fn judge_leader(&mut self, now: Time, host: &mut dyn Host) {
-        if !matches!(self.current.promptness, Promptness::DueBy(due) if due <= now) {
+        if self.current.promptness.timer().is_none_or(|due| now < due) {
             return;
+        }
+        if let Promptness::AskAt(_) = self.current.promptness {
+            self.current.promptness = Promptness::DueBy(now + PROMPT_SLACK / 2);
+            return self.ask_leader(host);
         }
         self.current.promptness = Promptness::Judged;
         self.call_roll();
@@ -98,7 +114,7 @@ impl Replica {
             self.give_up(Reason::Late, host);
         } else if !self.is_offered() {
             self.doubts.late.insert(leader);
-            if self.is_wary() {
+            if self.round.0 <= self.highest().round.0 + WARY_ROUNDS && self.can_spare_a_vote(host) {
                 self.give_up(Reason::Late, host);
             }
         }

@@ -54,7 +54,8 @@
 //!   validator keeps one timeout for each peer, and only a leader passes a quorum of them on.
 //! - Leaders that miss their round sit out for a while: see `rota.rs`. So do those whom enough timeouts name
 //!   as unfit, without a round of their own.
-//! - A leader that was late before, or that the core finds unfit, gets less time: see `doubts.rs`.
+//! - A leader that was late before, or that the core finds unfit, gets less time: see `doubts.rs`. So does one that
+//!   has sent nothing, while a vote can be spared.
 //! - One timeout can give up several rounds whose leaders are all unfit. Rule 3 makes it bind in each.
 //! - With nothing to order and nothing uncertified, no round runs and no timer is set.
 

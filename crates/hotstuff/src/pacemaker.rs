@@ -77,13 +77,27 @@ impl Replica {
     /// The leader may lack the last quorum, or see no work where others do. Neither should cost it its turn.
     fn nudge(&mut self, host: &mut dyn Host) {
         self.current.is_wanted = true;
-        let Some(leader) = self.current.leader else { return };
-        if let Some(proposed) = &self.current.proposed {
-            backstop::send_proposal(self.committee, self.me, proposed.clone(), host);
-        } else if leader != self.me && !self.is_offered() {
+        match &self.current.proposed {
+            Some(proposed) => backstop::send_proposal(self.committee, self.me, proposed.clone(), host),
+            None => self.ask_leader(host),
+        }
+    }
+
+    pub fn ask_leader(&self, host: &mut dyn Host) {
+        if let Some(leader) = self.current.leader.filter(|leader| *leader != self.me && !self.is_offered()) {
             let quorums = self.lock.iter().cloned().collect();
             let note = Note { quorums, ..Note::of(&Body::Nudge { round: self.round }) };
             host.send(Recipient::One(leader), note, Release::Now);
+        }
+    }
+
+    /// Sends the proposal again to a validator that lacks it, but only once, since a liar could ask for ever.
+    pub fn answer_nudge(&mut self, sender: ValidatorId, host: &mut dyn Host) {
+        if let Some(proposed) =
+            self.current.proposed.as_ref().filter(|_| !self.current.answered.contains(sender))
+        {
+            self.current.answered.insert(sender);
+            host.send(Recipient::One(sender), proposed.clone(), Release::Now);
         }
     }
 

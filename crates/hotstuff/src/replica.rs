@@ -43,6 +43,8 @@ pub struct CurrentRound {
     /// Whether somebody needs this round to run, even with nothing to order.
     pub is_wanted: bool,
     pub proposed: Option<Note>,
+    /// Those that have been sent it again because they asked.
+    pub answered: ValidatorSet,
     pub promptness: Promptness,
     /// Why this validator has given the round up, if that was its own judgement.
     pub given_up: Option<Reason>,
@@ -146,7 +148,12 @@ impl Replica {
                 self.on_proposal(sender, note, host)?;
                 None
             }
-            Body::Nudge { round } => Some(round),
+            Body::Nudge { round } => {
+                if round == self.round {
+                    self.answer_nudge(sender, host);
+                }
+                Some(round)
+            }
             Body::Timeout => {
                 let [vote] = &note.votes[..] else { return Err(Misbehaviour::Malformed) };
                 let timeout =
@@ -215,7 +222,7 @@ impl Module for Replica {
     }
 
     fn status(&self) -> Status {
-        let judgement = if let Promptness::DueBy(due) = self.current.promptness { Some(due) } else { None };
+        let judgement = self.current.promptness.timer();
         Status {
             leader: self.current.leader,
             round: self.round,

@@ -48,6 +48,8 @@ pub struct Cutter<'a> {
     upgrading: bool,
     /// The sender of each motion that lacked its approvals.
     unapproved: Vec<ValidatorId>,
+    /// The headers whose state roots are taken on trust.
+    known: &'a [Header],
     execution: Execution,
 }
 
@@ -73,6 +75,7 @@ impl<'a> Cutter<'a> {
         versions: &'a mut VecDeque<Version>,
         proposal: &'a Proposal,
         batches: &[Batch],
+        known: &'a [Header],
     ) -> Self {
         let is_upgrade =
             |(submission, _): (Submission, _)| matches!(submission.content.action, Action::Upgrade { .. });
@@ -88,6 +91,7 @@ impl<'a> Cutter<'a> {
             keeps_names,
             upgrading: false,
             unapproved: Vec::new(),
+            known,
             execution,
         }
     }
@@ -244,7 +248,8 @@ impl<'a> Cutter<'a> {
             }
             Arc::make_mut(&mut self.state.governance).begin_epoch(&ended, stamp, &parent, self.proposal);
         }
-        let undo = Arc::new(self.state.close_block());
+        let known_root = self.known.get(self.execution.headers.len()).map(|header| header.state_root);
+        let undo = Arc::new(self.state.close_block(known_root.is_none()));
         let outline = self.state.outline();
         let (summary, governance) = (outline.summary(), &outline.governance);
         let entries = self.block.leaves.count();
@@ -259,7 +264,7 @@ impl<'a> Cutter<'a> {
             entries,
             transfers: self.block.transfers as u32,
             entries_root: tree.root(),
-            state_root: summary.root(),
+            state_root: known_root.unwrap_or_else(|| summary.root()),
             motions: governance.motions,
             pending_switch: governance.pending_switch.clone(),
             epoch_ending: governance.is_ending(),

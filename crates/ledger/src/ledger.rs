@@ -31,6 +31,8 @@ pub struct Ledger {
     /// Consecutive, from the oldest readable height to the newest executed one.
     pub(crate) versions: VecDeque<Version>,
     versions_bytes: usize,
+    /// The newest block that was skimmed. Its version and all before it are of no use for reads.
+    skimmed: Option<Height>,
     /// The epoch whose proposals are being executed. It moves on only with a commit.
     epoch: EpochNumber,
     committed: Reached,
@@ -66,6 +68,7 @@ impl Ledger {
             state,
             versions_bytes: bytes_of(&version),
             versions: [version].into(),
+            skimmed: None,
             committed: Reached { proposal, height },
             uncommitted: VecDeque::new(),
         }
@@ -102,6 +105,18 @@ impl Ledger {
     /// `batches` are those that it names, with their signatures checked, and `names` were fetched for them. Panics
     /// unless the parent is the newest committed proposal, or is executed and not undone.
     pub fn execute_with(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched) -> Execution {
+        self.cut(proposal, batches, names, &[])
+    }
+
+    /// Executes a certified step again in about half the time, taking its state roots on trust. The root of the next
+    /// block that is executed in full shows whether they were true. Until that one is committed, nothing may be read
+    /// or undone, and no snapshot taken.
+    pub fn skim(&mut self, Step { proposal, batches, execution }: &Step, names: Fetched) -> Execution {
+        self.skimmed = execution.headers.last().map(|header| header.height).or(self.skimmed);
+        self.cut(proposal, batches, names, &execution.headers)
+    }
+
+    fn cut(&mut self, proposal: &Proposal, batches: &[Batch], names: Fetched, known: &[Header]) -> Execution {
         let named = proposal.batches.iter().map(|batch| batch.id);
         assert!(named.eq(batches.iter().map(Batch::id)), "the batches are not the proposal's");
         self.go_back_to(proposal.parent);
@@ -112,7 +127,7 @@ impl Ledger {
         let execution = if epoch_ended || batches.is_empty() && !wants_block {
             execution_without_blocks(proposal)
         } else {
-            Cutter::new(&mut self.state, &mut self.versions, proposal, batches).run(batches)
+            Cutter::new(&mut self.state, &mut self.versions, proposal, batches, known).run(batches)
         };
         self.versions_bytes +=
             self.versions.iter().rev().take(execution.headers.len()).map(bytes_of).sum::<usize>();
@@ -155,7 +170,8 @@ impl Ledger {
         while let Some(dropped) = self.versions.pop_front_if(|Version { header: oldest, .. }| {
             let stale =
                 time - oldest.time > READABLE_SPAN && height.0 - oldest.height.0 >= READABLE_BLOCKS_MIN;
-            oldest.height < height && (stale || self.versions_bytes > VERSIONS_BYTES_MAX)
+            let is_skimmed = Some(oldest.height) <= self.skimmed;
+            oldest.height < height && (stale || is_skimmed || self.versions_bytes > VERSIONS_BYTES_MAX)
         }) {
             self.versions_bytes -= bytes_of(&dropped);
         }

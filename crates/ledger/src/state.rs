@@ -167,13 +167,15 @@ impl State {
         }
     }
 
-    pub fn close_block(&mut self) -> AccountsUndo {
+    /// Unless it `hashes_accounts`, their trees and their undo are left to the next block that does.
+    pub fn close_block(&mut self, hashes_accounts: bool) -> AccountsUndo {
         self.ids.close_run();
         self.names.close_run();
         self.book.close_block();
         let name_counts = self.quota.counts.close_block();
         (self.added.book, self.added.quota) = (self.book.end(), self.quota.outline());
-        AccountsUndo { name_counts, ..self.accounts.close_block() }
+        let accounts = if hashes_accounts { self.accounts.close_block() } else { AccountsUndo::default() };
+        AccountsUndo { name_counts, ..accounts }
     }
 
     /// Undoes the newest block.

@@ -10,8 +10,9 @@
 //!    You may prepare the new tip too, which adds a signer to a quorum and makes no new one.
 //! 3. **Commit.** Commit a proposal only on its prepare quorum in your view and once you hold it. Raise your lock first.
 //! 4. **Leave together.** A complaint names one of the next n views, and binds nobody. Leave your view only for one
-//!    that more validators than can lie have asked to reach or pass, or for a turn of the [`backstop`].
-//! 5. **Claim.** On leaving, sign your lock for the new leader, and hand over its quorum.
+//!    that most validators have asked to reach or pass, or for a turn of the [`backstop`].
+//! 5. **Claim.** On leaving, sign your lock for the new leader, and hand over its quorum. In a large network validators
+//!    take turns to add the quorum as they repeat their claims, except in a turn of the backstop.
 //! 6. **Start from the highest lock.** A new view's first tip is the subject of a prepare quorum at least as
 //!    high as every claim in a quorum of claims for exactly that view.
 //!

@@ -12,11 +12,11 @@ pub const VIEW_CHANGE: u8 = 3;
 pub enum Body {
     /// One proposal and, when repeated, the leader's lock.
     PrePrepare,
-    /// The sender's complaint.
-    Complaint,
+    /// The sender's complaint, and the view that gave rise to it.
+    Complaint { of: Round },
     /// Enough complaints to make the receiver leave for `view`.
     Summons { view: Round },
-    /// The sender's claim, and the quorum behind it.
+    /// The sender's claim, and the quorum behind it. In a large network that may follow in a repeat.
     ViewChange,
     /// A quorum of claims, and the quorum behind the highest.
     NewView { view: Round },
@@ -44,6 +44,15 @@ pub fn view_change(view: Round, lock: Place) -> Statement {
         subject: lock.id,
         claim: Claim::Lock { round: lock.round, sequence: lock.sequence },
     }
+}
+
+/// The lock that a view change names. Any other statement names none that [`view_change`] would turn back into it.
+pub fn claimed(claim: &Statement) -> Place {
+    let (round, sequence) = match claim.claim {
+        Claim::Lock { round, sequence } => (round, sequence),
+        _ => Default::default(),
+    };
+    Place { round, sequence, id: claim.subject }
 }
 
 /// The note's only vote, which is its sender's.

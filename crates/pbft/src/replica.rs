@@ -10,6 +10,7 @@ use crate::complaints::Complaints;
 use crate::notes::{Body, PREPARE, Saved};
 use crate::panel::{Chair, Narrow};
 use crate::rota::Rota;
+use crate::rules;
 use crate::view_change::ViewChange;
 
 /// Generous, because the core reports a dead or idle leader sooner.
@@ -35,6 +36,8 @@ pub struct Replica {
     /// The last view that each validator says it has entered.
     pub entered: Vec<Round>,
     pub rota: Rota,
+    /// In this view.
+    pub claims_sent: u64,
     pub backstop: Backstop,
     pub change: Option<(Round, Reason)>,
 
@@ -52,13 +55,19 @@ pub struct Replica {
 
     /// When this validator last had each grievance in this view, and why.
     pub complained: [Option<(Time, Reason)>; 3],
+    /// When the leader's latest spell of lateness in this view began, and when it was last late.
+    pub late: Option<(Time, Time)>,
     /// Views entered since the last certificate.
     pub failures: u32,
     pub quiet_until: Time,
     /// The earliest times for its next complaint, and for leaving the view on complaints.
     pub next_wish: Time,
     pub next_leave: Time,
+    /// Until when it waits for complaints that could lead further than the summons that it has.
+    pub leave_by: Option<Time>,
     pub has_unheeded_complaints: bool,
+    /// Since when a quorum has complained of this view, for whatever causes.
+    pub divided_since: Option<Time>,
     /// Whether, and when, it gives up on a new leader that has sent no complaint.
     pub may_call_roll: bool,
     pub roll_call_at: Option<Time>,
@@ -80,6 +89,9 @@ impl Replica {
         let mut note = start.saved.clone().unwrap_or_else(|| Note::of(&fresh));
         let backstop = Backstop::new(&start, &mut note.votes);
         let saved: Saved = note.read().expect("the checkpoint is this module's own");
+        let lock = note.quorum_of(PREPARE).unwrap_or_default().cloned();
+        // Releases up to 0.4.0 saved a shorter summons, for which peers would convict this validator.
+        let summons = Some(note.votes).filter(|votes| rules::is_summons(start.committee, saved.view, votes));
         let mut replica = Self {
             me: start.me,
             committee: start.committee,
@@ -90,11 +102,12 @@ impl Replica {
             anchor_memo: start.anchor.memo,
             view: saved.view,
             tip: saved.tip,
-            lock: note.quorum_of(PREPARE).unwrap_or_default().cloned(),
+            lock,
             wished: saved.wished,
-            summons: note.votes,
+            summons: summons.unwrap_or_default(),
             entered: vec![Round(0); start.committee.size()],
             rota: Rota::new(start.me, start.committee),
+            claims_sent: 0,
             backstop,
             change: None,
             offers: BTreeMap::new(),
@@ -105,11 +118,14 @@ impl Replica {
             narrow: Narrow::default(),
             chair: Chair::new(start.committee),
             complained: Default::default(),
+            late: None,
             failures: 0,
             quiet_until: start.now,
             next_wish: start.now,
             next_leave: start.now,
+            leave_by: None,
             has_unheeded_complaints: false,
+            divided_since: None,
             may_call_roll: false,
             roll_call_at: None,
             wait: None,
@@ -148,7 +164,7 @@ impl Replica {
         }
         match note.read()? {
             Body::PrePrepare => self.on_pre_prepare(now, sender, &note, host),
-            Body::Complaint => self.on_complaint(now, sender, &note, host),
+            Body::Complaint { of } => self.on_complaint(now, sender, of, &note, host),
             Body::Summons { view } => self.on_summons(now, view, note, host),
             Body::Entered { view } => {
                 self.entered[sender.index()] = view;

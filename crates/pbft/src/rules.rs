@@ -23,10 +23,16 @@ pub fn may_commit(view: Round, lock: Place, prepared: Place) -> bool {
     prepared.round == view && lock.rank() >= prepared.rank()
 }
 
+/// Rule 4. One more than can lie would do, but liars could then change the leader on any honest validator's passing doubt.
+pub fn complaints_needed(committee: Committee) -> usize {
+    committee.quorum(FaultModel::Crash)
+}
+
 /// Rule 4.
 pub fn is_summons(committee: Committee, view: Round, complaints: &[Verified<Vote>]) -> bool {
     let asks = |slot: Slot| slot.kind == COMPLAINT && slot.round >= view;
-    complaints.iter().all(|vote| asks(vote.statement.slot)) && signers(complaints) > committee.liars_max()
+    complaints.iter().all(|vote| asks(vote.statement.slot))
+        && signers(complaints) >= complaints_needed(committee)
 }
 
 /// Rule 5.

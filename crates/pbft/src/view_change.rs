@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use switchyard_protocol::*;
 
-use crate::complaints::LIFETIME;
+use crate::complaints::{Complaint, LIFETIME};
 use crate::notes::{self, Body, PREPARE};
 use crate::panel::{Chair, Narrow};
 use crate::replica::Replica;
@@ -15,7 +15,7 @@ const SUSPICION_GAP: Duration = Duration::from_millis(150);
 
 /// A new leader sends a summons of so many complaints to everybody at once. A longer one would hold up the view, so
 /// it waits until those that need none have said so.
-const EAGER_SUMMONS_MAX: usize = 32;
+const EAGER_SUMMONS_MAX: usize = 33;
 
 /// A complaint and a change of view each cost every validator a message from every other. So beyond some validators,
 /// each adds to the least time between two of either. Without that, wishes that differ would lead a large network
@@ -25,6 +25,10 @@ const GAPLESS_VALIDATORS: usize = 64;
 
 /// How long after a quorum's complaints a new leader's own may come, beside a round trip.
 const ROLL_CALL_SLACK: Duration = Duration::from_millis(20);
+
+/// Among 1,000 validators, the quorums behind all claims come to 24 MB, and the leader needs only the highest. So beyond
+/// one group, a validator sends its quorum with one in so many repeats of its claim, and they take turns to be first.
+const CLAIMS_PER_PROOF: u64 = 16;
 
 /// What a validator wants of a new view.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +49,7 @@ impl Grievance {
     }
 }
 
-/// A claim with its proof.
+/// A claim, and its proof if that has come.
 #[derive(Clone)]
 pub struct ViewChange {
     claim: Verified<Vote>,
@@ -57,13 +61,19 @@ impl ViewChange {
         self.claim.statement.slot.round
     }
 
-    fn locked(&self, origin: ProposalId) -> Place {
-        Place::of_lock(self.lock.as_ref(), origin)
+    fn claimed(&self) -> Place {
+        notes::claimed(&self.claim.statement)
+    }
+
+    fn is_proved(&self, origin: ProposalId) -> bool {
+        self.claimed() == Place::of_lock(self.lock.as_ref(), origin)
     }
 }
 
 impl Replica {
     pub fn complain(&mut self, now: Time, reason: Reason, host: &mut dyn Host) {
+        let blames_panel = reason == Reason::Late && self.is_late_by_panel(now, host);
+        let reason = if blames_panel { Reason::PanelStalled } else { reason };
         let grievance = Grievance::of(reason);
         self.complained[grievance as usize] = Some((now, reason));
         let is_left_alone = self.holder_of(self.view).is_some() && host.overdue().is_some();
@@ -77,7 +87,15 @@ impl Replica {
         }
         self.quiet_until = now + resend_interval(host) / 2;
         // After a restart, the core signs no complaint below the furthest that it has signed.
-        _ = preferred.into_iter().chain([self.wished]).any(|view| self.wish_for(now, view, host));
+        _ = preferred.into_iter().chain([self.wished]).any(|view| self.wish_for(now, view, self.view, host));
+    }
+
+    /// Notes that the leader is late. It must wait for its panel, so a stall excuses it for the time that it takes to
+    /// drop that panel. Any longer, and it could show stalls to a few and keep the others short of a majority.
+    fn is_late_by_panel(&mut self, now: Time, host: &dyn Host) -> bool {
+        let since = self.late.filter(|(_, last)| now - *last < LIFETIME).map_or(now, |(since, _)| since);
+        self.late = Some((since, now));
+        now - since < 2 * resend_interval(host) && self.complains_of(now, Grievance::PanelStalled)
     }
 
     /// Busy machines need longer, which their round trips show.
@@ -88,13 +106,13 @@ impl Replica {
         }
     }
 
-    /// False if the core will not sign that.
-    fn wish_for(&mut self, now: Time, wished: Round, host: &mut dyn Host) -> bool {
-        let Some(complaint) = host.sign(notes::complaint(wished, self.origin)) else { return false };
+    /// Complains `of` a view. False if the core will not sign that.
+    fn wish_for(&mut self, now: Time, wished: Round, of: Round, host: &mut dyn Host) -> bool {
+        let Some(vote) = host.sign(notes::complaint(wished, self.origin)) else { return false };
         (self.wished, self.next_wish) = (wished, now + self.gap(host));
-        let note = Note { votes: vec![complaint.clone()], ..Note::of(&Body::Complaint) };
+        let note = Note { votes: vec![vote.clone()], ..Note::of(&Body::Complaint { of }) };
         host.send(Recipient::Others, note, Release::Now);
-        self.count_complaint(now, complaint, host);
+        self.count_complaint(Complaint { vote, of, heard: now }, host);
         true
     }
 
@@ -114,6 +132,8 @@ impl Replica {
             let leader = self.leader_of(*view);
             let (merit, is_wanted) = (merits[leader.index()], (leader == current) == keeps_leader);
             let is_absent = merit != Merit::Unfit && self.is_absent(leader);
+            // Liars can pick any view between those that others want, so fine opinions count only in the first change.
+            let merit = if self.failures == 0 { merit } else { merit.max(Merit::Doubtful) };
             (!is_wanted, merit == Merit::Unfit, is_absent, merit, *view < self.wished)
         });
         views
@@ -148,19 +168,21 @@ impl Replica {
         &mut self,
         now: Time,
         sender: ValidatorId,
+        of: Round,
         note: &Note,
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
-        let complaint = notes::vote_in(note, sender)?;
-        if complaint.statement != notes::complaint(complaint.statement.slot.round, self.origin) {
+        let vote = notes::vote_in(note, sender)?.clone();
+        if vote.statement != notes::complaint(vote.statement.slot.round, self.origin) {
             return Err(Misbehaviour::Malformed);
         }
-        self.count_complaint(now, complaint.clone(), host);
+        self.count_complaint(Complaint { vote, of, heard: now }, host);
         Ok(())
     }
 
-    fn count_complaint(&mut self, now: Time, complaint: Verified<Vote>, host: &mut dyn Host) {
-        self.complaints.record(now, complaint);
+    fn count_complaint(&mut self, complaint: Complaint, host: &mut dyn Host) {
+        let now = complaint.heard;
+        self.complaints.record(complaint);
         self.has_unheeded_complaints = true;
         self.heed_complaints(now, host);
     }
@@ -169,11 +191,37 @@ impl Replica {
         if now < self.next_leave || !std::mem::take(&mut self.has_unheeded_complaints) {
             return;
         }
-        // Complaints of a panel must not top up a few of its leader, or the leader would go for the panel's fault.
-        let keeps_leader = |view| self.narrow.panel.is_some() && self.leader_of(view) == self.leader();
-        let summons = |keeps| self.complaints.summons(now, self.view, |view| keeps_leader(view) == keeps);
-        if let Some((view, summons)) = summons(false).or_else(|| summons(true)) {
+        let is_quorum =
+            self.complaints.count_of(now, self.view) >= self.committee.quorum(FaultModel::Byzantine);
+        self.divided_since = is_quorum.then(|| self.divided_since.unwrap_or(now));
+        let is_divided = self.divided_since.is_some_and(|since| now - since > host.round_trip());
+        // Complaints of a panel or an earlier view must not top up a few of this leader, or it would go for their fault.
+        // But a quorum that stays divided between leader and panel must not wait for the backstop.
+        let keeps_leader = |view| self.has_panels && self.leader_of(view) == self.leader();
+        let cause = |its: &Complaint| (its.of.min(self.view), keeps_leader(its.wish()) && !is_divided);
+        let summons = |needed| self.complaints.summons(now, self.view, needed, cause);
+        let Some((view, summons)) = summons(rules::complaints_needed(self.committee)) else {
+            let urged = summons(self.committee.liars_max() + 1).map(|(view, _)| keeps_leader(view));
+            self.leave_by = None;
+            return urged.into_iter().for_each(|keeps_leader| self.second(now, keeps_leader, host));
+        };
+        // A large network's complaints come in slowly, and the first summons is for the nearest view that any name.
+        // Going on from there to the one that most want would take a whole gap.
+        self.has_unheeded_complaints = self.committee.groups() > 1
+            && self.committee.size() - self.complaints.stopping_by(now, self.view, view) >= summons.len()
+            && now < *self.leave_by.get_or_insert(now + host.round_trip() / 2);
+        if !self.has_unheeded_complaints {
             self.leave_for(now, view, summons, host);
+        }
+    }
+
+    /// Joins the complaints of more validators than can lie, if it would soon find the same fault. Otherwise the
+    /// majority would be as late as its slowest member.
+    fn second(&mut self, now: Time, keeps_leader: bool, host: &mut dyn Host) {
+        let blames_panel = keeps_leader && self.narrow.panel.is_some();
+        let reason = if blames_panel { Reason::PanelStalled } else { Reason::Absent };
+        if (blames_panel || host.is_silent(self.leader())) && !self.complains_of(now, Grievance::of(reason)) {
+            self.complain(now, reason, host);
         }
     }
 
@@ -192,13 +240,21 @@ impl Replica {
     }
 
     pub fn leave_for(&mut self, now: Time, view: Round, summons: Vec<Verified<Vote>>, host: &mut dyn Host) {
+        // Liars among the first to complain can pick any view short of the others' wishes. So a validator that had
+        // no grievance still says whom it would choose, and most together then lead on to that view.
+        let (left, has_a_say) =
+            (self.view, self.wished <= self.view && self.leader_of(view) != self.leader());
+        let choice = has_a_say.then(|| self.preferred_views(now, Grievance::LeaderFailed, host)[0]);
         self.enter(now, view);
         (self.summons, self.next_leave) = (summons, now + self.gap(host));
-        // This shows the others who is taking part, in case the view fails too.
+        // This also shows the others who is taking part, in case the view fails too.
         if self.wished < view {
-            self.wish_for(now, view, host);
+            self.wish_for(now, choice.map_or(view, |choice| choice.max(view)), left, host);
         }
-        host.send(Recipient::Others, Note::of(&Body::Entered { view }), Release::WhenDurable);
+        // In a large network this would cost far more packets than the few summonses that it spares.
+        if self.committee.groups() == 1 {
+            host.send(Recipient::Others, Note::of(&Body::Entered { view }), Release::WhenDurable);
+        }
         if self.leader() == self.me && self.summons.len() <= EAGER_SUMMONS_MAX {
             self.send_summons(host);
         }
@@ -227,11 +283,11 @@ impl Replica {
             self.schedule.reputation.panel_stalled(now);
         }
         (self.narrow, self.chair) = (Narrow::default(), Chair::new(self.committee));
-        self.complained = Default::default();
+        (self.complained, self.late) = Default::default();
         self.failures = self.failures.saturating_add(1);
         (self.may_call_roll, self.roll_call_at) = (self.failures == 1 && !is_turn, None);
-        self.view = view;
-        self.tip = None;
+        (self.view, self.claims_sent, self.leave_by) = (view, 0, None);
+        (self.tip, self.divided_since) = (None, None);
         self.offers.clear();
         self.backlog = Default::default();
         self.new_view = None;
@@ -259,11 +315,15 @@ impl Replica {
     }
 
     pub fn send_view_change(&mut self, host: &mut dyn Host) {
+        let with_proof = self.committee.groups() == 1
+            || (u64::from(self.me.0) + self.view.0 + self.claims_sent).is_multiple_of(CLAIMS_PER_PROOF)
+            || self.claims_sent == 0 && self.holder_of(self.view).is_some();
+        self.claims_sent += 1;
         let Some(claim) = host.sign(notes::view_change(self.view, self.locked())) else { return };
         if self.leader() == self.me {
             self.count_view_change(ViewChange { claim, lock: self.lock.clone() }, host);
         } else {
-            let quorums = self.lock.iter().cloned().collect();
+            let quorums = self.lock.iter().filter(|_| with_proof).cloned().collect();
             let note = Note { votes: vec![claim], quorums, ..Note::of(&Body::ViewChange) };
             host.send(Recipient::One(self.leader()), note, Release::Now);
         }
@@ -276,23 +336,25 @@ impl Replica {
         host: &mut dyn Host,
     ) -> Result<(), Misbehaviour> {
         let (claim, lock) = (notes::vote_in(note, sender)?, note.quorum_of(PREPARE)?);
-        let is_proved = rules::is_proved_claim(&claim.statement, Place::of_lock(lock, self.origin));
-        require(is_proved, "a claim comes with its quorum")?;
+        let is_bare = lock.is_none() && self.committee.groups() > 1;
+        let place =
+            if is_bare { notes::claimed(&claim.statement) } else { Place::of_lock(lock, self.origin) };
+        require(rules::is_proved_claim(&claim.statement, place), "a claim comes with its quorum")?;
         require(self.leader_of(claim.statement.slot.round) == self.me, "a claim goes to the view's leader")?;
         self.count_view_change(ViewChange { claim: claim.clone(), lock: lock.cloned() }, host);
         Ok(())
     }
 
     fn count_view_change(&mut self, change: ViewChange, host: &mut dyn Host) {
-        let lock = change.locked(self.origin);
+        let (lock, is_proved) = (change.claimed(), change.is_proved(self.origin));
         let is_of_use = change.view() > self.view || (change.view() == self.view && self.tip.is_none());
         let newest = &mut self.view_changes[change.claim.signer.index()];
-        if newest.as_ref().is_none_or(|known| known.view() < change.view()) {
+        let rank = |change: &ViewChange| (change.view(), change.is_proved(self.origin));
+        if newest.as_ref().is_none_or(|known| rank(known) < rank(&change)) {
             *newest = Some(change);
         }
-        if is_of_use && lock.round >= self.anchor.round && lock.sequence > self.anchor.sequence {
-            let alike =
-                self.view_changes.iter().flatten().filter(|change| change.locked(self.origin) == lock);
+        if is_of_use && is_proved && lock.round >= self.anchor.round && lock.sequence > self.anchor.sequence {
+            let alike = self.view_changes.iter().flatten().filter(|change| change.claimed() == lock);
             host.fetch_from(lock.id, lock.sequence, alike.map(|change| change.claim.signer).collect());
         }
     }
@@ -305,10 +367,10 @@ impl Replica {
         }
         let changes = || self.view_changes.iter().flatten().filter(|change| change.view() == self.view);
         let is_held = |lock: Place| lock.id == self.anchor.id || host.is_ready(lock.id);
-        let held = changes().filter(|change| is_held(change.locked(self.origin)));
-        let Some(highest) = held.max_by_key(|change| change.locked(self.origin).rank()) else { return };
-        let base = highest.locked(self.origin);
-        let covered = || changes().filter(|change| change.locked(self.origin).rank() <= base.rank());
+        let held = changes().filter(|change| change.is_proved(self.origin) && is_held(change.claimed()));
+        let Some(highest) = held.max_by_key(|change| change.claimed().rank()) else { return };
+        let base = highest.claimed();
+        let covered = || changes().filter(|change| change.claimed().rank() <= base.rank());
         let quorum = self.committee.quorum(FaultModel::Byzantine);
         if covered().count() < quorum {
             return;

@@ -229,6 +229,9 @@ pub trait Host {
 
     fn standing(&self, validator: ValidatorId) -> Standing;
 
+    /// Whether its link is down or its heartbeat is late. One lost packet can do that, so it only bears others out.
+    fn is_silent(&self, validator: ValidatorId) -> bool;
+
     /// The round trip between two validators without queueing: the longer of what its two ends say that they have
     /// measured. A liar can lengthen its own, and shorten only those to other liars. It outlasts a validator's death.
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance>;

@@ -142,7 +142,8 @@ impl Server {
     fn on_certified(&mut self, anchor: Place) {
         self.anchor = anchor;
         self.observe_term(anchor.round);
-        if rules::may_adopt(&self.state, anchor) {
+        // A log that ranks higher and reaches no further can never commit. Only a liar can have sent it.
+        if rules::may_adopt(&self.state, anchor) || self.state.log.sequence <= anchor.sequence {
             self.state.log = anchor;
         }
         self.failures = 0;

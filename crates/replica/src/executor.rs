@@ -4,12 +4,17 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use switchyard_engine::LedgerJob;
-use switchyard_ledger::{Ledger, Unreadable};
+use switchyard_ledger::{Fetched, Ledger, Unreadable};
 use switchyard_types::*;
 
 use crate::ReplicaError;
 use crate::archive::Archive;
 use crate::snapshot::Trigger;
+
+/// A replay executes its last blocks in full, since clients may be reading at their heights.
+const UNSKIMMED_BLOCKS: u64 = 64;
+/// It also computes a state root after so many transfers, which bounds the list of the cells that they wrote.
+const SKIMMED_TRANSFERS_MAX: u32 = 100_000;
 
 pub struct Executor {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
@@ -17,11 +22,13 @@ pub struct Executor {
     pub(crate) trigger: Trigger,
     /// It has left a proposal unexecuted.
     is_stopped: bool,
+    /// Since the last state root that a replay has computed.
+    skimmed_transfers: u32,
 }
 
 impl Executor {
     pub(crate) fn new(ledger: Arc<RwLock<Ledger>>, archive: Arc<Archive>, trigger: Trigger) -> Self {
-        Self { ledger, archive, trigger, is_stopped: false }
+        Self { ledger, archive, trigger, is_stopped: false, skimmed_transfers: 0 }
     }
 
     /// Returns the answer to an `Execute`. If the names that it needs are damaged there is none, to it or to any
@@ -36,34 +43,53 @@ impl Executor {
                     self.archive.restart_when_whole();
                 }
             },
-            LedgerJob::Commit(commit) => self.commit(&commit),
+            LedgerJob::Commit(commit) => {
+                let is_snapshot_due = self.trigger.count(&commit);
+                self.commit(&commit, is_snapshot_due);
+            }
         }
         None
     }
 
     /// Reads of the ledger go on while the disk is awaited.
-    fn execute(&self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
+    fn fetch_names(&self, batches: &[Batch]) -> Result<Fetched, Unreadable> {
         let shelved = self.ledger.read().shelved();
-        let names = shelved.fetch(batches)?;
+        shelved.fetch(batches)
+    }
+
+    fn execute(&self, proposal: &Proposal, batches: &[Batch]) -> Result<Execution, Unreadable> {
+        let names = self.fetch_names(batches)?;
         Ok(self.ledger.write().execute_with(proposal, batches, names))
     }
 
-    /// A replay takes the snapshot that a crash cut short, so that the next start has less to replay.
-    fn commit(&mut self, commit: &Commit) {
+    fn commit(&mut self, commit: &Commit, is_snapshot_due: bool) {
         self.ledger.write().commit(commit);
-        if self.trigger.count(commit) {
+        if is_snapshot_due {
             self.trigger.take(commit, &self.ledger);
         }
     }
 
-    /// Executes a stored commit again, which must give the same blocks.
-    pub(crate) fn replay(&mut self, commit: Commit) -> Result<(), ReplicaError> {
-        for Step { proposal, batches, execution } in &commit.steps {
-            if self.execute(proposal, batches)?.headers != execution.headers {
+    /// Executes a stored commit again, which must give the same blocks. The log ends at `tip`.
+    ///
+    /// It takes the snapshot that a crash cut short, so that the next start has less to replay.
+    pub(crate) fn replay(&mut self, commit: Commit, tip: Height) -> Result<(), ReplicaError> {
+        let is_snapshot_due = self.trigger.count(&commit);
+        for step in &commit.steps {
+            let headers = &step.execution.headers;
+            let is_old = headers.last().is_some_and(|last| last.height.0 + UNSKIMMED_BLOCKS <= tip.0);
+            let again = if is_old && !is_snapshot_due && self.skimmed_transfers < SKIMMED_TRANSFERS_MAX {
+                self.skimmed_transfers += headers.iter().map(|header| header.transfers).sum::<u32>();
+                let names = self.fetch_names(&step.batches)?;
+                self.ledger.write().skim(step, names)
+            } else {
+                self.skimmed_transfers *= u32::from(headers.is_empty());
+                self.execute(&step.proposal, &step.batches)?
+            };
+            if again.headers != *headers {
                 return Err(ReplicaError::Diverged { after: self.ledger.read().certified().height });
             }
         }
-        self.commit(&commit);
+        self.commit(&commit, is_snapshot_due);
         Ok(())
     }
 }

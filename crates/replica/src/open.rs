@@ -83,7 +83,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
     let mut executor = Executor::new(ledger.clone(), archive.clone(), trigger);
     for commit in history.commits_after(start.point) {
-        if let Err(error) = executor.replay(commit?) {
+        if let Err(error) = executor.replay(commit?, recovered.tip.header.height) {
             archive.let_go_of_damaged()?;
             return Err(error);
         }

@@ -98,8 +98,11 @@ impl Reader {
 
     /// The proof that the block at `height` is final. A downloaded snapshot's block has one too.
     pub fn finality(&self, height: Height) -> Result<Finality, ReadError> {
-        match self.history.commit(height) {
-            Ok(commit) => Ok(commit.finality(height).expect("the commit holds this height")),
+        match self.history.finality(height) {
+            Ok(mut finality) => {
+                finality.headers.retain(|header| header.height >= height);
+                Ok(finality)
+            }
             Err(pruned @ ReadError::Pruned { .. }) => {
                 let proof = self.catalog.read(height, |file| file.manifest())?.ok_or(pruned)?.proof;
                 Ok(Finality { headers: vec![proof.header], certificate: proof.certificate })

@@ -74,6 +74,30 @@ impl History {
         self.commits_from(height).next().unwrap_or_else(|| Err(self.behind()))
     }
 
+    /// The proof that all the blocks of that commit are final. It reads no batch.
+    pub fn finality(&self, height: Height) -> Result<Finality, ReadError> {
+        Ok(self.locate(height)?.2)
+    }
+
+    /// The same, with the one step that holds the block. A commit from a catch-up may have hundreds.
+    pub fn step(&self, height: Height) -> Result<(Step, Finality), ReadError> {
+        let (mut cursor, step, finality) = self.locate(height)?;
+        Ok((cursor.read(|reader| reader.step(&step))?, finality))
+    }
+
+    fn locate(&self, height: Height) -> Result<(Cursor, StoredStep, Finality), ReadError> {
+        let mut cursor = Cursor::seek(self, |reach| reach.height >= height)?;
+        let commit = cursor.next_stored()?.ok_or_else(|| self.behind())?;
+        let (mut headers, mut found) = (Vec::new(), None);
+        for step in commit.steps {
+            let execution = cursor.read(|reader| reader.execution(step.execution))?;
+            found = found.or(execution.headers.iter().any(|header| header.height == height).then_some(step));
+            headers.extend_from_slice(&execution.headers);
+        }
+        let step = found.ok_or_else(|| self.pruned())?;
+        Ok((cursor, step, Finality { headers, certificate: commit.certificate }))
+    }
+
     /// That commit and all after it, those without blocks too, as far as the tip.
     pub fn commits_from(&self, height: Height) -> impl Iterator<Item = Result<Commit, ReadError>> + use<> {
         Self::commits(Cursor::seek(self, |reach| reach.height >= height))

@@ -18,6 +18,7 @@ from .validators import Validators
 
 # The client fetches handoffs when it lacks them, so it wants none in a receipt.
 ALL_EPOCHS = 2**64 - 1
+ANY_JOB = bytes(16)
 VERSION_1_NAME_LIFETIME_US = 7 * 86_400 * 1_000_000
 
 
@@ -98,7 +99,7 @@ async def name_use(
 
 
 async def first_use(
-    reads: Validators, payer: int, label: str, part: int, job: bytes = b""
+    reads: Validators, payer: int, label: str, part: int, job: bytes = ANY_JOB
 ) -> tuple[FirstUse, bool]:
     """The same for a name that has been called final."""
     first, is_old = await name_use(reads, payer, label, part, job)

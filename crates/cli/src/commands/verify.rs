@@ -1,5 +1,5 @@
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use switchyard_client::{read_checkpoint, read_genesis};
@@ -28,11 +28,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let checkpoint = args.checkpoint.as_ref().map(|path| read_checkpoint(path, &genesis)).transpose()?;
     let fingerprint = checkpoint.as_ref().map(EpochChain::fingerprint);
     let known = checkpoint.unwrap_or_else(|| EpochChain::new(&genesis));
-    let file = ReceiptFile::read(&args.receipt)?;
-    let (receipt, provenance) = check(&file, known).map_err(|reason| {
-        let message = format!("the receipt proves nothing on this network: {reason}");
-        Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
-    })?;
+    let (receipt, provenance) = check(&args.receipt, known)?;
     let Receipt { finality, inclusion, .. } = &receipt;
     let header = finality.header(inclusion.height).expect("the inclusion has been checked");
     let mut summary = Summary::new(&inclusion.entry, header, finality.certificate.signatures.len());
@@ -49,7 +45,14 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     Ok(summary.report())
 }
 
-fn check(file: &ReceiptFile, known: EpochChain) -> Result<(Receipt, Provenance), Box<dyn std::error::Error>> {
+pub fn check(path: &Path, known: EpochChain) -> Result<(Receipt, Provenance), Failure> {
+    prove(&ReceiptFile::read(path)?, known).map_err(|reason| {
+        let message = format!("the receipt proves nothing on this network: {reason}");
+        Failure::refused("invalid", message).with("valid", false).with("status", "invalid")
+    })
+}
+
+fn prove(file: &ReceiptFile, known: EpochChain) -> Result<(Receipt, Provenance), Box<dyn std::error::Error>> {
     let receipt: Receipt = borsh::from_slice(&hex::decode(&file.receipt)?)?;
     let provenance = receipt.check_from(known)?;
     Ok((receipt, provenance))

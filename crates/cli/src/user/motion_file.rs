@@ -21,6 +21,11 @@ pub trait Business: Approvable + Serialize + DeserializeOwned + Clone + PartialE
     /// Completes "the motion to".
     fn describe(&self) -> String;
 
+    /// Tells a member what it risks, before it signs.
+    fn confirm(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
     fn to_json(&self) -> Value {
         json!(self)
     }
@@ -85,6 +90,7 @@ impl<M: Business> MotionFile<M> {
         if operators.get(member.index()) != Some(&key.public_key()) {
             return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
         }
+        file.motion.confirm()?;
         file.approvals.insert(member, file.motion.approve(&file.network, &key));
         file.write(&args.file)?;
         Ok(file.report(format!("member {member} approves the motion to"), &genesis))

@@ -131,7 +131,7 @@ impl Doomed {
     }
 }
 
-fn copy(folder: &Folder, from: &str, to: &str) {
+pub fn copy(folder: &Folder, from: &str, to: &str) {
     assert!(
         Command::new("cp").arg("-r").args([folder.path(from), folder.path(to)]).status().unwrap().success()
     );

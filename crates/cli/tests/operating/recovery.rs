@@ -1,10 +1,16 @@
 //! Decisions to recover, new operator keys, and orders that are signed offline.
 
+use std::fs::File;
+use std::io::{Read, Write};
+use std::process::Stdio;
+
+use rustix::pty;
 use serde_json::{Value, json};
 use switchyard_client::{Client, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
+use crate::given_up::copy;
 
 /// Returns a time at which they were all down.
 fn wipe(Net { processes, folder }: &mut Net, validators: &[u16]) -> Timestamp {
@@ -72,16 +78,18 @@ pub fn approve(folder: &Folder, line: &str) {
 #[test]
 fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
     let net = &mut Net::start(10);
-    let paid = net.folder.run("transfer --from 0 --to 1 --amount 3").done();
+    let paid = net.folder.run("transfer --from 0 --to 1 --amount 3 --receipt paid.json").done();
     net.folder.run("recover propose decision.json").fails(1, "nothing to recover from");
     net.folder.run("balance 1 --validator 2").done();
     let quorum_lost_at = wipe(net, &[0, 1]);
     let folder = &net.folder;
     await_stall_from(folder, &[0, 1, 2, 3], &paid["height"]);
 
-    let proposed = folder.run("recover propose decision.json").done();
+    folder.run("recover propose decision.json").fails(3, "--trust-answers");
+    let proposed = folder.run("recover propose decision.json --trust-answers --receipt paid.json").done();
     assert_eq!(proposed["own_disks"], json!([2, 3]));
-    assert_eq!((&proposed["may_lose_receipts"], &proposed["accepts_loss"]), (&json!(false), &json!(false)));
+    assert_eq!((&proposed["may_lose_receipts"], &proposed["accepts_loss"]), (&json!(true), &json!(false)));
+    assert_eq!(folder.run("recover show decision.json").done()["loss_takes_a_liar"], true);
     folder.run("recover submit decision.json").fails(1, "0 of the 3 approvals");
     approve(folder, "recover approve decision.json");
     for _run in 0..2 {
@@ -94,8 +102,112 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
 }
 
 #[test]
+fn three_own_disks_of_five_prove_that_no_receipt_is_lost() {
+    let net = &mut Net::of(5, 10);
+    wipe(net, &[0, 1]);
+    await_stall(&net.folder, &[0, 1, 2, 3, 4], &json!(0));
+    assert_eq!(net.folder.run("recover propose decision.json").done()["may_lose_receipts"], false);
+}
+
+/// Validator 2 plays the liar: it goes back to an old disk and mark, which nobody is left to contradict.
+#[test]
+fn a_liar_that_hides_its_seal_undoes_no_receipt_unasked() {
+    let net = &mut Net::start(10);
+    net.processes.kill(ValidatorId(3));
+    net.processes.pause(ValidatorId(2));
+    assert!(
+        std::process::Command::new("cp")
+            .args(["-a", "validator-2", "old"])
+            .current_dir(net.folder.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    net.processes.resume(ValidatorId(2));
+    let paid = net.folder.run("transfer --from 0 --to 1 --amount 3 --validator 0 --receipt paid.json").done();
+    net.processes.kill_all();
+    std::fs::remove_dir_all(net.folder.path("validator-2")).unwrap();
+    std::fs::rename(net.folder.path("old"), net.folder.path("validator-2")).unwrap();
+    for validator in [0, 1] {
+        std::fs::remove_dir_all(net.folder.path(format!("validator-{validator}/data"))).unwrap();
+    }
+    (0..4).for_each(|validator| net.processes.start(ValidatorId(validator)).unwrap());
+    let folder = &net.folder;
+    await_stall(folder, &[0, 1, 2, 3], &json!(0));
+
+    folder.run("recover propose decision.json").fails(3, "if a validator with its own disk is lying");
+    folder.run("recover propose decision.json --trust-answers").done();
+    let proof = format!("your receipt proves block {}", paid["height"]);
+    folder.run("recover show decision.json --receipt paid.json").fails(3, &proof);
+    folder.run("recover propose other.json --trust-answers --receipt paid.json").fails(3, &proof);
+    assert_eq!(
+        folder.run("recover propose other.json --accept-loss --receipt paid.json").done()["accepts_loss"],
+        true
+    );
+
+    for (answer, approvals) in [("no\n", 0), ("yes\n", 1)] {
+        let said = approve_at_a_terminal(folder, answer);
+        assert!(said.contains("its payments are undone although they have receipts"), "{said}");
+        assert_eq!(folder.run("recover show decision.json").done()["approvals"], approvals);
+    }
+
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json --receipt paid.json").fails(3, &proof);
+    folder.run("recover submit decision.json").done();
+    folder.run("recover submit decision.json --receipt paid.json").fails(1, "which your receipt proves");
+}
+
+/// Validators 2 and 3 go back with their marks, so they cannot tell that the first recovery has happened.
+#[test]
+fn a_loss_that_is_accepted_gives_up_an_earlier_recovery_from_the_same_images() {
+    let net = &mut Net::start(10);
+    let paid = net.folder.run("transfer --from 0 --to 1 --amount 1").done();
+    (2..4).for_each(|validator| _ = net.folder.run(&format!("balance 1 --validator {validator}")).done());
+    net.processes.kill_all();
+    (2..4).for_each(|n| copy(&net.folder, &format!("validator-{n}"), &format!("image-{n}")));
+    for round in ["first", "second"] {
+        net.processes.kill_all();
+        for n in 2..4 {
+            std::fs::remove_dir_all(net.folder.path(format!("validator-{n}"))).unwrap();
+            copy(&net.folder, &format!("image-{n}"), &format!("validator-{n}"));
+        }
+        (0..2).for_each(|n| std::fs::remove_dir_all(net.folder.path(format!("validator-{n}/data"))).unwrap());
+        (0..4).for_each(|validator| net.processes.start(ValidatorId(validator)).unwrap());
+        let folder = &net.folder;
+        await_stall_from(folder, &[0, 1, 2, 3], &paid["height"]);
+        let proposed = folder.run(&format!("recover propose {round}.json --accept-loss")).done();
+        assert_eq!(proposed["own_disks"], json!([2, 3]));
+        approve(folder, &format!("recover approve {round}.json"));
+        folder.run(&format!("recover submit {round}.json")).done();
+        folder.run(&format!("transfer --from 0 --to 1 --amount 3 --receipt {round}")).done();
+    }
+    let verify = "verify --genesis genesis.json --checkpoint second.checkpoint.json";
+    net.folder.run(&format!("{verify} first")).fails(1, "proves nothing");
+    net.folder.run(&format!("{verify} second")).done();
+}
+
+/// Returns what member 0 was shown before it gave its `answer`.
+fn approve_at_a_terminal(folder: &Folder, answer: &str) -> String {
+    let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
+    let mut user = File::from(pty::openpt(flags).unwrap());
+    pty::unlockpt(&user).unwrap();
+    let terminal = || pty::ioctl_tiocgptpeer(&user, flags).unwrap();
+    let line = "recover approve decision.json --member 0";
+    let mut command =
+        folder.command(line).stdin(terminal()).stderr(terminal()).stdout(Stdio::null()).spawn().unwrap();
+    let (mut said, mut byte) = (String::new(), [0]);
+    while !said.contains("Type yes") && user.read_exact(&mut byte).is_ok() {
+        said.push(byte[0].into());
+    }
+    user.write_all(answer.as_bytes()).unwrap();
+    command.wait().unwrap();
+    said
+}
+
+#[test]
 fn the_members_recover_from_a_backup_that_holds_a_snapshot_and_none_of_its_blocks() {
     let net = &mut Net::start(1_000_000);
+    net.folder.run("transfer --from 2 --to 3 --amount 1 --receipt early.json").done();
     net.folder.write("busy.csv", &format!("from,to,amount\n{}", "0,1,1\n".repeat(260_000)));
     net.folder.run("submit busy.csv --name busy --results results.csv").done();
     let data = net.folder.path("validator-0/data");
@@ -116,6 +228,10 @@ fn the_members_recover_from_a_backup_that_holds_a_snapshot_and_none_of_its_block
     let folder = &net.folder;
     await_stall(folder, &[0, 1, 2, 3], &json!(height));
 
+    // Nobody holds the receipt's block, and yet the decision keeps it.
+    folder
+        .run("recover propose decision.json --receipt early.json")
+        .fails(3, "may have certified a later block");
     assert_eq!(folder.run("recover propose decision.json --accept-loss").done()["height"], height);
     approve(folder, "recover approve decision.json");
     folder.run("recover submit decision.json").done();
@@ -134,6 +250,7 @@ fn decide_without_the_newest_block(net: &mut Net) -> Value {
     net.processes.start(ValidatorId(3)).unwrap();
     await_stall(&net.folder, &[1, 2, 3], &json!(0));
     net.folder.run("recover propose stale.json").fails(3, "--accept-loss");
+    net.folder.run("recover propose stale.json --trust-answers").fails(3, "--accept-loss");
     assert!(!net.folder.path("stale.json").exists());
     let proposed = net.folder.run("recover propose stale.json --accept-loss").done();
     assert_eq!((&proposed["may_lose_receipts"], &proposed["no_answer"]), (&json!(true), &json!([0])));
@@ -176,7 +293,9 @@ fn a_decision_is_refused_once_a_validator_with_a_higher_certificate_is_back() {
     let folder = &net.folder;
     folder.await_status(|status| status["validators"][0]["answered"] == true);
     folder.run("recover submit stale.json").fails(1, "holds a higher certificate");
-    assert!(number(&folder.run("recover propose fresh.json").done()["height"]) > number(&height));
+    assert!(
+        number(&folder.run("recover propose fresh.json --trust-answers").done()["height"]) > number(&height)
+    );
     approve(folder, "recover approve fresh.json");
     folder.run("recover submit fresh.json").done();
     assert_eq!(folder.run("balance 1").done()["balance"], 13);
@@ -187,7 +306,7 @@ fn a_decision_that_too_many_have_restarted_since_is_not_sent() {
     let net = &mut Net::start(10);
     wipe(net, &[0, 1]);
     await_stall(&net.folder, &[0, 1, 2, 3], &json!(0));
-    net.folder.run("recover propose decision.json").done();
+    net.folder.run("recover propose decision.json --trust-answers").done();
     approve(&net.folder, "recover approve decision.json");
     wipe(net, &[0, 1]);
     await_stall(&net.folder, &[0, 1, 2, 3], &json!(0));

@@ -97,7 +97,7 @@ fn a_file_that_can_be_read_in_two_ways_sends_nothing() {
 #[test]
 fn a_dry_run_or_a_wrong_expectation_sends_nothing() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
-    folder.write("pay.csv", "from,to,amount,reference\n1,2,250,4711\n3,2,10,4712\n");
+    folder.write("pay.csv", "from,to,amount,reference\n1,2,250,R4711\n3,2,10,R4712\n");
     folder.write("results.csv", "earlier");
     let plan = folder.run("submit pay.csv --dry-run --results results.csv").done();
     assert_eq!((number(&plan["count"]), number(&plan["total"])), (2, 260));
@@ -111,7 +111,7 @@ fn a_dry_run_or_a_wrong_expectation_sends_nothing() {
 #[test]
 fn a_mended_results_file_pays_only_its_refused_lines() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
-    folder.write("pay.csv", "from,to,amount,reference\n1,2,10,a\n1,777777,20,=b\n");
+    folder.write("pay.csv", "from,to,amount,reference\n1,2,10,a\n1,777777,20,\"=b\"\n");
     assert_eq!(folder.run("submit pay.csv --name first --results results.csv").exit, 1);
     folder.write("results.csv", &folder.read("results.csv").replace(",777777,", ",2,"));
     folder.run("submit results.csv --name second").fails(2, "--only-refused");

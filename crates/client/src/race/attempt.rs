@@ -3,17 +3,13 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use switchyard_types::ValidatorId;
 use tokio::time::{Instant, timeout};
 
-use crate::health::Health;
+use crate::health::{Health, OVERTAKING_MARGIN};
 use crate::setback::Setback;
-
-/// After a stall, honest validators answer within about this time of each other.
-const OVERTAKING_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {

@@ -7,7 +7,8 @@
 //! 4. An attempt that outlasts the client's patience is joined by another. That needs a hedge token,
 //!    unless it waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
 //! 5. A validator that a later attempt overtakes by a clear margin becomes a suspect, and other requests
-//!    that wait on it do not wait out their patience.
+//!    that wait on it do not wait out their patience. So does one that leaves a submission lying while more validators
+//!    than can lie answer later ones.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
 //! 7. A refusal stands only when more validators sign it than can lie. A receipt outranks `used`, so
 //!    that stands only once the others have been asked too.
@@ -31,7 +32,7 @@ use self::attempt::{Attempt, Attempts};
 use self::tally::Tally;
 pub(crate) use self::tally::is_final;
 use crate::backlog::Place;
-use crate::health::{Health, Want};
+use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::TRICKLE_MAX;
 use crate::setback::Setback;
 use crate::{Client, Error};
@@ -157,6 +158,8 @@ struct Race<'a, T, A> {
     hedge_at: Instant,
     /// When to see whether the newest validator has become a suspect since it was asked.
     look_at: Option<Instant>,
+    /// The last look found that others had passed the newest attempt.
+    is_passed: bool,
     tally: Tally,
     /// It has yet to take a place, should it be turned away.
     queues: bool,
@@ -186,6 +189,7 @@ where
             hedges: 0,
             hedge_at: began,
             look_at: None,
+            is_passed: false,
             tally: Tally::new(client.network().committee(), client.only.is_some()),
             // One validator's outage must not hold up what can go to others.
             queues: plan.queues && client.only.is_none(),
@@ -244,6 +248,7 @@ where
         let attempt = Attempt { validator, started: now, at_suspect: self.health.is_suspected(validator) };
         let look_at = now + self.health.patience().mul_f64(LOOK_SHARE).min(LOOK_MAX);
         self.look_at = Some(look_at).filter(|_| self.kind == Kind::Submit && !attempt.at_suspect);
+        self.is_passed = false;
         self.running.push(attempt, (self.ask)(validator));
     }
 
@@ -312,6 +317,9 @@ where
             self.retry(now);
         }
         let looks = self.look_at.take_if(|look_at| *look_at <= now).is_some();
+        if looks && !self.client.is_bulk {
+            self.compare_with_others(now);
+        }
         if self.hedge_at <= now || (looks && self.waits_on_suspects()) {
             if self.kind == Kind::Read && self.pick().is_none() && self.only_the_silent_remain(now) {
                 return false;
@@ -319,6 +327,19 @@ where
             self.hedge(now);
         }
         true
+    }
+
+    /// Rule 5. It takes two looks, since after a stall the others may only just have answered.
+    fn compare_with_others(&mut self, now: Instant) {
+        let Some(Attempt { validator, started, .. }) = self.running.iter().last() else { return };
+        let liars_max = self.client.network().committee().liars_max();
+        let is_passed = self.health.count_beyond(started + OVERTAKING_MARGIN) > liars_max
+            && !self.health.is_on_its_way(validator, started, now - OVERTAKING_MARGIN);
+        if std::mem::replace(&mut self.is_passed, is_passed) && is_passed {
+            self.health.suspect(validator);
+        } else if is_passed || (now < self.hedge_at && self.health.count_beyond(started) > liars_max) {
+            self.look_at = Some(now + OVERTAKING_MARGIN);
+        }
     }
 
     fn waits_on_suspects(&self) -> bool {

@@ -88,9 +88,6 @@ pub struct Limits {
     /// The drill is incomplete unless a narrow panel was used
     #[arg(long)]
     pub needs_panel: bool,
-    /// The drill is incomplete unless a steady leader was replaced
-    #[arg(long)]
-    pub needs_view_change: bool,
 }
 
 impl Default for Limits {
@@ -104,7 +101,6 @@ impl Default for Limits {
             overload_ratio_min: 10,
             needs_relays: false,
             needs_panel: false,
-            needs_view_change: false,
         }
     }
 }

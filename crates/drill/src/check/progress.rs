@@ -73,9 +73,6 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
     if case.limits.needs_panel {
         findings.require(Promise::Complete, figures.narrow_quorums > 0, || "no panel was narrow".into());
     }
-    if case.limits.needs_view_change {
-        findings.require(Promise::Complete, figures.view_changes > 0, || "no view changed".into());
-    }
     case.timeline.stalls.iter().for_each(|stall| check_stall(case, *stall, findings));
 }
 

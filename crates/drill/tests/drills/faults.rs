@@ -1,6 +1,6 @@
 use switchyard_drill::check::Promise;
 
-use crate::fixture::{drill, drill_alone, report};
+use crate::fixture::{drill, report};
 
 #[test]
 fn pbft_survives_its_leader_and_the_death_of_all() {
@@ -41,8 +41,7 @@ fn an_equivocator_and_a_forger_break_no_promise_across_switches() {
 
 #[test]
 fn a_censor_and_a_cheat_break_no_promise() {
-    let report =
-        report(&drill("--validators 7 --liars censor,cheat-clients --seconds 6 --needs-view-change"));
+    let report = report(&drill("--validators 7 --liars censor,cheat-clients --seconds 6"));
     assert!(report.figures.view_changes > 0, "{report}");
 }
 
@@ -64,7 +63,7 @@ fn a_narrow_panel_and_its_relays_survive_liars_among_them_and_the_death_of_the_l
     let regions = "regions = ['a', 'b', 'c']\nround_trip_ms = [[1, 8, 100], [8, 1, 100], [100, 100, 1]]\n";
     std::fs::write(&map, regions).unwrap();
     let network = format!("--validators 13 --wan {} --needs-relays --needs-panel", map.path().display());
-    drill_alone(&format!(
+    drill(&format!(
         "{network} --liars dead-relay+withhold-prepares --liar-count 1 --lead-in-seconds 5 --faults kill-leader"
     ));
 }

@@ -4,15 +4,11 @@ use std::process::{Command, Output};
 use switchyard_drill::check::{Limits, Report, check};
 use switchyard_drill::record::Record;
 use switchyard_harness::ports::Host;
-use tokio::sync::RwLock;
 
 pub const DRILL: &str = env!("CARGO_BIN_EXE_switchyard-drill");
-/// Light enough for two small networks on two cores.
+/// Light enough for two networks on two cores.
 pub const LOAD: [&str; 4] = ["--rate", "200", "--seed", "1"];
 const VALIDATORS_MAX: usize = 16;
-
-/// Small networks share the machine, and a large one has it alone.
-pub static MACHINE: RwLock<()> = RwLock::const_new(());
 
 pub fn switchyard() -> PathBuf {
     let path = Path::new(DRILL).with_file_name("switchyard");
@@ -29,20 +25,6 @@ pub fn assert_kept(output: &Output) {
 /// Runs a drill that must keep every promise. One that does not leaves its folder behind.
 #[track_caller]
 pub fn drill(options: &str) -> Record {
-    let _shared = MACHINE.blocking_read();
-    run(options)
-}
-
-/// The same for a network that needs two cores to itself. Validators that wait for a core look far apart, and then
-/// use no relays.
-#[track_caller]
-pub fn drill_alone(options: &str) -> Record {
-    let _whole = MACHINE.blocking_write();
-    run(options)
-}
-
-#[track_caller]
-fn run(options: &str) -> Record {
     let mut parent = tempfile::tempdir().unwrap();
     let (folder, mut command) = (parent.path().join("drill"), Command::new(DRILL));
     command.arg("run").args(LOAD).args(options.split(' ')).arg("--switchyard").arg(switchyard());

@@ -8,11 +8,10 @@ use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 
-use crate::fixture::{DRILL, LOAD, MACHINE, assert_kept, switchyard};
+use crate::fixture::{DRILL, LOAD, assert_kept, switchyard};
 
 #[tokio::test]
 async fn a_record_of_a_network_that_dies_and_returns_is_checked_afterwards() {
-    let _shared = MACHINE.read().await;
     let folder = tempfile::tempdir().unwrap();
     let (net, record) = (folder.path().join("net"), folder.path().join("record"));
     let network = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap().write(&net).unwrap();

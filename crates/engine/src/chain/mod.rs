@@ -4,6 +4,7 @@
 mod certificates;
 mod decision;
 mod seals;
+mod trail;
 pub mod tree;
 #[cfg(test)]
 mod tree_tests;

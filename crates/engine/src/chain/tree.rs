@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use switchyard_types::*;
 
+use super::trail::Trail;
 use crate::budget::{PINNED_BYTES_MAX, PINNED_OR_UNWRITTEN_BYTES_MAX, PROPOSALS_BYTES_MAX};
 use crate::mempool::pool::Pool;
 use crate::tuning::UNREADY_LIFETIME;
@@ -14,6 +15,8 @@ use crate::{Map, Set};
 
 /// Nothing further beyond the anchor than this is kept, vote or proposal.
 const SEQUENCE_WINDOW: u64 = 4096;
+/// A laggard gathers no more final proposals than this at a time.
+const GATHERED_SEQUENCES_MAX: u64 = 2048;
 const WANTS_MAX: usize = 1024;
 /// Beyond this, ready proposals are shed. The rest of the room is then always free for those that progress needs.
 const READY_BYTES_MAX: usize = PROPOSALS_BYTES_MAX / 2;
@@ -52,6 +55,8 @@ pub struct Node {
     backing: Backing,
     /// The pool knows that its batches need no check.
     is_vouched: bool,
+    /// So many of its first batches are here and checked, and no pass needs to look at them again.
+    checked: usize,
     /// The signers of the newest quorum for it or a descendant, all of whom hold it unless they lie.
     pub backers: ValidatorSet,
     /// When it reached its stage.
@@ -71,6 +76,11 @@ pub struct Want {
 }
 
 impl Node {
+    /// Its batches, from the first that may be missing or unchecked.
+    pub fn awaited(&self) -> &[BatchRef] {
+        &self.proposal.batches[self.checked..]
+    }
+
     pub fn is_final(&self) -> bool {
         self.backing == Backing::Certificate
     }
@@ -85,6 +95,7 @@ impl Want {
 pub struct Tree {
     pub anchor: Anchor,
     model: FaultModel,
+    trail: Trail,
     nodes: Map<ProposalId, Node>,
     /// Parents come first.
     unready: BTreeSet<(Sequence, ProposalId)>,
@@ -120,6 +131,7 @@ impl Tree {
         Self {
             final_reach: anchor.sequence,
             evicted_through: anchor.sequence,
+            trail: Trail::new(&anchor),
             anchor,
             model,
             nodes,
@@ -206,7 +218,31 @@ impl Tree {
     }
 
     pub fn proposal_bytes(&self) -> usize {
-        self.proposal_bytes
+        self.proposal_bytes + self.trail.bytes()
+    }
+
+    /// Whether a laggard should commit some of what it has gathered before it asks for more.
+    pub fn is_full(&self) -> bool {
+        self.pinned_bytes > PINNED_BYTES_MAX
+            || self.final_reach().0 - self.anchor.sequence.0 > GATHERED_SEQUENCES_MAX
+    }
+
+    /// The sequence after which the trail needs more proposals. A Byzantine epoch has no use for one.
+    pub fn trail_end(&self) -> Option<Sequence> {
+        let has_room = self.proposal_bytes() <= READY_BYTES_MAX;
+        self.trail.open_end().filter(|_| self.model == FaultModel::Crash && has_room)
+    }
+
+    /// Extends the trail by a certified stretch. True if it did, and the stretch comes too soon for the tree itself.
+    pub fn extend_trail(
+        &mut self,
+        proposals: &[Proposal],
+        certificate: &Verified<Certificate>,
+        committee: Committee,
+    ) -> bool {
+        self.trail_end().is_some()
+            && self.trail.extend(proposals, certificate, committee)
+            && (proposals[0].sequence > self.final_reach().next() || self.is_full())
     }
 
     /// Asks for `id` and its ancestors, which all have at least its backing.
@@ -259,6 +295,7 @@ impl Tree {
                     stage: Stage::Waiting,
                     backing: Backing::Proposer,
                     is_vouched: false,
+                    checked: 0,
                     backers,
                     since: now,
                     accepted: now,
@@ -267,7 +304,7 @@ impl Tree {
             );
         }
         self.want(now, id, sequence, backing, backers);
-        while self.proposal_bytes > PROPOSALS_BYTES_MAX {
+        while self.proposal_bytes() > PROPOSALS_BYTES_MAX {
             let usefulness = |node: &Node| {
                 let round = (!node.is_final()).then_some(node.proposal.round);
                 (node.backing, round, Reverse(node.proposal.sequence))
@@ -307,19 +344,21 @@ impl Tree {
             }
             // An honest signer of a Byzantine certificate has checked these batches. A validator that is short of
             // processor time thus falls no further behind than the certificates, which its receipts wait for anyway.
-            if node.is_final() && self.model == FaultModel::Byzantine && !node.is_vouched {
+            if node.is_final()
+                && !node.is_vouched
+                && (self.model == FaultModel::Byzantine || self.trail.vouches_for(&node.proposal))
+            {
                 node.is_vouched = true;
                 node.proposal.batches.iter().for_each(|batch| pool.vouch(batch.id));
             }
-            let mut held = node.proposal.batches.iter().map(|batch| pool.get(batch.id));
-            if parent_stage == Stage::Ready && held.clone().all(|held| held.is_some_and(|held| held.checked))
-            {
+            node.checked += node.awaited().iter().map_while(|batch| pool.checked(batch.id)).count();
+            if node.awaited().is_empty() && parent_stage == Stage::Ready {
                 (node.stage, node.since) = (Stage::Ready, now);
                 ready.push(node.proposal.clone());
             } else if !awaits_check {
                 // Hurrying before the last batch has come would only make many small jobs.
-                awaits_check = held.clone().all(|held| held.is_some())
-                    && held.any(|held| held.is_some_and(|held| !held.checked));
+                awaits_check = !node.awaited().is_empty()
+                    && node.awaited().iter().all(|batch| pool.get(batch.id).is_some());
             }
         }
         for proposal in &ready {
@@ -412,6 +451,7 @@ impl Tree {
                 self.discard(id, pool);
             }
         }
+        self.trail.move_anchor(&anchor);
         self.anchor = anchor;
     }
 

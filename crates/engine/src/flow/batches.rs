@@ -55,7 +55,7 @@ impl Core {
             if self.is_carrying() && !self.is_behind() {
                 let awaited = self.chain.tree.gathering().flat_map(|node| &node.proposal.batches);
                 let named = awaited.copied().filter(|named| named.id == id).last();
-                named.into_iter().for_each(|named| self.name_withholder(named));
+                named.into_iter().for_each(|named| self.name_withholder(named, None));
             }
             self.on_batch(from, batch, None);
         }
@@ -107,7 +107,7 @@ impl Core {
         let fetched = self.mempool.commit(&self.outlook(), step, age, before);
         // A carried batch has no origin here either.
         if !self.is_carrying() {
-            fetched.into_iter().for_each(|batch| self.name_withholder(batch));
+            fetched.into_iter().for_each(|batch| self.name_withholder(batch, Some(age)));
         }
     }
 
@@ -119,17 +119,23 @@ impl Core {
         let named = stuck.flat_map(|node| &node.proposal.batches).copied();
         let missing: Vec<_> = named.filter(|batch| self.mempool.pool.get(batch.id).is_none()).collect();
         if !self.mempool.checker.is_busy() {
-            missing.into_iter().for_each(|batch| self.name_withholder(batch));
+            missing.into_iter().for_each(|batch| self.name_withholder(batch, None));
         }
     }
 
-    fn name_withholder(&mut self, BatchRef { source, .. }: BatchRef) {
-        let settled = |since: Time| self.now - since > LINK_SETTLED;
+    /// A batch that has committed comes with the `age` of its proposal, which may be older than the link.
+    pub(super) fn name_withholder(&mut self, BatchRef { source, .. }: BatchRef, age: Option<Duration>) {
+        let settled = |since: Time| self.now - since > LINK_SETTLED + age.unwrap_or_default();
         let was_linked = self.peers.is_peer(source) && self.peers[source].linked_since.is_some_and(settled);
+        let should_have_spread = if self.is_carrying() {
+            self.mempool.load.allows_spreading(self.now)
+        } else {
+            self.own_batches.last_carried.is_none_or(settled)
+        };
         if was_linked
-            && (self.is_carrying() || self.own_batches.last_carried.is_none_or(settled))
-            && (!self.is_carrying() || self.mempool.load.allows_spreading(self.now))
+            && should_have_spread
             && !self.is_behind()
+            && !(age.is_some() && self.mempool.quarantine.excuses(self.now, source))
             && self.mempool.quarantine.name(self.now, source)
         {
             // The next leader should hear of it before it proposes.

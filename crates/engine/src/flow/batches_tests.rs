@@ -12,7 +12,7 @@ const LEADER: ValidatorId = ValidatorId(1);
 const BACKLOG: usize = 100;
 
 /// One of four, at the genesis, whose peers are at `height`.
-fn laggard(height: Height) -> Core {
+pub(super) fn laggard(height: Height) -> Core {
     let committee = Committee::new(4);
     let (name, model) = ("raft", FaultModel::Crash);
     let start = |_| unreachable!("it does not vote");
@@ -94,5 +94,18 @@ fn a_fetched_batch_costs_a_pass_over_the_backlog_only_if_its_origin_could_be_nam
             follow_carrying_leader(&mut core);
         }
         assert_eq!(passes_to_take_backlog(&mut core), passes, "peers at {height}, carried: {is_carried}");
+    }
+}
+
+#[test]
+fn a_laggard_names_no_origin_for_batches_that_were_proposed_before_its_link_had_settled() {
+    let batch = BatchRef { id: Batch::new(vec![0].into()).unwrap().id(), source: LEADER };
+    for (age, is_named) in [(ms(5000), false), (ms(200), true)] {
+        let mut core = laggard(Height(BACKLOG as u64));
+        for commit in [ms(3000), ms(3100)] {
+            core.now = NOW + commit;
+            core.name_withholder(batch, Some(age));
+        }
+        assert_eq!(core.mempool.quarantine.is_named(core.now, LEADER), is_named, "{age:?}");
     }
 }

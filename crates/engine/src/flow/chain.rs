@@ -33,6 +33,10 @@ impl Core {
             match votes::check_quorum(self.chain.epochs.current(), &mut self.epoch.tally, certificate) {
                 Ok(certificate) => {
                     self.cross_check(&certificate);
+                    if self.chain.tree.extend_trail(&proposals, &certificate, self.peers.committee()) {
+                        self.chain.stirred = true;
+                        return self.fetcher.wake(self.now, ms(0));
+                    }
                     self.on_certificate(certificate);
                 }
                 Err(error) => return self.peers.convict(self.now, from, &error),

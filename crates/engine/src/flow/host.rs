@@ -6,7 +6,7 @@ use switchyard_protocol::{Distance, Host, Note, PIPELINE_DEPTH_MAX, Recipient, R
 use switchyard_types::limits::MEMO_BYTES_MAX;
 
 use super::*;
-use crate::tuning::{TIME_AHEAD_MAX, TIME_BEHIND_MAX};
+use crate::tuning::{FREEZE_SLACK, TIME_AHEAD_MAX, TIME_BEHIND_MAX};
 use crate::voting::outbox::Outgoing;
 
 impl Host for Core {
@@ -100,6 +100,11 @@ impl Host for Core {
             Standing::Fit if self.mempool.quarantine.is_named(self.now, validator) => Standing::Doubtful,
             standing => standing,
         }
+    }
+
+    fn is_silent(&self, validator: ValidatorId) -> bool {
+        let is_late = |heard| self.now - heard > self.silence_max() - FREEZE_SLACK / 2;
+        !self.peers.is_live(self.now, validator) || self.peers[validator].heard.is_some_and(is_late)
     }
 
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance> {

@@ -18,6 +18,8 @@ mod upgrade;
 mod upkeep;
 mod votes;
 mod watch;
+#[cfg(test)]
+mod watch_tests;
 
 use std::collections::{BTreeMap, VecDeque};
 

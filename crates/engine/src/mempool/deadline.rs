@@ -61,7 +61,7 @@ pub enum Excuse {
     None,
     /// It may have paused.
     Pause,
-    /// Its proposal waits for a batch that the origin may have given to it alone.
+    /// Its proposal waits for a batch that the origin may have given to it alone, or for pieces that relays kept back.
     Fetch,
     /// The pipeline is full, or this machine has a backlog, and so may the leader's.
     Busy,
@@ -90,7 +90,7 @@ pub struct Deadline {
     leader: Option<ValidatorId>,
     round: Round,
     /// The leader answers for no time before this.
-    began: Time,
+    pub began: Time,
     /// How many leaders have taken over since the last commit, the one that made it included.
     takeovers: u32,
     waits: Map<Work, Wait>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use switchyard_types::{Committee, Time};
 
+use crate::peers::crowd;
 use crate::peers::debt::Debt;
 
 const MEMORY: Duration = Duration::from_secs(1);
@@ -44,6 +45,11 @@ impl Load {
     /// The load as a multiple of a heavy one.
     pub fn weight(&self, now: Time) -> f64 {
         self.all * self.fading(now) / HEAVY_BYTES_PER_SECOND
+    }
+
+    /// Whether a change of leader would cost little, as there is little to send again, and to few.
+    pub fn is_slight(&self, now: Time, committee: Committee) -> bool {
+        crowd(committee) == 0 && self.weight(now) * (committee.size() as f64) < 1.0
     }
 
     pub fn calls_for_spreading(&self, now: Time) -> bool {

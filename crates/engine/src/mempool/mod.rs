@@ -70,6 +70,8 @@ pub struct Progress {
     pub is_held_up: bool,
     /// Most validators are short of processor time.
     pub is_strained: bool,
+    /// Relays have lately left this validator short of the leader's pieces.
+    pub lacks_pieces: bool,
     /// The batches that proposals are waiting for, each with whether the leader itself should have sent it.
     pub awaited: Vec<(BatchId, bool)>,
     /// The proposals so far, if another must follow although no batch calls for it.
@@ -152,11 +154,10 @@ impl Mempool {
         let id = batch.id();
         let arrival = self.pool.add(now, batch, origin);
         if arrival == Arrival::New {
-            self.checker.add(Unchecked {
-                id,
-                from,
-                turn: origin.map_or(0, |origin| self.pool.last_turn(origin)),
-            });
+            if self.pool.checked(id).is_none() {
+                let turn = origin.map_or(0, |origin| self.pool.last_turn(origin));
+                self.checker.add(Unchecked { id, from, turn });
+            }
             if self.pool.is_pinned(id) && id.bytes > SLOW_BODY_BYTES {
                 self.deadline.note_late_body(now, id.bytes as usize);
             }
@@ -358,13 +359,16 @@ impl Mempool {
         let is_kept_back = |&(id, is_leaders): &(BatchId, bool)| {
             is_leaders && id.bytes <= SLOW_BODY_BYTES && self.pool.get(id).is_none()
         };
-        let excuse = if progress.is_strained || progress.ready_bytes > PIPELINE_BYTES_MIN {
+        // A want of processor time does not explain why a few origins wait while the others are served.
+        let is_singling_out = self.load.is_slight(now, self.committee) && !self.are_many_waiting();
+        let is_starved = progress.is_strained && !is_singling_out;
+        let excuse = if is_starved || progress.ready_bytes > PIPELINE_BYTES_MIN {
             Excuse::Overload
         } else if is_full || progress.is_held_up || self.checker.is_busy() {
             Excuse::Busy
         } else if progress.awaited.iter().any(is_kept_back) {
             Excuse::None
-        } else if progress.awaited.iter().any(|(_, is_leaders)| !is_leaders) {
+        } else if progress.lacks_pieces || progress.awaited.iter().any(|(_, is_leaders)| !is_leaders) {
             Excuse::Fetch
         } else {
             Excuse::Pause

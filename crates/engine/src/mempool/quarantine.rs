@@ -9,7 +9,9 @@ use switchyard_types::*;
 
 use super::pool::{Pool, Queued};
 use crate::peers::heartbeat_interval;
-use crate::tuning::{UNAVAILABLE_AGE, WITHHOLDER_MEMORY_FIRST, WITHHOLDER_MEMORY_MAX};
+use crate::tuning::{
+    LINK_SETTLED, LOOSE_LIFETIME, UNAVAILABLE_AGE, WITHHOLDER_MEMORY_FIRST, WITHHOLDER_MEMORY_MAX,
+};
 
 /// While anybody is in quarantine, so are everybody's batches beyond this size: it may have accomplices, and a
 /// proposal full of batches that only its leader holds takes seconds to fetch.
@@ -19,6 +21,11 @@ const LARGE_BATCH_BYTES: u32 = 64 << 10;
 struct Sender {
     /// Whom it names.
     names: ValidatorSet,
+    was_ever_live: bool,
+    /// When it was last found not to be live any more.
+    absent: Option<Time>,
+    /// The last commit of a batch that it had not sent here.
+    missed: Option<Time>,
     /// Holds while this validator names it.
     named: Probation,
     /// The quarantine applies to the sender's batches that arrived before then.
@@ -34,6 +41,15 @@ pub struct Quarantine {
 impl Quarantine {
     pub fn new(committee: Committee) -> Self {
         Self { committee, senders: vec![Sender::default(); committee.size()], anybody_until: Time(0) }
+    }
+
+    /// Whether to overlook that a batch has committed which `origin` had not sent here. A sender that pauses leaves
+    /// batches with a few validators, who may lead much later. They propose them all at once, so one commit is excused.
+    pub fn excuses(&mut self, now: Time, origin: ValidatorId) -> bool {
+        let sender = &mut self.senders[origin.index()];
+        let is_recent = |then: Time| now - then < LOOSE_LIFETIME + LINK_SETTLED;
+        let is_relapse = sender.missed.replace(now).is_some_and(|last| last < now && is_recent(last));
+        sender.absent.is_some_and(is_recent) && !is_relapse
     }
 
     /// Names `origin` as a withholder. True unless this validator was naming it already.
@@ -61,6 +77,13 @@ impl Quarantine {
     /// Quarantines the senders that more than f of the `live` name, and at most f of them. A quarantine goes on
     /// for as long as it keeps out a batch that does not become available.
     pub fn review(&mut self, now: Time, live: ValidatorSet, pool: &Pool) {
+        for (validator, sender) in self.committee.validators().zip(&mut self.senders) {
+            if live.contains(validator) {
+                sender.was_ever_live = true;
+            } else if sender.was_ever_live {
+                sender.absent = Some(now);
+            }
+        }
         let liars_max = self.committee.liars_max();
         let mut names = vec![0; self.committee.size()];
         for named in live.iter().flat_map(|voter| self.senders[voter.index()].names.iter()) {

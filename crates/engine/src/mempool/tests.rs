@@ -30,6 +30,7 @@ fn idle() -> Progress {
         ready_bytes: 0,
         is_held_up: false,
         is_strained: false,
+        lacks_pieces: false,
         awaited: Vec::new(),
         block_due_after: None,
     }
@@ -154,6 +155,20 @@ fn a_batch_counts_against_the_leader_only_once_a_quorum_calls_it_available() {
         time_until(|now| follower.is_neglected(&outlook(now), &idle()))
     };
     assert_eq!((missed_after(false), missed_after(true)), (None, Some(ms(500))));
+}
+
+#[test]
+fn starved_machines_excuse_a_leader_that_passes_over_one_origin_only_under_load() {
+    let missed_after = |bytes_a_tick| {
+        let mut follower = mempool();
+        let named = hold(&mut follower, ORIGIN, batch(0, 100));
+        hear(&mut follower, &[ORIGIN, OTHER, LIAR], named, true);
+        time_until(|now| {
+            follower.load.commit(now, bytes_a_tick, 0);
+            follower.is_neglected(&outlook(now), &Progress { is_strained: true, ..idle() })
+        })
+    };
+    assert_eq!((missed_after(1 << 10), missed_after(1 << 20)), (Some(ms(500)), None));
 }
 
 #[test]
@@ -396,4 +411,15 @@ fn overdue_with_a_new_manifest(every: u16) -> Option<Duration> {
 fn manifests_that_change_before_a_leader_can_fetch_them_make_nothing_overdue() {
     assert_eq!(overdue_with_a_new_manifest(2), None);
     assert!(overdue_with_a_new_manifest(u16::MAX).is_some());
+}
+
+#[test]
+fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
+    let missed_after = |lacks_pieces| {
+        let mut follower = mempool();
+        let named = hold(&mut follower, ORIGIN, batch(0, 100));
+        hear(&mut follower, &[ORIGIN, OTHER, LIAR], named, true);
+        time_until(|now| follower.is_neglected(&outlook(now), &Progress { lacks_pieces, ..idle() }))
+    };
+    assert_eq!((missed_after(false), missed_after(true)), (Some(ms(500)), Some(ms(650))));
 }

@@ -1,36 +1,57 @@
 //! Finds the relays that keep pieces back, and benches them. Nobody is blamed while parity is enough.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use switchyard_protocol::Probation;
 use switchyard_types::*;
 
-use crate::tuning::RELAY_BENCH_FIRST;
+use crate::peers::ranked;
+use crate::tuning::{RELAY_BENCH_FIRST, RELAY_BENCH_MAX};
 use crate::wire::Plan;
 
-/// A piece that did not come counts against both its dealer and its relay here. An honest one thus misses about the
-/// share of the other kind that lie, and a liar misses nearly all.
-const MISSED_SHARE_MAX: f32 = 0.7;
-const PARCELS_AVERAGED: f32 = 8.0;
+/// A relay is blamed if it passes on less than this share of what the better ones do. A third of all relays that stay
+/// just above it cost about as many pieces as parity covers.
+const SHARE_MIN: f32 = 0.7;
+/// So much of a record is left after each parcel.
+const KEPT: f32 = 0.875;
+/// A record starts with so many pieces that came, so that one lost packet gets nobody blamed.
+const PIECES_CREDITED: f32 = 4.0;
 
-/// For each relay, the share of its pieces that did not come, in the parcels that this validator had to ask for.
+/// Of a relay's pieces: those that came in time, and those that the other relay on their way would have let through.
+#[derive(Clone, Copy, Default)]
+struct Record {
+    came: f32,
+    due: f32,
+}
+
+impl Record {
+    fn share(self) -> f32 {
+        ((self.came + PIECES_CREDITED) / (self.due + PIECES_CREDITED)).min(1.0)
+    }
+}
+
+/// How each relay did in the parcels that this validator had to ask for.
 #[derive(Default)]
-pub struct Misses(BTreeMap<ValidatorId, f32>);
+pub struct Misses(BTreeMap<ValidatorId, Record>);
 
 impl Misses {
-    /// `held` says which of a parcel's pieces came to a member of `circle`.
+    /// `held` says which of a parcel's pieces came to a member of `circle`. Each passes a dealer and a relay here, so
+    /// a missing one counts against either only as far as the other is reliable.
     pub fn note(&mut self, plan: &Plan, circle: usize, serial: u64, held: &[bool]) {
-        let mut counts = BTreeMap::<_, (f32, f32)>::new();
+        let share = |relay| self.0.get(&relay).copied().unwrap_or_default().share();
+        let mut counts = BTreeMap::<_, Record>::new();
         for (index, &is_held) in held.iter().enumerate() {
-            for hop in [0, circle] {
-                let (missed, all) =
-                    counts.entry(plan.piece_relay(hop, serial, index, held.len())).or_default();
-                (*missed, *all) = (*missed + f32::from(!is_held), *all + 1.0);
+            let [dealer, relay] = [0, circle].map(|hop| plan.piece_relay(hop, serial, index, held.len()));
+            for (one, other) in [(dealer, relay), (relay, dealer)] {
+                let count = counts.entry(one).or_default();
+                count.came += f32::from(is_held);
+                count.due += if one == other { 1.0 } else { share(other) };
             }
         }
-        for (relay, (missed, all)) in counts {
-            let share = self.0.entry(relay).or_default();
-            *share += (missed / all - *share) / PARCELS_AVERAGED;
+        for (relay, count) in counts {
+            let record = self.0.entry(relay).or_default();
+            *record = Record { came: record.came * KEPT + count.came, due: record.due * KEPT + count.due };
         }
     }
 
@@ -40,8 +61,11 @@ impl Misses {
         self.0.retain(|&relay, _| relays.contains(relay));
     }
 
+    /// If all do badly, the fault is the author's or this validator's own.
     pub fn blamed(&self) -> ValidatorSet {
-        self.0.iter().filter(|(_, share)| **share > MISSED_SHARE_MAX).map(|(relay, _)| *relay).collect()
+        let shares = self.0.values().map(|record| record.share().to_bits());
+        let good = ranked(shares, self.0.len() * 3 / 4 + 1).map_or(0.0, f32::from_bits);
+        self.0.iter().filter(|(_, its)| its.share() < good * SHARE_MIN).map(|(relay, _)| *relay).collect()
     }
 }
 
@@ -82,14 +106,15 @@ impl Bench {
                 let all = accusers.clone().count() + usize::from(own.contains(relay));
                 let near = accusers.filter(|&accuser| members.contains(accuser)).count();
                 let is_blamed = all > self.committee.liars_max() || 2 * near >= members.len().max(2) - 1;
-                if is_blamed && !self.probations[relay.index()].holds(now) {
-                    self.probations[relay.index()].strike(now, RELAY_BENCH_FIRST);
+                if is_blamed {
+                    self.probations[relay.index()].sight(now, RELAY_BENCH_FIRST, RELAY_BENCH_MAX);
                 }
             }
         }
     }
 
-    pub fn holds(&self, now: Time, validator: ValidatorId) -> bool {
-        self.probations[validator.index()].holds(now)
+    /// It does not fall while the validator still serves and is still blamed.
+    pub fn remaining(&self, now: Time, validator: ValidatorId) -> Duration {
+        self.probations[validator.index()].remaining(now)
     }
 }

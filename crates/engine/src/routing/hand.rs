@@ -218,9 +218,11 @@ impl Hand {
         let frame = Bytes::copy_from_slice(frame);
         let onward = self.onward(&self.parcels[&serial], index, from);
         outbox.send_frame(onward, Lane::Pieces, &frame);
-        // Pieces queue behind each other, so while they keep coming no later parcel is overdue.
-        for (_, want) in self.wants.range_mut(serial..).filter(|(_, want)| want.neighbours_time.is_none()) {
-            want.since = now;
+        // Pieces queue behind each other, so while they keep coming no later parcel is overdue. One that has been
+        // overtaken shows no queue, and a trickle of such pieces must not put off the asking.
+        if serial == self.later.begun {
+            let unasked = self.wants.range_mut(serial..).filter(|(_, want)| want.neighbours_time.is_none());
+            unasked.for_each(|(_, want)| want.since = now);
         }
         let held = self.parcels.get_mut(&serial).expect("it was admitted");
         (held.frames[index], held.count) = (Some(frame), held.count + 1);

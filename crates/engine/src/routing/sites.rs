@@ -65,11 +65,11 @@ impl Sites {
     ///
     /// A piece costs a packet for each member of a circle, and a vote one for each circle. So a large site is split
     /// into circles of about the square root of the network's size.
-    pub fn circles(
+    pub fn circles<D: Ord + Default>(
         &self,
         author: ValidatorId,
         live: ValidatorSet,
-        may_serve: impl Fn(ValidatorId) -> bool,
+        demerit: impl Fn(ValidatorId) -> D,
     ) -> Vec<Circle> {
         let mut sites = BTreeMap::<_, Vec<_>>::new();
         (0..)
@@ -84,7 +84,7 @@ impl Sites {
                 let members: Vec<_> = members.filter(|&its| its == author || live.contains(its)).collect();
                 let place = if members.contains(&author) { 0 } else { circles.len() };
                 if !members.is_empty() {
-                    circles.insert(place, circle(members, author, &may_serve));
+                    circles.insert(place, circle(members, author, &demerit));
                 }
             }
         }
@@ -92,15 +92,19 @@ impl Sites {
     }
 }
 
-/// The author is busy enough, so it serves only where it is alone. Half of a circle serve, whatever their record.
-fn circle(
+/// All with no demerit serve, and those with the least make up half of the circle. The author is busy enough, so it
+/// serves only where it is alone.
+fn circle<D: Ord + Default>(
     mut relays: Vec<ValidatorId>,
     author: ValidatorId,
-    may_serve: impl Fn(ValidatorId) -> bool,
+    demerit: impl Fn(ValidatorId) -> D,
 ) -> Circle {
-    relays.sort_by_key(|&member| (member == author, !may_serve(member)));
-    let able = relays.iter().filter(|&&member| member != author && may_serve(member)).count();
-    let rest = relays.split_off(able.max(relays.len().div_ceil(2)));
+    relays.sort_by_key(|&member| (member == author, demerit(member)));
+    let able = relays.iter().filter(|&&member| member != author && demerit(member) == D::default()).count();
+    let mut rest = relays.split_off(able.max(relays.len().div_ceil(2)));
+    // A new order alone should make no new plan.
+    relays.sort_unstable();
+    rest.sort_unstable();
     Circle { relays, rest }
 }
 
@@ -120,7 +124,7 @@ mod tests {
                     Some(ms(if one.0 % 4 == other.0 % 4 { within_site } else { 70 }))
                 });
             }
-            sites.circles(ValidatorId(0), committee.validators().collect(), |_| true).len()
+            sites.circles(ValidatorId(0), committee.validators().collect(), |_| ()).len()
         };
         assert_eq!([circles_after(2, 1), circles_after(20, 60), circles_after(20, 60)], [4, 4, 0]);
     }

@@ -52,7 +52,11 @@ impl Network {
         for member in all.iter() {
             let mut heartbeat = Heartbeat::default();
             self.routers[member.index()].report(&mut heartbeat);
-            self.routers[member.index()].review(self.now, Company { live: all, sound: all }, distance);
+            self.routers[member.index()].review(
+                self.now,
+                Company { live: all, voters: all, sound: all },
+                distance,
+            );
             if member != LEADER {
                 self.routers[LEADER.index()].take_heartbeat(self.now, member, &heartbeat);
             }
@@ -235,6 +239,69 @@ fn a_short_parcel_is_asked_for_sooner_once_the_next_has_begun() {
 }
 
 #[test]
+fn only_a_piece_of_the_newest_parcel_puts_off_the_asking() {
+    let mut network = Network::new();
+    network.deal(1);
+    let [overtaken, newest] = [2, 3].map(|serial| network.cut(serial, vec![0; 28_000]));
+    let since = network.now;
+    for piece in [&overtaken[0], &newest[0]] {
+        assert_eq!(network.offer(piece), Ok(None));
+    }
+    network.now = since + RELAY_PATIENCE / 2;
+    assert_eq!(network.offer(&overtaken[1]), Ok(None));
+    assert_eq!(network.routers[0].due(), Some(since + RELAY_PATIENCE));
+
+    network.now = since + RELAY_PATIENCE;
+    network.routers[0].mend(network.now, |_| ms(1000), &mut Outbox::default());
+    let due = network.routers[0].due();
+    assert_eq!(network.offer(&newest[1]), Ok(None));
+    assert_eq!(due, Some(since + PIECE_PATIENCE));
+    assert_eq!(network.routers[0].due(), Some(network.now + PIECE_PATIENCE));
+}
+
+/// Whom a member of the second circle blames, if each relay passes on `percent` of its pieces.
+fn blamed_among(plan: &Plan, percent: impl Fn(ValidatorId) -> u64) -> ValidatorSet {
+    const PIECES: usize = 120;
+    let (mut misses, mut dice) = (Misses::default(), 1_u64);
+    let mut passes = |relay| {
+        dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (dice >> 33) % 100 < percent(relay)
+    };
+    for serial in 1..=40 {
+        let comes =
+            |index| [0, 1].into_iter().all(|hop| passes(plan.piece_relay(hop, serial, index, PIECES)));
+        misses.note(plan, 1, serial, &(0..PIECES).map(comes).collect::<Vec<_>>());
+    }
+    misses.blamed()
+}
+
+#[test]
+fn relays_that_lose_half_of_their_pieces_are_blamed_unless_all_do_badly() {
+    let mut network = Network::new();
+    network.deal(1);
+    let plan = network.routers[0].plan().unwrap().clone();
+    let fickle: ValidatorSet = plan.circles[..2].iter().flat_map(|its| its.relays[..3].to_vec()).collect();
+    assert_eq!(blamed_among(&plan, |relay| if fickle.contains(relay) { 45 } else { 100 }), fickle);
+    assert!(blamed_among(&plan, |_| 0).is_empty());
+}
+
+#[test]
+fn a_circle_that_is_short_of_sound_relays_takes_slow_ones_before_the_blamed_and_those_that_do_not_vote() {
+    let mut network = Network::new();
+    network.deal(1);
+    let plan = network.routers[0].plan().unwrap().clone();
+    let members: Vec<_> = plan.circles[1].members().collect();
+    let (idle, blamed, slow) = (&members[..2], &members[2..5], &members[5..]);
+    let router = &mut network.routers[LEADER.index()];
+    let live = router.company.live;
+    live.iter().for_each(|accuser| router.bench.take_blame(accuser, blamed.iter().copied().collect()));
+    router.bench.review(network.now, &plan, ValidatorSet::default());
+    let without = |out: &[ValidatorId]| live.iter().filter(|its| !out.contains(its)).collect();
+    router.company = Company { live, voters: without(idle), sound: without(&[idle, slow].concat()) };
+    assert_eq!(router.draw(network.now)[1].relays, slow);
+}
+
+#[test]
 fn relays_are_still_blamed_under_the_next_leader() {
     let mut network = Network::new();
     network.withholders = (10..26).map(ValidatorId).collect();
@@ -344,4 +411,18 @@ fn a_plan_that_loads_one_validator_with_a_whole_circle_is_refused() {
         after: Sequence(0),
     };
     assert!(Network::new().routers[0].take_plan(LEADER, plan).is_err());
+}
+
+#[test]
+fn machines_that_are_starved_from_their_start_get_relays_until_they_are_not() {
+    let (committee, mut now) = (Committee::new(VALIDATORS), Time(0));
+    let (mut router, all) = (Router::new(LEADER, committee, 1), committee.validators().collect());
+    let distance = |one, other| Some(ms(if site(one) == site(other) { 60 } else { 130 }));
+    let circles_at = |strain_ms| {
+        now = now + ms(1000);
+        router.review(now, Company { live: all, voters: all, sound: all }, distance);
+        router.review_roughly(now, ms(strain_ms), distance);
+        router.draw(now).len()
+    };
+    assert_eq!([1, 12, 1].map(circles_at), [0, SITES.into(), 0]);
 }

@@ -6,20 +6,22 @@ use switchyard_types::*;
 use super::fetcher::Fetching;
 use super::requester::{Item, Requester, Sources, patience};
 use crate::Output;
-use crate::budget::PINNED_BYTES_MAX;
-use crate::tuning::{CATCH_UP_STUCK, DOWNLOAD_YIELD, DOWNLOAD_YIELD_MAX, SNAPSHOT_REMINDER};
-use crate::wire::{FETCH_BYTES_MAX, Request};
+use crate::chain::tree::Tree;
+use crate::tuning::{CATCH_UP_STUCK, DOWNLOAD_YIELD, DOWNLOAD_YIELD_MAX, SNAPSHOT_REMINDER, TRAIL_YIELD_MAX};
+use crate::wire::{
+    FETCH_BYTES_MAX, Position, Request, STRETCH_BATCH_BYTES, STRETCH_PROPOSAL_BYTES, proposal_bytes,
+};
 
 /// A backlog begins when final proposals that lack batches name this much, and ends when one request would do.
 const BACKLOG_BYTES: usize = 1 << 20;
-const AHEAD_SEQUENCES_MAX: u64 = 2048;
 /// Further behind than this, a snapshot is quicker than a replay.
 const REPLAY_BLOCKS_MAX: u64 = 10_000;
 
 #[derive(Default)]
 pub struct CatchUp {
-    /// Every other request goes to any peer, so that near liars cannot hold a laggard back.
-    asks_far: bool,
+    /// The last request, if it went to a near peer. Unless the answer is ample, the next goes to any peer, so that near
+    /// liars cannot hold a laggard back.
+    asked_near_after: Option<Sequence>,
     /// The last commit, or the last fresh start from the anchor.
     moved: Time,
     /// Those that lack what follows this validator's position.
@@ -27,12 +29,15 @@ pub struct CatchUp {
     next_snapshot_reminder: Time,
     /// When downloads gained their first piece and their latest, since this validator fell behind.
     pieces: Option<(Time, Time)>,
+    /// In this epoch: when the trail was first followed, where it ends, and when it came there.
+    trail: Option<(Time, Sequence, Time)>,
 }
 
 impl CatchUp {
     pub fn committed(&mut self, now: Time, ends_epoch: bool) {
         (self.moved, self.pruned) = (now, ValidatorSet::default());
-        self.asks_far &= !ends_epoch;
+        self.asked_near_after.take_if(|_| ends_epoch);
+        self.trail.take_if(|_| ends_epoch);
     }
 
     pub fn note_piece(&mut self, now: Time) {
@@ -53,12 +58,10 @@ impl CatchUp {
         let backlog_bytes: usize = gathered.map(|node| node.proposal.batch_bytes()).sum();
         let least = if requester.has_backlog { FETCH_BYTES_MAX } else { BACKLOG_BYTES };
         requester.has_backlog = context.is_behind || backlog_bytes > least;
-        let full =
-            tree.pinned_bytes() > PINNED_BYTES_MAX || reach.0 - position.sequence.0 > AHEAD_SEQUENCES_MAX;
         // Room that only undecided forks fill is no reason to wait: a certificate is what frees it.
         let gathering = reach > position.sequence;
         let stuck = gathering && now - self.moved > CATCH_UP_STUCK;
-        if !requester.is_due(now, Item::Stretch(reach)) || (gathering && full && !stuck) {
+        if !requester.is_due(now, Item::Stretch(reach)) || (gathering && tree.is_full() && !stuck) {
             return;
         }
         let after = if stuck { position.sequence } else { reach };
@@ -70,12 +73,38 @@ impl CatchUp {
         let holders: ValidatorSet =
             context.reached(after.next()).filter(|&peer| gap || has_just_started || has_led(peer)).collect();
         // While batches are being gathered, the request may only be waiting behind them in the peer's queue.
-        let sources = Sources { holders, far: self.asks_far, blames: !gathering, ..Sources::default() };
+        let far = self.asked_near_after.is_some_and(|last| stuck || !has_ample_after(tree, last));
+        let sources = Sources { holders, far, blames: !gathering, ..Sources::default() };
         let request = Request::Stretch { epoch: position.epoch, after };
         if !holders.is_empty() && context.ask(requester, &[Item::Stretch(reach)], sources, request) {
-            self.asks_far = !self.asks_far;
+            self.asked_near_after = (!far).then_some(after);
             self.moved = if stuck { now } else { self.moved };
         }
+    }
+
+    /// Asks for the proposals up to the end of a crash epoch that the peers have left. True if batches should wait
+    /// for that, since each that comes sooner is checked.
+    pub fn follow_trail(&mut self, context: &mut Fetching, requester: &mut Requester) -> bool {
+        let Fetching { now, chain, is_behind, has_just_started, .. } = *context;
+        let Some(after) = chain.tree.trail_end().filter(|_| is_behind || has_just_started) else {
+            return false;
+        };
+        let Position { epoch, era, .. } = chain.position();
+        let has_left = |&peer: &ValidatorId| context.peers[peer].position.era.first > era.first;
+        let holders: ValidatorSet = context.reached(after.next()).filter(has_left).collect();
+        if holders.len() <= context.peers.committee().liars_max() {
+            return false;
+        }
+        let item = Item::Stretch(after);
+        if requester.is_due(now, item) {
+            let sources = Sources { holders, ..Sources::default() };
+            context.ask(requester, &[item], sources, Request::Stretch { epoch, after });
+        }
+        let (began, end, grew) = self.trail.get_or_insert((now, after, now));
+        if std::mem::replace(end, after) != after {
+            *grew = now;
+        }
+        now - *began < TRAIL_YIELD_MAX && now - *grew < patience(context.peers)
     }
 
     pub fn consider_snapshot(&mut self, context: &mut Fetching) {
@@ -91,4 +120,11 @@ impl CatchUp {
             context.outbox.push(Output::WantSnapshot { peers: ahead });
         }
     }
+}
+
+/// Whether the final proposals that are being gathered beyond `sequence` come to half of a full stretch.
+fn has_ample_after(tree: &Tree, sequence: Sequence) -> bool {
+    let gained = || tree.gathering().filter(|node| node.is_final() && node.proposal.sequence > sequence);
+    gained().map(|node| node.proposal.batch_bytes()).sum::<usize>() > STRETCH_BATCH_BYTES / 2
+        || gained().map(|node| proposal_bytes(&node.proposal)).sum::<usize>() > STRETCH_PROPOSAL_BYTES / 2
 }

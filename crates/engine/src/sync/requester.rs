@@ -101,6 +101,11 @@ pub fn patience(peers: &Peers) -> Duration {
 }
 
 impl Requester {
+    /// Forgets every request. The line is as fast as it was.
+    pub fn start_epoch(&mut self) {
+        *self = Self { line: self.line, ..Self::default() };
+    }
+
     /// Forgets the requests for what is no longer missing.
     pub fn retain(&mut self, now: Time, is_missing: impl Fn(Item) -> bool) {
         let (mut arrived_bytes, mut awaited_bytes) = (0, 0);

@@ -17,6 +17,10 @@ use crate::stored::behind;
 const PARTS_PER_TURN: usize = 32;
 /// The most that one part adds to a request as it is held, and to the list of a reply.
 const PART_BYTES: usize = 64;
+/// Release 0.4.0 asks without a job. Its `submit` does so before it sends anything, so this refusal keeps it from a new
+/// name. A name that has been used is answered for, since a rerun would take the refusal for its payment's.
+const NO_JOB: &str = "a job has 16 bytes. If this is a command or client of release 0.4.0, upgrade it: that release \
+                      could pay a refused line twice";
 
 pub async fn names(
     context: &Arc<Context>,
@@ -27,8 +31,10 @@ pub async fn names(
     check_size(context, count, label.len())?;
     let parts: Result<Vec<_>, _> = request.parts.into_iter().map(parse).collect();
     let parts = parts.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let job = Some(&request.job[..]).filter(|job| !job.is_empty()).map(|job| job.try_into().map(job_mark));
-    let job = job.transpose().map_err(|_| context.refusal(Cause::Malformed, "a job has 16 bytes"))?;
+    let has_job = !request.job.is_empty();
+    let job = if has_job { request.job[..].try_into() } else { Ok([0; 16]) };
+    let job: [u8; 16] = job.map_err(|_| context.refusal(Cause::Malformed, NO_JOB))?;
+    let job = (job != [0; 16]).then(|| job_mark(&job));
     let _parts = caller.charge(count * PART_BYTES);
     let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
     let needed = context.fresh_height().await?;
@@ -39,6 +45,9 @@ pub async fn names(
             && let Some(first) = uses.next()
         {
             let first = first?.map_or_else(Bytes::new, |first| encode(&first).into());
+            if first.is_empty() && !has_job {
+                return Err(context.refusal(Cause::Malformed, NO_JOB));
+            }
             bytes += first.len();
             reply.first_uses.push(first);
         }
@@ -46,6 +55,7 @@ pub async fn names(
         Ok(NamesReply {
             oldest_height: reader.history().oldest().0,
             upgrade_height: reader.upgrade_height().0,
+            needs_job: true,
             ..reply
         })
     };

@@ -58,7 +58,7 @@ impl Retries {
 impl Queue {
     fn start(context: &Arc<Context>, name: &str, bytes_max: usize, resolve: Resolve) -> io::Result<Self> {
         let (jobs, received) = mpsc::channel();
-        let finder = Finder { context: context.clone(), commit: Vec::new() };
+        let finder = Finder { context: context.clone(), blocks: Vec::new() };
         thread::Builder::new().name(name.into()).spawn(move || finder.run(received, resolve))?;
         Ok(Self { jobs, allowance: Allowance::new(bytes_max) })
     }
@@ -76,7 +76,7 @@ impl Queue {
 struct Finder {
     context: Arc<Context>,
     /// The blocks last read.
-    commit: Vec<StoredBlock>,
+    blocks: Vec<StoredBlock>,
 }
 
 impl Finder {
@@ -98,7 +98,7 @@ impl Finder {
                     thread::sleep(std::mem::take(&mut worked));
                 }
             }
-            self.commit.clear();
+            self.blocks.clear();
         }
     }
 
@@ -137,10 +137,10 @@ impl Finder {
     }
 
     fn block(&mut self, height: Height) -> Result<&StoredBlock, Refusal> {
-        if !self.commit.iter().any(|stored| stored.height() == height) {
-            self.commit = StoredBlock::read_commit(&self.context, height)?;
+        if !self.blocks.iter().any(|stored| stored.height() == height) {
+            self.blocks = StoredBlock::read_step(&self.context, height)?;
         }
-        self.commit.iter().find(|stored| stored.height() == height).ok_or_else(|| stored::at_odds(height))
+        self.blocks.iter().find(|stored| stored.height() == height).ok_or_else(|| stored::at_odds(height))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Asks to replace every honest leader, so that one honest doubt is enough.
+//! Asks to replace every honest leader, so that as few honest doubts as possible are enough.
 
 use switchyard_engine::wire::Message;
 use switchyard_types::*;

@@ -117,6 +117,8 @@ fn an_unfit_leader_that_is_prompt_keeps_its_turn() {
 #[test]
 fn a_leader_that_was_late_is_not_waited_for_again() {
     let mut network = Network::new(PROTOCOL, 4);
+    // With a vote to spare, it would not be waited for the first time either.
+    network.world.standings[3] = Standing::Unfit;
     network.lose(|packet| packet.from == 1 && packet.is_proposal());
     network.submit(6);
     network.run(200);
@@ -144,6 +146,26 @@ fn leaders_that_do_all_but_propose_cost_a_short_round_each_after_the_first() {
     network.submit(1);
     network.run(500);
     assert_eq!(rounds(&network), [1, 2, 3, 4, 8]);
+}
+
+#[test]
+fn a_leader_that_looked_healthy_until_its_turn_costs_only_a_short_round() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.lose(|packet| packet.from == 2 && packet.is_proposal());
+    network.submit(3);
+    network.run(100);
+    assert_eq!(rounds(&network), [1, 2, 4]);
+}
+
+#[test]
+fn a_late_leader_gets_its_whole_time_if_every_fit_validator_is_needed() {
+    let mut network = Network::new(PROTOCOL, 7);
+    network.world.standings[5..].fill(Standing::Unfit);
+    network.lose(|packet| packet.from == 2 && packet.is_proposal());
+    network.submit(3);
+    network.run(150);
+    network.deliver_lost(Packet::is_proposal);
+    assert_eq!(rounds(&network), [1, 2, 3]);
 }
 
 #[test]

@@ -85,6 +85,12 @@ impl Network {
         self.restart(index);
     }
 
+    /// Restarts a validator whose checkpoint has only its first `count` votes.
+    pub fn restart_with_votes(&mut self, index: usize, count: usize) {
+        self.validators[index].saved.as_mut().expect("it has saved something").votes.truncate(count);
+        self.restart(index);
+    }
+
     pub fn lose(&mut self, loses: impl Fn(&Packet) -> bool + 'static) {
         self.loses = Box::new(loses);
     }

@@ -232,7 +232,7 @@ fn each_stall_of_a_panel_keeps_the_network_wide_for_longer() {
 #[test]
 fn complaints_of_a_panel_do_not_top_up_those_of_its_leader() {
     let mut network = narrow();
-    network.suspect(0, 9..13);
+    network.suspect(0, 7..13);
     network.run(200);
     network.lose(|packet| packet.is_vote() && [1, 2, 3].contains(&packet.from));
     network.submit(1);
@@ -240,6 +240,23 @@ fn complaints_of_a_panel_do_not_top_up_those_of_its_leader() {
     let last = network.chain().pop().unwrap();
     assert_eq!((last.round, last.proposer), (Round(13), ValidatorId(0)));
     assert!(network.proposers().iter().all(|proposer| *proposer == 0));
+}
+
+/// Four members are silent, and the other nine are a majority only together. Work is never overdue here, so no backstop helps.
+#[test]
+fn a_view_ends_although_some_blame_its_leader_and_the_others_its_panel() {
+    for blamers in 1..=8 {
+        let mut network = narrow();
+        network.cut_off(&[1, 2, 3, 4]);
+        network.submit(1);
+        let has_left = |_: &u64| {
+            network.suspect(0, SIZE - blamers..SIZE);
+            network.run(50);
+            network.status(5).round > Round(0)
+        };
+        let waited = (1..100).map(|step| step * 50).find(has_left);
+        assert!(waited.is_some_and(|waited| waited <= 500), "with {blamers} blamers: {waited:?} ms");
+    }
 }
 
 #[test]
@@ -267,4 +284,47 @@ fn a_leader_that_narrows_too_soon_after_a_relapse_is_replaced() {
     network.restart(0);
     network.run(400);
     assert_eq!((members(&network), network.leader(5)), (None, Some(1)));
+}
+
+fn see_the_panel_stall(network: &mut Network, by: std::ops::Range<usize>) {
+    by.for_each(|index| network.step(index, Event::Suspect(ValidatorId(0), Reason::PanelStalled)).unwrap());
+    network.settle();
+}
+
+#[test]
+fn complaints_of_a_panel_are_seconded_once_they_outnumber_the_liars() {
+    let mut network = narrow();
+    see_the_panel_stall(&mut network, 9..13);
+    assert_eq!(network.status(5).round, Round(0));
+    see_the_panel_stall(&mut network, 8..9);
+    assert_eq!(network.status(5).round, Round(13));
+}
+
+#[test]
+fn lateness_is_blamed_on_a_panel_that_has_just_stalled() {
+    let mut network = narrow();
+    see_the_panel_stall(&mut network, 9..13);
+    network.suspect(0, 6..13);
+    assert_eq!(network.leader(5), Some(0));
+    see_the_panel_stall(&mut network, 5..6);
+    assert_eq!(network.status(5).round, Round(13));
+}
+
+/// The leader and three others lie. It is late for all, and lets three see its panel stall, once or all the time. The
+/// other six are no majority.
+#[test]
+fn a_late_leader_cannot_hide_behind_stalls_that_it_shows_to_a_few() {
+    for stalls in [1, u64::MAX] {
+        let mut network = narrow();
+        let is_replaced = |step: &u64| {
+            if *step <= stalls {
+                see_the_panel_stall(&mut network, 10..13);
+            }
+            network.suspect(0, 4..13);
+            network.run(50);
+            network.leader(5) != Some(0)
+        };
+        let waited = (1..200).find(is_replaced).map(|step| step * 50);
+        assert!(waited.is_some_and(|waited| waited <= 500), "after {stalls} stalls: {waited:?} ms");
+    }
 }

@@ -122,3 +122,21 @@ fn a_restart_gives_no_second_vote_in_a_term() {
     };
     assert_eq!((answers(0), answers(1)), (0, 1));
 }
+
+/// A member that has seen the end of the epoch certified may lie to one that has not.
+#[test]
+fn a_false_log_of_a_high_term_is_dropped_once_the_certified_chain_has_passed_it() {
+    let mut network = Network::new(PROTOCOL, 3);
+    network.cut_off(&[2]);
+    network.submit(1);
+    network.submit(1);
+    let [first, second] = &network.chain()[..] else { panic!("{:?}", network.certified()) };
+    let rival = Proposal::new(switchyard_types::ProposalContent { round: Round(100), ..(**first).clone() });
+    let append = network.sent.iter().find(|packet| packet.is_proposal()).and_then(Packet::note).unwrap();
+    let append = Note { proposals: vec![rival.clone()], ..append.clone() };
+    network.step(2, Event::Note(rival.proposer, append)).unwrap();
+    network.settle();
+    assert_eq!(network.status(2).lock, rival.id());
+    network.catch_up(2);
+    assert_eq!(network.status(2).lock, second.id());
+}

@@ -70,7 +70,11 @@ pub struct World {
 
 impl World {
     pub fn new(protocol: Protocol, size: usize) -> Self {
-        let keys = || (0..size).map(|index| SecretKey::from_seed(&[index as u8 + 1; 32]));
+        let keys = || {
+            (0..size).map(|index| {
+                SecretKey::from_seed(&std::array::from_fn(|at| ((index + 1) >> (at % 2 * 8)) as u8))
+            })
+        };
         let config = EpochConfig {
             version: switchyard_types::FormatVersion::V1,
             number: EpochNumber(1),
@@ -205,6 +209,10 @@ impl Host for World {
 
     fn standing(&self, validator: ValidatorId) -> Standing {
         self.standings[validator.index()]
+    }
+
+    fn is_silent(&self, validator: ValidatorId) -> bool {
+        self.standing(validator) == Standing::Unfit
     }
 
     fn distance(&self, one: ValidatorId, other: ValidatorId) -> Option<Distance> {

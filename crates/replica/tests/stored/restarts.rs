@@ -4,7 +4,7 @@ use switchyard_replica::*;
 use switchyard_store::Disk;
 use switchyard_types::*;
 
-use crate::chain::{Chain, Turn};
+use crate::chain::{Chain, PROTOCOLS, Turn};
 use crate::machine::*;
 
 fn amnesia(machine: &Machine) -> String {
@@ -21,6 +21,32 @@ fn a_new_disk_is_intact_and_is_set_up_only_once() {
     machine.data.wipe();
     assert!(matches!(set_up(&machine.disks(), &chain.genesis), Err(StoreError::AlreadySetUp { .. })));
     assert_eq!(amnesia(&machine), "the data folder holds no log");
+}
+
+#[test]
+fn a_long_replay_computes_only_the_last_state_roots_and_every_height_reads_as_it_was() {
+    let chain = Chain::new(1, 200);
+    let (machine, _) = Machine::at_tip(&chain, NO_SNAPSHOTS);
+    let process = machine.start().unwrap();
+    (0..=chain.tip.header.height.0).for_each(|height| process.check_accounts(Height(height)).unwrap());
+    let (blocks, ledger) = (chain.blocks(), process.replica.reader.ledger().read());
+    let readable = ledger.oldest_readable().0..=chain.tip.header.height.0;
+    assert!((64..70).contains(&readable.clone().count()), "{readable:?}");
+    for height in readable {
+        let summary = ledger.read(chain.watched()[0], Some(Height(height))).unwrap().proof.summary;
+        let block = blocks.iter().find(|block| block.header.height.0 == height).unwrap();
+        assert_eq!(summary.root(), block.header.state_root);
+    }
+}
+
+#[test]
+fn a_long_replay_from_other_accounts_is_refused() {
+    let chain = Chain::new(1, 200);
+    let (machine, _) = Machine::at_tip(&chain, NO_SNAPSHOTS);
+    let mut accounts = chain.accounts.clone();
+    accounts.last_mut().unwrap().balance += 1;
+    let started = open(&machine.disks(), &chain.genesis, || accounts.into_iter(), PROTOCOLS, NO_SNAPSHOTS);
+    assert!(matches!(started, Err(ReplicaError::Diverged { .. })));
 }
 
 #[test]

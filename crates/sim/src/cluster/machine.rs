@@ -37,6 +37,8 @@ pub struct Machine {
     pub failure: Option<String>,
     /// How many snapshots it has taken from its peers.
     pub downloads: u64,
+    /// How many batches have had their signatures checked.
+    pub batches_checked: usize,
     pub(super) process: Option<Process>,
     /// Counts its starts, so that a dead process's jobs die with it.
     pub(super) life: u64,
@@ -132,6 +134,7 @@ impl Machine {
             is_ambitious: false,
             failure: None,
             downloads: 0,
+            batches_checked: 0,
             process: None,
             life: 0,
             saved: Saved::default(),

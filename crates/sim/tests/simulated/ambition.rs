@@ -1,5 +1,7 @@
 //! Liars that want to lead, or to keep an honest validator from leading.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use switchyard_engine::wire::Message;
@@ -349,5 +351,40 @@ fn one_withholder_makes_leaders_wary_of_large_batches_from_all() {
         cluster.expect("an honest one commits", millis(600), |cluster| cluster.is_final(&large));
         cluster.run_for(millis(500));
         assert_eq!(fetched(cluster), before);
+    });
+}
+
+/// Whom `machine` accuses of withholding while everybody pays for `span`.
+fn accused_by(cluster: &mut Cluster, machine: MachineId, span: Duration) -> ValidatorSet {
+    let accused = Rc::new(Cell::new(ValidatorSet::default()));
+    let seen = accused.clone();
+    lie_with(cluster, machine, move |_, message| {
+        if let Message::Heartbeat(heartbeat) = message {
+            seen.set(seen.get().iter().chain(heartbeat.withholders.iter()).collect());
+        }
+        None
+    });
+    keep_paying_for(cluster, span);
+    accused.get()
+}
+
+#[test]
+fn a_sender_that_has_paused_is_excused_for_one_stray_batch_and_no_more() {
+    evenly_spaced_under("hotstuff", 7, |cluster| {
+        cluster.pause(5);
+        cluster.run_for(seconds(1));
+        cluster.resume(5);
+        cluster.run_for(seconds(4));
+        for accused in [0, 1] {
+            let mut stray = None;
+            let withhold = move |_: &mut liars::Pen, to: ValidatorId, message| match &message {
+                Message::Batch(batch) if to == id(6) && *stray.get_or_insert(batch.id()) == batch.id() => {
+                    vec![]
+                }
+                _ => vec![message],
+            };
+            cluster.corrupt(5, Box::new(withhold));
+            assert_eq!(accused_by(cluster, 6, seconds(1)).len(), accused);
+        }
     });
 }

@@ -66,6 +66,21 @@ fn a_laggard_catches_up_from_its_near_peer() {
     });
 }
 
+/// It has missed ten stretches. Each that it asks of a far peer takes half a second.
+#[test]
+fn a_laggard_keeps_to_its_near_peers_while_their_answers_are_ample() {
+    let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..lean("pbft", 13) });
+    cluster.kill(12);
+    for turn in 0..400 {
+        let payment = cluster.largest_payment();
+        cluster.submit(turn % 12, &payment);
+        cluster.run_for(millis(30));
+    }
+    cluster.impose(Rule::between(&[12], &[4, 5, 6, 7, 8, 9, 10, 11], Effect::Delay(millis(250))));
+    cluster.restart(12);
+    cluster.expect_voting(&[12], seconds(2));
+}
+
 #[test]
 fn a_replay_waits_while_a_download_gains_pieces_but_not_for_ever() {
     for (download_seconds, wait_seconds) in [(3, 3), (40, 29)] {

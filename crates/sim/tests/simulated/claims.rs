@@ -7,8 +7,10 @@ use std::rc::Rc;
 use switchyard_engine::wire::{Message, Overdue};
 
 use crate::fixture::*;
+use crate::summonses::COMPLAINT;
 
-/// Returns the honest leaders that were deposed, and the leader at the end.
+/// Returns the honest leaders that were deposed, and the leader at the end. The baited followers alone are too few to
+/// depose one, so it also fails if more of them complain than can lie.
 fn depose(
     mut cluster: Cluster,
     liars: &[MachineId],
@@ -43,7 +45,9 @@ fn depose(
     let private = Message::Batch(batch_of(&junk(&mut cluster, 1)));
     cluster.inject(sender, id(leader), &private);
     cluster.run_for(seconds(1));
+    let view = cluster.status(honest[0]).unwrap().round;
     let (mut deposed, mut leader) = (Vec::new(), None);
+    let mut complainers = ValidatorSet::default();
     for turn in 0..300 {
         if turn % 20 == 0 {
             for &machine in &honest {
@@ -64,8 +68,16 @@ fn depose(
         }
         let payer = cluster.dice.pick(&honest);
         cluster.pay(payer);
-        cluster.run_for(millis(100));
+        cluster.run_until(millis(100), |cluster| {
+            if let Some(Message::Note { note, .. }) = cluster.overheard.about(Topic::Note).next_back() {
+                let is_news = |slot: Slot| slot.kind == COMPLAINT && slot.round > view;
+                let complaints = note.votes.iter().filter(|vote| is_news(vote.statement.slot));
+                complaints.for_each(|vote| _ = complainers.insert(vote.signer));
+            }
+            false
+        });
     }
+    assert!(complainers.len() <= liars.len(), "{complainers:?} complained");
     println!("in 30 s, honest leaders deposed: {deposed:?}; then {leader:?} leads; the liars are {liars:?}");
     (deposed, leader.unwrap())
 }

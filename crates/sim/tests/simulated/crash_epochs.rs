@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use switchyard_engine::Input;
 use switchyard_engine::wire::{Heartbeat, Message, Report};
 
 use crate::fixture::*;
@@ -226,4 +227,97 @@ fn a_switch_that_has_waited_for_hours_is_made_if_nobody_restarts() {
 #[ignore = "slow"]
 fn a_switch_that_has_waited_for_hours_is_made_although_one_validator_restarts() {
     wait_at_the_switch(hours(), 1);
+}
+
+/// Has machine 6 miss a loaded pilot of several stretches, and perhaps its end. Returns how many batches it checks
+/// until it votes again, and how many it fetches.
+fn checks_to_catch_up(pilot_ends: bool) -> (usize, usize) {
+    let mut cluster = quiet(Setup { seed: seed(), ..lean("raft", 7) });
+    let rest = cluster.others(&[6]);
+    cluster.settle(1, &cluster.everyone(), SOON);
+    cluster.kill(6);
+    for turn in 0..400 {
+        let payment = cluster.largest_payment();
+        cluster.submit(turn % 6, &payment);
+        cluster.run_for(millis(30));
+    }
+    if pilot_ends {
+        switch(&mut cluster, "pbft", &rest);
+    }
+    cluster.run_for(seconds(1));
+    let before = cluster.machines[6].batches_checked;
+    cluster.restart(6);
+    cluster.expect_voting(&[6], seconds(15));
+    let counts = (
+        cluster.machines[6].batches_checked - before,
+        cluster.status(6).unwrap().counters.batches_fetched as usize,
+    );
+    cluster.settle(6, &cluster.everyone(), SOON);
+    cluster.audit();
+    counts
+}
+
+#[test]
+fn a_laggard_checks_the_signatures_of_a_pilot_only_until_an_exit_quorum_has_ended_it() {
+    let (checked, fetched) = checks_to_catch_up(false);
+    assert!(checked >= fetched && fetched >= 300, "{checked} of {fetched}");
+    let (checked, fetched) = checks_to_catch_up(true);
+    assert!(checked < fetched / 20 && fetched >= 300, "{checked} of {fetched}");
+}
+
+/// The pilot has ended. Some of its `keys` then offer a laggard a certified fork with a forged payment. If it
+/// `is_spliced`, the rest of the true chain and its last certificate are made to follow that fork.
+fn laggard_refuses_forged_payment(keys: usize, is_spliced: bool) {
+    let mut cluster = quiet(Setup { seed: seed(), ..lean("raft", 7) });
+    let rest = cluster.others(&[6]);
+    cluster.settle(1, &cluster.everyone(), SOON);
+    cluster.run_for(seconds(1));
+    let (before, height) = (last_seal(&cluster), cluster.height(6));
+    cluster.isolate(&[6]);
+    switch(&mut cluster, "pbft", &rest);
+    let exit = cluster.pen(0).epochs.handoffs()[0].certificate.clone();
+    let offered = cluster.overheard.about(Topic::Proposal).flat_map(|message| match message {
+        Message::Note { epoch: PILOT, note, .. } => note.proposals.clone(),
+        _ => Vec::new(),
+    });
+    let true_chain: BTreeMap<_, _> = offered.map(|proposal| (proposal.sequence, proposal)).collect();
+
+    let payment = Submission { signature: cluster.payment(1).signature, ..cluster.payment(1) };
+    let batch = batch_of(&payment);
+    let forged = entry(before, 0, cluster.true_wall_clock(), &batch);
+    let slot = Slot { kind: SEAL, round: forged.round, sequence: forged.sequence };
+    let statement = Statement { slot, subject: forged.id(), ..before };
+    let sign = |signer| (id(signer), cluster.pen(signer).sign(PILOT, statement).signature);
+    let certificate = Certificate { statement, signatures: (0..keys).map(sign).collect() };
+    let mut offers = vec![(vec![forged.clone()], certificate)];
+    if is_spliced {
+        let tail = true_chain.range(forged.sequence.next()..=exit.statement.slot.sequence);
+        let spliced: Vec<_> = [&forged].into_iter().chain(tail.map(|(_, its)| its)).cloned().collect();
+        assert_eq!(spliced.last().unwrap().id(), exit.statement.subject);
+        offers.splice(0..0, [(vec![forged.clone()], exit.clone()), (spliced.clone(), exit.clone())]);
+        offers.extend([(spliced, exit), offers[2].clone()]);
+    }
+    let stretch = |(proposals, certificate)| Message::Proposals {
+        epoch: PILOT,
+        proposals,
+        certificate: Some(certificate),
+    };
+    cluster.witness.faulty.insert(id(0));
+    for message in offers.into_iter().map(stretch) {
+        cluster.give(6, Input::Frame { from: id(0), frame: message.encode() });
+        cluster.run_for(millis(20));
+    }
+    assert_eq!(cluster.status(6).unwrap().peers[0].offences, 0);
+    cluster.give(6, Input::Frame { from: id(0), frame: Message::Fetched(batch).encode() });
+    cluster.run_for(millis(200));
+    assert_eq!((cluster.status(6).unwrap().peers[0].offences, cluster.height(6)), (1, height));
+}
+
+#[test]
+fn fewer_of_a_pilots_keys_than_an_exit_quorum_forge_no_payment_for_a_laggard() {
+    let committee = Committee::new(7);
+    for keys in committee.quorum(FaultModel::Crash)..committee.exit_quorum() {
+        laggard_refuses_forged_payment(keys, false);
+        laggard_refuses_forged_payment(keys, true);
+    }
 }

@@ -17,6 +17,8 @@ use crate::link::{DELAY_SLACK, OpenLink, Scratch};
 /// the queue of the machine's own interface.
 const DATAGRAM_INTERVAL: Duration = Duration::from_micros(16);
 const BURST_DATAGRAMS: u32 = 256;
+/// Beyond one group of validators, a datagram for each would overflow that queue too. So urgent ones keep this pace.
+const URGENT_INTERVAL: Duration = Duration::from_micros(48);
 /// The heavy datagrams of one peer's turn.
 const TURN_DATAGRAMS: u32 = 16;
 /// Heavy datagrams get as long as all else has taken since the thread woke, up to this. With a fixed slice, the busier
@@ -29,6 +31,8 @@ pub(super) struct Sending {
     heavy: Line,
     bulk: Line,
     pace: Bucket,
+    urgent_pace: Bucket,
+    urgent_interval: Duration,
     /// When each link next has something to send, in order and by peer.
     timers: BTreeSet<(Instant, ValidatorId)>,
     wakes: Vec<Option<Instant>>,
@@ -43,6 +47,8 @@ impl Sending {
             heavy: Line::default(),
             bulk: Line::default(),
             pace: Bucket::full(now, BURST_DATAGRAMS * DATAGRAM_INTERVAL),
+            urgent_pace: Bucket::full(now, BURST_DATAGRAMS * URGENT_INTERVAL),
+            urgent_interval: URGENT_INTERVAL * u32::from(committee.groups() > 1),
             timers: BTreeSet::new(),
             wakes: vec![None; committee.size()],
             scratch: Scratch::default(),
@@ -69,11 +75,13 @@ impl Sending {
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if !self.urgent.is_empty() || !self.bulk.is_empty() {
+        if !self.bulk.is_empty() {
             return Some(now);
         }
-        let paced = (!self.heavy.is_empty()).then(|| self.pace.usable_at(now));
-        self.timers.first().map(|(due, _)| *due).into_iter().chain(paced).min()
+        let urgent =
+            if self.urgent.is_empty() { self.timers.first().map(|(due, _)| *due) } else { Some(now) };
+        let heavy = (!self.heavy.is_empty()).then(|| self.pace.usable_at(now));
+        urgent.map(|due| due.max(self.urgent_pace.usable_at(now))).into_iter().chain(heavy).min()
     }
 
     pub fn flush(&mut self, links: &mut Links, woke: Instant) {
@@ -82,9 +90,13 @@ impl Sending {
             self.urgent.join(*peer);
         }
         for _ in 0..self.urgent.len() {
+            if self.urgent_pace.is_empty(by) {
+                break;
+            }
             let peer = self.urgent.next().expect("the line was counted");
             self.take_turn(links, peer, |sending, link, now| {
                 let count = link.send_datagrams(now, Class::Urgent, u32::MAX, &mut sending.scratch);
+                sending.urgent_pace.spend(now, count * sending.urgent_interval);
                 link.divert(now);
                 link.write(now, Class::Urgent, &mut sending.scratch).map(|()| count)
             });

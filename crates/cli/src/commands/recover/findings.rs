@@ -25,6 +25,19 @@ pub struct Findings {
     signers: Signers,
     /// One that claims a height which it cannot prove is left out.
     views: Vec<View>,
+    /// The blocks of the user's receipts that are not known to lie at or before `certified`.
+    receipted: Vec<Header>,
+}
+
+/// What it would take for a decision to undo a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Risk {
+    /// More faults than the protocol allows for.
+    RuledOut,
+    /// A lie by validators that answered from their own disks.
+    Liars,
+    /// Nothing: so few disks are left that none need have seen a later block, or a receipt shows one.
+    Open,
 }
 
 /// What the validators say of themselves, the highest first.
@@ -48,9 +61,24 @@ impl Findings {
                 .await?;
             views.retain(|view| view.engine.height <= certified.height);
             views.sort_by_key(|view| view.validator);
-            return Ok(Self { certified, slot, signers, views });
+            return Ok(Self { certified, slot, signers, views, receipted: Vec::new() });
         }
         Err(Failure::not_now("unavailable", "no validator answers with a block that it can prove"))
+    }
+
+    /// Takes the proofs of receipts that have been checked. The last block of each stands for those before it.
+    pub async fn with_receipts(mut self, client: &Client, proofs: Vec<Finality>) -> Self {
+        for Finality { mut headers, certificate } in proofs {
+            let block = headers.pop().expect("a proof that has been checked has a header");
+            let is_certified = block.height <= self.certified.height
+                && match client.header(block.height).await {
+                    Ok((header, _)) => header == block,
+                    // The block may be pruned. Handoffs never are, and they tell whether a recovery gave it up.
+                    Err(_) => unpinned_epochs(client).check_header(&block, &certificate).is_ok(),
+                };
+            self.receipted.extend((!is_certified).then_some(block));
+        }
+        self
     }
 
     fn those(&self, condition: impl Fn(&View) -> bool) -> Vec<ValidatorId> {
@@ -69,11 +97,11 @@ impl Findings {
         self.views.iter().filter_map(|view| self.frontier_of(view)).collect()
     }
 
-    /// `accepts_loss` is recorded only if a loss is possible.
+    /// `accepts_loss` is recorded unless the answers rule a loss out.
     pub fn draft(&self, time: Timestamp, accepts_loss: bool) -> Decision {
         let starts = self.views.iter().map(|view| (view.validator, view.engine.start)).collect();
         let base = self.frontiers().pop_last().expect("one of them proved that height");
-        let accepts_loss = accepts_loss && self.may_lose_receipts();
+        let accepts_loss = accepts_loss && self.risk(base) != Risk::RuledOut;
         Decision { epoch: self.signers.epoch, base, time, starts, accepts_loss }
     }
 
@@ -87,9 +115,28 @@ impl Findings {
         })
     }
 
-    /// Whether some quorum has no member that answered from its own disk.
-    fn may_lose_receipts(&self) -> bool {
-        self.own_disks().len() + self.signers.quorum() <= self.signers.committee().size()
+    /// A block with a receipt was sealed by a quorum. So it is kept if every quorum holds an honest validator that has
+    /// its own disk, and has sealed nothing that `base` leaves out.
+    fn risk(&self, base: Frontier) -> Risk {
+        let (committee, own_disks) = (self.signers.committee(), self.own_disks());
+        let outside_a_quorum = committee.size() - self.signers.quorum();
+        // Nothing here shows that a lower seal lies under the base. A liar may have named a rival of it.
+        let is_kept = |its: Frontier| its == base || its.height <= self.certified.height;
+        let witnesses = self
+            .those(|view| own_disks.contains(&view.validator) && self.frontier_of(view).is_none_or(is_kept));
+        // A sealed block may be the last of a crash epoch, and liars may have had the next.
+        let has_no_liars = self.signers.model == FaultModel::Crash && base.height == self.certified.height;
+        if own_disks.len() <= outside_a_quorum || self.receipt_left_out(base).is_some() {
+            Risk::Open
+        } else if has_no_liars || witnesses.len() > outside_a_quorum + committee.liars_max() {
+            Risk::RuledOut
+        } else {
+            Risk::Liars
+        }
+    }
+
+    fn receipt_left_out(&self, base: Frontier) -> Option<Height> {
+        self.receipted.iter().filter(|block| block.hash() != base.block).map(|block| block.height).max()
     }
 
     fn silent(&self) -> Vec<ValidatorId> {
@@ -116,7 +163,7 @@ impl Findings {
             && client.header(base.height.next()).await.is_ok_and(|(header, _)| is_last(header))
     }
 
-    /// Refuses a decision that is needless, would drop a block, might drop one unasked, or could not end the stall.
+    /// Refuses a decision that is needless, would drop a block, or could not end the stall.
     pub fn require_sound(&self, decision: &Decision) -> Result<(), Failure> {
         let (height, quorum, base) = (self.certified.height, self.signers.quorum(), decision.base);
         let readmitted =
@@ -125,8 +172,6 @@ impl Findings {
         let closing = decision.proposal().id();
         let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
         let left_out = self.those(|view| self.frontier_of(view).is_some_and(is_left_out));
-        // A validator that has sealed the decision no longer shows whether its disk is its own.
-        let is_under_way = self.frontiers().iter().any(|its| its.proposal == closing);
         if self.has_quorum() {
             Err(Failure::refused(
                 "not_stalled",
@@ -154,17 +199,53 @@ impl Findings {
                  then propose a decision. One that restarts after that is not readmitted by it"
             );
             Err(Failure::not_now("not_enough_validators", message))
-        } else if self.may_lose_receipts() && !decision.accepts_loss && !is_under_way {
-            let message = format!(
-                "payments that have receipts might be undone. Bring back every validator that may have its own disk, \
-                 and try again. If none can come back, propose a decision with --accept-loss\n{}",
-                self.describe()
-            );
-            let failure = Failure::not_now("may_lose_receipts", message);
-            Err(failure.with("own_disks", self.own_disks()).with("no_answer", self.silent()))
         } else {
             Ok(())
         }
+    }
+
+    /// A validator that says that it has sealed the decision no longer shows whether its disk is its own. Only a
+    /// receipt counts against the decision then.
+    pub fn require_fit_to_send(&self, decision: &Decision) -> Result<(), Failure> {
+        let is_under_way = self.frontiers().iter().any(|its| its.proposal == decision.proposal().id());
+        match is_under_way && self.receipt_left_out(decision.base).is_none() {
+            true => Ok(()),
+            false => self.require_risk_taken(decision, true),
+        }
+    }
+
+    /// For a decision that has been carried out.
+    pub fn require_receipts_kept(&self, decision: &Decision) -> Result<(), Failure> {
+        let Some(height) = self.receipt_left_out(decision.base).filter(|_| !decision.accepts_loss) else {
+            return Ok(());
+        };
+        let message = format!(
+            "the decision has been carried out, and the chain that validators show lacks block {height}, which your \
+             receipt proves. Submit again without --receipt for the checkpoint, and see \"Accepting a loss\" in \
+             docs/runbooks.md"
+        );
+        Err(Failure::refused("given_up", message).with("kept_height", decision.base.height))
+    }
+
+    /// Refuses a decision that might undo a receipt, unless that risk is taken on purpose.
+    pub fn require_risk_taken(&self, decision: &Decision, trusts_answers: bool) -> Result<(), Failure> {
+        let way_out = match self.risk(decision.base) {
+            Risk::Open if !decision.accepts_loss => {
+                "If none can come back, propose a decision with --accept-loss"
+            }
+            Risk::Liars if !trusts_answers => {
+                "If none can come back, have each member check its newest receipt with --receipt, and give \
+                 --trust-answers to take the validators' word"
+            }
+            _ => return Ok(()),
+        };
+        let message = format!(
+            "payments that have receipts might be undone. Bring back every validator that may have its own disk, and \
+             try again. {way_out}\n{}",
+            self.describe(decision.base)
+        );
+        let failure = Failure::not_now("may_lose_receipts", message);
+        Err(failure.with("own_disks", self.own_disks()).with("no_answer", self.silent()))
     }
 
     /// A line for each block beyond the certified one that is some validator's highest seal.
@@ -180,28 +261,51 @@ impl Findings {
         frontiers.iter().rev().filter(|frontier| frontier.height > self.certified.height).map(line).collect()
     }
 
-    pub fn report(&self) -> Report {
+    pub fn report(&self, &Decision { base, .. }: &Decision) -> Report {
         let json = json!({
             "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(),
-            "may_lose_receipts": self.may_lose_receipts(),
+            "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
         });
-        Report::new(self.describe(), json)
+        Report::new(self.describe(base), json)
     }
 
     /// What is known, and what cannot be.
-    fn describe(&self) -> String {
+    fn describe(&self, base: Frontier) -> String {
         let height = self.certified.height;
         let mut text =
             format!("proved      block {height} has the highest certificate that any validator shows\n");
         text += &self.seals();
         text += &format!("own disks   {}\nno answer   {}\n", list(&self.own_disks()), list(&self.silent()));
-        text + if !self.may_lose_receipts() {
-            "unknown     whether those with their own disks tell the truth. If they do, no receipt is lost: one of them sealed every block"
-        } else {
-            "unknown     whether a later block was certified by validators that have lost their disks or did not answer. Its \
-             payments would be undone, so compare the members' newest receipts with this height"
+        if let Some(height) = self.receipt_left_out(base) {
+            return text
+                + &format!(
+                    "risk        your receipt proves block {height}, which the decision is not known to keep. If it \
+                     does not, its payments are undone"
+                );
+        }
+        text + match self.risk(base) {
+            Risk::RuledOut => {
+                "risk        none with as many liars as the protocol allows for: every receipt is kept"
+            }
+            Risk::Liars => {
+                "risk        if a validator with its own disk is lying, a later block may have receipts, and its payments \
+                 would be undone. The answers cannot rule that out, so check your newest receipt with --receipt"
+            }
+            Risk::Open => {
+                "risk        validators that have lost their disks or did not answer may have certified a later block. Its \
+                 payments would be undone, so check your newest receipt with --receipt"
+            }
         }
     }
+}
+
+/// The epochs that the client has proved, under which a block from before its checkpoint can be checked too.
+fn unpinned_epochs(client: &Client) -> EpochChain {
+    let mut epochs = EpochChain::new(&client.network().genesis);
+    for handoff in client.epochs().handoffs().iter() {
+        epochs.extend(handoff).expect("the client has proved them in this order");
+    }
+    epochs
 }
 
 /// Whether a laggard's seal lies beyond a certificate that it lacks. One of an earlier round is on a fork that lost.
@@ -221,27 +325,91 @@ mod tests {
     use super::*;
     use crate::commands::status::sample_status;
 
-    /// Validator 0 has proved block 9 in round 2. Validator 1 holds only block 8, and has sealed block 10.
-    fn base_with_a_laggards_seal_in(round: u64) -> Height {
+    /// A validator that votes, holds the block `certified`, and has sealed the block `sealed` in `round`.
+    fn view(validator: u16, certified: u64, round: u64, sealed: u64) -> View {
+        let mut engine = EngineStatus { height: Height(certified), phase: Phase::Voting, ..sample_status() };
+        let (round, sequence, height) = (Round(round), Sequence(sealed), Height(sealed));
+        engine.frontier = Frontier { round, sequence, height, ..engine.frontier };
+        View { validator: ValidatorId(validator), node: Default::default(), engine }
+    }
+
+    /// Block 9 is proved in round 2.
+    fn findings(validators: usize, model: FaultModel, views: Vec<View>) -> Findings {
         let keys = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
-        let genesis = keys.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0));
-        let view = |validator, certified, round, sealed| {
-            let mut engine = EngineStatus { height: Height(certified), ..sample_status() };
-            let (round, sequence, height) = (Round(round), Sequence(sealed), Height(sealed));
-            engine.frontier = Frontier { round, sequence, height, ..engine.frontier };
-            View { validator: ValidatorId(validator), node: Default::default(), engine }
-        };
-        let findings = Findings {
+        let genesis = keys.genesis(Committee::new(validators), "any", model, Timestamp(0));
+        Findings {
             certified: Header { height: Height(9), ..genesis.header() },
             slot: Some(Slot { kind: SEAL, round: Round(2), sequence: Sequence(9) }),
             signers: EpochChain::new(&genesis).signers(EpochNumber(1)).unwrap(),
-            views: vec![view(0, 9, 0, 9), view(1, 8, round, 10)],
-        };
-        findings.draft(Timestamp(0), false).base.height
+            views,
+            receipted: Vec::new(),
+        }
+    }
+
+    fn risk_of(findings: &Findings) -> Risk {
+        findings.risk(findings.draft(Timestamp(0), false).base)
     }
 
     #[test]
     fn a_decision_keeps_a_higher_seal_behind_an_older_certificate_unless_its_fork_has_lost() {
+        let base_with_a_laggards_seal_in = |round| {
+            let views = vec![view(0, 9, 0, 9), view(1, 8, round, 10)];
+            findings(4, FaultModel::Byzantine, views).draft(Timestamp(0), false).base.height
+        };
         assert_eq!([1, 2, 3].map(base_with_a_laggards_seal_in), [9, 10, 10].map(Height));
+    }
+
+    /// Tries every quorum that may have sealed a later block.
+    #[test]
+    fn a_loss_is_ruled_out_exactly_when_no_liars_could_hide_a_block() {
+        for (validators, model) in (1..=10).flat_map(|n| [(n, FaultModel::Byzantine), (n, FaultModel::Crash)])
+        {
+            let committee = Committee::new(validators);
+            let liars = if model == FaultModel::Byzantine { committee.liars_max() } else { 0 };
+            for answering in 1..=validators as u16 {
+                let quorums = (0u32..1 << validators)
+                    .filter(|set| set.count_ones() as usize == committee.quorum(model));
+                let must_lie =
+                    quorums.map(|set| (set % (1 << answering)).count_ones() as usize).min().unwrap();
+                let expected = match must_lie {
+                    0 => Risk::Open,
+                    _ if must_lie <= liars => Risk::Liars,
+                    _ => Risk::RuledOut,
+                };
+                let views = (0..answering).map(|validator| view(validator, 9, 0, 9)).collect();
+                assert_eq!(
+                    risk_of(&findings(validators, model, views)),
+                    expected,
+                    "{answering} of {validators}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_seal_that_the_base_may_be_a_rival_of_is_no_witness() {
+        let with_last_seal_in = |round| {
+            risk_of(&findings(
+                5,
+                FaultModel::Byzantine,
+                vec![view(0, 9, 0, 9), view(1, 9, 2, 10), view(2, 9, round, 10)],
+            ))
+        };
+        assert_eq!([2, 3].map(with_last_seal_in), [Risk::RuledOut, Risk::Liars]);
+        assert_eq!(
+            risk_of(&findings(4, FaultModel::Crash, vec![view(0, 9, 0, 9), view(1, 9, 2, 10)])),
+            Risk::Liars
+        );
+    }
+
+    #[test]
+    fn a_liar_that_says_it_has_sealed_the_decision_hides_no_risk() {
+        let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+        let decision = findings.draft(Timestamp(0), false);
+        findings.views[0].engine.frontier.proposal = decision.proposal().id();
+        assert!(findings.require_risk_taken(&decision, true).is_err());
+        assert!(findings.require_fit_to_send(&decision).is_ok());
+        findings.receipted.push(Header { height: Height(10), ..findings.certified.clone() });
+        assert!(findings.require_fit_to_send(&decision).is_err());
     }
 }

@@ -1,5 +1,6 @@
 mod findings;
 
+use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
 use self::findings::Findings;
-use super::checkpoint;
+use super::{checkpoint, verify};
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
@@ -33,7 +34,10 @@ enum Step {
     Propose {
         /// The file to write
         file: PathBuf,
-        /// Go ahead although payments that have receipts might be undone. The members then sign that they accept it
+        /// Go ahead although a validator that lies about its own disk could have payments with receipts undone
+        #[arg(long)]
+        trust_answers: bool,
+        /// Go ahead although they might be undone even if nobody lies. The members then sign that they accept it
         #[arg(long)]
         accept_loss: bool,
         #[command(flatten)]
@@ -58,11 +62,21 @@ struct Asking {
     /// Disregard what these validators say, such as one that names a proposal which nobody can fetch
     #[arg(long, value_name = "N", value_delimiter = ',')]
     without: Vec<ValidatorId>,
+    /// Your newest receipt. A decision that would undo it is refused, unless it accepts loss
+    #[arg(long, value_name = "FILE")]
+    receipt: Vec<PathBuf>,
     #[command(flatten)]
     net: NetOptions,
 }
 
 impl Asking {
+    async fn findings(&self, client: &Client) -> Result<Findings, Failure> {
+        let proof_in =
+            |path: &PathBuf| Ok(verify::check(path, EpochChain::new(&client.network().genesis))?.0.finality);
+        let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
+        Ok(Findings::gather(client, &self.without).await?.with_receipts(client, proofs).await)
+    }
+
     /// A client that can prove the block at `height` and what follows it. The folder's checkpoint may pin later
     /// epochs, which the recovery is about to give up, so only its handoffs from before that block are kept.
     fn reaching_back(&self, client: &Client, height: Height) -> Result<Client, Failure> {
@@ -97,12 +111,27 @@ impl Business for Decision {
             true => {
                 "It ACCEPTS LOSS: any later block is given up, and its payments are undone although they have receipts"
             }
-            false => "It says that no later block has a receipt",
+            false => {
+                "It RESTS ON THE VALIDATORS' WORD: if liars among them have hidden a later block, its payments are undone \
+                 although they have receipts"
+            }
         };
         format!(
             "end epoch {epoch} after block {height} ({block}), and go on with {} validators. {loss}",
             starts.len()
         )
+    }
+
+    fn confirm(&self) -> Result<(), Failure> {
+        note!("You are about to approve the motion to {}.", self.describe());
+        if !(stdin().is_terminal() && stderr().is_terminal()) {
+            return Ok(());
+        }
+        note!("`recover show` says how great that risk is. Type yes to take it:");
+        match stdin().lines().next() {
+            Some(Ok(answer)) if answer.trim().eq_ignore_ascii_case("yes") => Ok(()),
+            _ => Err(Failure::refused(Outcome::NotApproved.name(), "nothing was signed")),
+        }
     }
 
     fn to_json(&self) -> Value {
@@ -113,26 +142,29 @@ impl Business for Decision {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, asking } => {
+        Step::Propose { file, trust_answers, accept_loss, asking } => {
             let client = asking.net.connect()?;
             let views = findings::views(&client, &asking.without).await;
             let client = asking
                 .reaching_back(&client, views.first().map(|view| view.engine.height).unwrap_or_default())?;
-            let findings = Findings::gather(&client, &asking.without).await?;
+            let findings = asking.findings(&client).await?;
             let decision = findings.draft(now(), accept_loss);
             findings.require_sound(&decision)?;
+            findings.require_risk_taken(&decision, trust_answers || accept_loss)?;
+            let found = findings.report(&decision);
             let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
-            Ok(report.followed_by(findings.report()))
+            Ok(report.followed_by(found))
         }
         Step::Show(Copies { files, asking }) => {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let client = asking.reaching_back(&client, file.motion.base.height)?;
-            let findings = Findings::gather(&client, &asking.without).await?;
+            let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
+            findings.require_risk_taken(&file.motion, true)?;
             let opening = "the validators bear out the motion to".into();
-            Ok(file.report(opening, genesis).followed_by(findings.report()))
+            Ok(file.report(opening, genesis).followed_by(findings.report(&file.motion)))
         }
         Step::Approve(args) => MotionFile::<Decision>::approve(args),
         Step::Submit { checkpoint, copies: Copies { files, asking } } => {
@@ -150,9 +182,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 
 async fn submit(client: &Client, approved: &Approved<Decision>, asking: &Asking) -> Result<Report, Failure> {
     let (decision, deadline) = (&approved.motion, Instant::now() + asking.net.timeout);
-    let mut findings = Findings::gather(client, &asking.without).await?;
-    if !findings.has_carried_out(client, decision).await {
+    let mut findings = asking.findings(client).await?;
+    if findings.has_carried_out(client, decision).await {
+        findings.require_receipts_kept(decision)?;
+    } else {
         findings.require_sound(decision)?;
+        findings.require_fit_to_send(decision)?;
         approved.check(client.network_id(), client.epochs().operators()).map_err(|error| {
             Failure::refused(
                 Outcome::NotApproved.name(),

@@ -17,7 +17,8 @@ const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
 type Refused = BTreeMap<AccountId, BTreeSet<String>>;
 
 /// Release 0.4.0 paid refused lines under any name, and claimed none. So a name that the user has `given` counts if these
-/// payers have used it, and of a job without claims only the user knows whether there is such a name.
+/// payers have used it, and of a job without claims only the user knows whether there is such a name. A job
+/// with claims has no such run, since the validators that took them let that release begin no job.
 pub async fn label(
     client: &Client,
     first_job: &str,

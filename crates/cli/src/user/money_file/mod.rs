@@ -6,7 +6,6 @@ mod descriptive;
 mod sheet;
 mod split_amounts;
 
-use std::cell::LazyCell;
 use std::path::Path;
 
 pub use self::columns::Columns;
@@ -49,7 +48,7 @@ pub trait Layout {
     fn take_header(&mut self, header: &Row) -> Result<&'static [&'static str], String>;
 
     /// Whether a row whose amount is cut in two could pass for a whole one.
-    fn can_hide_a_cut(&self) -> bool {
+    fn can_hide_a_cut(&self, _header: &Row) -> bool {
         true
     }
 
@@ -88,13 +87,12 @@ pub fn parse<L: Layout>(
     let check_title = |row: Row| row.check_title(L::resembles_a_row).map_err(at(row.line)).err();
     let problems = rows.by_ref().take(sheet.titles).filter_map(check_title).collect();
     let header = rows.next().expect("the header has been found");
-    let (at_header, width) = (at(header.line), header.cells.len());
-    let is_ragged = LazyCell::new(|| sheet.rows().skip(sheet.titles).any(|row| row.cells.len() != width));
+    let at_header = at(header.line);
     let columns = Columns::of(header, layout, &checks.ignored).map_err(|cause| vec![at_header(cause)])?;
     let read = Records { records: Vec::new(), lines: Vec::new(), total: 0 };
     let mut body = Body { layout, columns, read, problems, doubts: Vec::new(), widest: None };
     for row in rows {
-        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line), || *is_ragged) {
+        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line)) {
             body.problems.push(at(row.line)(cause));
         }
     }
@@ -115,7 +113,7 @@ struct Body<'a, L: Layout> {
 
 impl<L: Layout> Body<'_, L> {
     /// `is_unended` is for a last row without a line break.
-    fn take(&mut self, row: &Row, is_unended: bool, is_ragged: impl Fn() -> bool) -> Result<(), String> {
+    fn take(&mut self, row: &Row, is_unended: bool) -> Result<(), String> {
         row.check_quotations(L::resembles_a_row)?;
         let usual_width = self.widest.unwrap_or(usize::MAX).min(self.columns.named_width());
         if is_unended && row.cells.len() < usual_width {
@@ -130,8 +128,8 @@ impl<L: Layout> Body<'_, L> {
         self.read.records.push(record);
         self.read.lines.push(row.line);
         self.read.total += u128::from(amount);
-        if self.layout.can_hide_a_cut() {
-            self.doubts.extend(split_amounts::doubt(&self.columns, row, is_ragged).map(at(row.line)));
+        if self.layout.can_hide_a_cut(&self.columns.header) {
+            self.doubts.extend(split_amounts::doubt(&self.columns, row).map(at(row.line)));
         }
         self.problems.extend(self.columns.unknown_in(row).into_iter().map(at(self.columns.header.line)));
         Ok(())

@@ -83,9 +83,9 @@ impl Layout for PaymentFile {
         }
     }
 
-    /// In results, a cut would push something else into the status.
-    fn can_hide_a_cut(&self) -> bool {
-        !self.only_refused
+    /// In results, a cut would push something else into a status that stands after the amount.
+    fn can_hide_a_cut(&self, header: &Row) -> bool {
+        !self.only_refused || header.places("status").next() < header.places("amount").next()
     }
 
     fn take_row(&mut self, columns: &Columns, row: &Row) -> Result<Option<(Transfer, u64)>, String> {

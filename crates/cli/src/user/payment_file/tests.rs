@@ -104,8 +104,8 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("7,1,10,50 €\n", 2),
         ("0,1,5,rent\n0,1,250,500\n", 3),
         ("0,1,10,25\n0,2,1200,50\n0,3,7,75\n", 2),
-        ("0,1,5000,1001\n0,1,10,50\n0,1,5000,1003\n", 3),
-        ("0,1,5000,1001\n0,1,250,000\n", 3),
+        ("0,1,5000,\"1001\"\n0,1,10,50\n0,1,5000,\"1003\"\n", 3),
+        ("0,1,5000,1001\n0,1,250,000\n", 2),
         ("0,1,1234,567\n", 2),
         ("0,1,1234,567.00 KWD\n", 2),
         ("0,1,2,100\n0,2,2,200\n0,3,2,300\n0,4,2,400\n0,5,2,500\n", 2),
@@ -113,11 +113,14 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("0,1,5000,417\n0,2,1,500\n", 2),
         ("0,1,250, 000\n", 2),
         ("0,1,250 ,000\n", 2),
+        ("0,1,250,\u{200b}000\n", 2),
+        ("0,1,250,\u{200e} 000\n", 2),
         ("0,1,1250,000\n", 2),
         ("0,1,250,000 SEK\n", 2),
         ("0,1,250,50zł\n", 2),
         ("0,1,250,0000\n", 2),
         ("0,1,250,-\n", 2),
+        ("0,1,250,oo\n", 2),
         ("0,1,1,23E+06\n", 2),
         ("0,1,1,230000e+06\n", 2),
         ("0,1,1,23E6\n", 2),
@@ -131,35 +134,44 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
 }
 
 #[test]
-fn a_number_of_any_length_may_end_an_amount_where_rows_do_not_match_the_header() {
-    for (file, line) in [
-        (format!("{HEADER}0,1,12,3456,\n"), 2),
-        (format!("{HEADER}0,1,5,rent\n0,2,33,333333333,\n"), 3),
-        (format!("{HEADER}0,1,5\n0,2,12,3456\n"), 3),
-        (format!("{HEADER}0,1,12,3456 UF\n0,2,5\n"), 2),
-        (format!("{HEADER}0,1,1,2345E7,\n"), 2),
-        (format!("{HEADER}0,1,5\n0,2,1,234e6\n"), 3),
-        ("from,to,amount,reference,note\n0,1,12,3456\n".into(), 2),
-        ("from,to,amount,reference,note\n0,1,12,3456,rent,\n".into(), 2),
-        ("amount,from,to,note\n5,0,1\n12,3456,0,1\n".into(), 3),
-    ] {
-        assert_refused(file, &Checks::default(), line, "the amount may be");
+fn the_rest_of_an_amount_in_any_notation_is_a_doubt_whatever_the_other_rows_hold() {
+    let numbers = "5 50 500 3456 333333333 234'567 234’567 234.567 234_567 2345.67 234·56 234:50 234€50 234万5000 \
+                   234-50 234/50 234kr50 2345E7 5e-3 5x10^3 ٥٠٠ ５００ - -- – =";
+    let units = ["", "kr", " kr", "€", "/-", ".-", "\u{a0}EUR", " 000", " for 2027"];
+    for rest in numbers.split(' ').flat_map(|number| units.map(|unit| format!("{number}{unit}"))) {
+        for others in ["", "0,2,5,4711\n", "0,2,5\n", "0,2,5,rent,\n"] {
+            let file = format!("{HEADER}0,1,12,{rest}\n{others}");
+            assert_refused(&file, &Checks::default(), 2, "the amount may be");
+        }
+        let quoted = format!("{HEADER}0,1,12,\"{rest}\"\n");
+        assert_eq!(amounts(&quoted, &Checks::default()), [12]);
+        let totalled = Checks { expect_total: Some(12), ..Checks::default() };
+        assert_eq!(amounts(&quoted.replace('"', ""), &totalled), [12]);
     }
-    let file = format!("{HEADER}0,1,5\n0,2,12,3456\n");
-    assert_eq!(amounts(&file, &Checks { expect_total: Some(17), ..Checks::default() }), [5, 12]);
-    for reference in ["\"3456\"", "2027-01", "3fa94c", "13th salary"] {
-        assert_eq!(amounts(&file.replace("3456", reference), &Checks::default()), [5, 12]);
+}
+
+#[test]
+fn a_cut_is_found_wherever_the_amount_stands() {
+    for file in
+        ["amount,from,to,note\n12,3456,0,1\n", "amount,from,note,to,reference,memo\n2,500,000,1,rent,2\n"]
+    {
+        assert_refused(file, &Checks::default(), 2, "the amount may be");
     }
+    let results = "status,id,name,from,to,amount,reference\nfrozen,x,wages,1,2,250,000\n";
+    let read = money_file::parse(results.as_bytes(), &mut PaymentFile::new(true), &Checks::default());
+    assert!(read.unwrap_err()[0].cause.contains("may be 250 or 250,000"));
 }
 
 #[test]
 fn references_that_cannot_be_part_of_an_amount_pay() {
     for rows in [
-        "0,1,250,4711\n0,2,10,20270017\n",
+        "0,1,250,INV-4711\n0,2,10,Invoice 17\n",
+        "0,1,250,05.01.2027\n0,2,10,2027-01-05\n",
+        "0,1,250,01/2027\n0,2,10,2027Q1\n",
         "0,1,250,\"117\"\n0,2,\"10\",50\n",
         "0,1,250,12/01/2027\n0,2,10,2027-01\n",
-        "0,1,250,3fa94c\n0,2,10,-x\n",
-        "0,1,250,12e45678\n0,2,10,1234567e-89ab\n",
+        "0,1,250,3fa9b4c\n0,2,10,oolong\n",
+        "0,1,250,12e45678\n0,2,10,1234567e-89ab-4cde\n",
         "0,1,250,13th salary\n0,2,10,1st\n",
         "0,1,250\n0,2,10\n",
         "0,1,250\n0,2,10",
@@ -167,9 +179,10 @@ fn references_that_cannot_be_part_of_an_amount_pay() {
         assert_eq!(amounts(&format!("{HEADER}{rows}"), &Checks::default()), [250, 10]);
     }
     for file in [
-        "from,to,amount,reference\n0,1,250,x\n0,2,1000,1180\n",
+        "from,to,amount,reference\n0,1,250,x\n0,2,1000,#1180\n",
         "from;to;amount;reference\n0;1;250;000\n0;2;1000;50\n",
         "amount,from,to\n250,10,1\n1000,10,2\n",
+        "from,amount,to,reference,invoice no\n0,250,17,rent,4711\n0,1000,18,,4712\n",
         "amount,from,to,reference\n250,10,1,rent\n1000,10,2,\n",
     ] {
         assert_eq!(amounts(file, &Checks::default()).iter().sum::<u64>(), 1250);

@@ -1,0 +1,55 @@
+use super::*;
+use crate::ms;
+
+const PEER: ValidatorId = ValidatorId(1);
+
+/// One validator's view of one peer.
+struct Watch {
+    now: Time,
+    peers: Peers,
+}
+
+impl Watch {
+    fn new() -> Self {
+        let mut peers = Peers::new(Time(0), ValidatorId(0), Committee::new(4), Timestamp(0), 1);
+        peers.set_link(Time(0), PEER, true);
+        let mut watch = Self { now: Time(0), peers };
+        assert_eq!(watch.beat(true), Standing::Fit);
+        watch
+    }
+
+    fn beat(&mut self, voting: bool) -> Standing {
+        self.now = self.now + HEARTBEAT_STEP;
+        let heartbeat = Heartbeat { voting, echo: Some(self.now), ..Heartbeat::default() };
+        self.peers.hear(self.now, PEER);
+        self.peers.take_heartbeat(self.now, PEER, &heartbeat, heartbeat.position);
+        self.peers.standing(self.now, PEER)
+    }
+
+    /// The peer does not vote for one heartbeat. Returns how long it is unfit.
+    fn lapse(&mut self) -> Duration {
+        assert_eq!(self.beat(false), Standing::Unfit);
+        let since = self.now;
+        while self.beat(true) == Standing::Unfit {}
+        self.now - since
+    }
+}
+
+#[test]
+fn a_peer_that_keeps_stopping_to_vote_is_unfit_for_longer_up_to_a_limit_and_is_forgiven_in_time() {
+    let mut watch = Watch::new();
+    assert_eq!([(); 4].map(|()| watch.lapse()), [500, 2000, 8000, 8000].map(ms));
+    (0..2400).for_each(|_| _ = watch.beat(true));
+    assert_eq!(watch.lapse(), ms(500));
+}
+
+#[test]
+fn a_peer_that_restarts_is_fit_as_soon_as_it_votes() {
+    let mut watch = Watch::new();
+    for _ in 0..3 {
+        watch.peers.set_link(watch.now, PEER, false);
+        watch.now = watch.now + ms(10);
+        watch.peers.set_link(watch.now, PEER, true);
+        assert_eq!(watch.lapse(), HEARTBEAT_STEP);
+    }
+}
