@@ -61,7 +61,7 @@ wrote such a decision with no option, reported `may_lose_receipts: false`, and h
 |---|---|
 | Count what others hold | Already so: every answering validator's certificate and seal is kept, whatever its disk. |
 | Demand `--accept-loss` | It would become a habit, and then a sound validator that is silent for 2 s costs receipts again. Such decisions also cannot be joined after a split. |
-| **An option of its own, `--trust-answers`** | Chosen. It does not cover a loss that needs no liar. |
+| **An option of its own, `--trust-answers`** | Chosen at first, and [withdrawn](a-hidden-seal-in-a-recovery.md). |
 | **Let members bring receipts** | Chosen too. A receipt cannot restore its block, but it turns the risk into a refusal. |
 | An option for `approve` | It cannot weigh the risk offline, so it would always need one. It states the risk before it signs, and asks at a terminal. |
 

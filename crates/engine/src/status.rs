@@ -96,8 +96,20 @@ pub struct EngineStatus {
     /// Every validator, this one included.
     pub peers: Vec<PeerStatus>,
     pub evidence: Vec<Equivocation>,
-    /// These two are what a decision to recover is drafted from.
+    /// These three are what a decision to recover is drafted from.
     pub frontier: Frontier,
+    #[serde(default)]
+    pub turn: Option<Turn>,
     pub start: StartId,
     pub counters: Counters,
+}
+
+/// A change of fault model at a validator's frontier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Turn {
+    /// It has sealed the last block before the change, so others may have gone on under the new model.
+    Sealed,
+    /// The block that follows its frontier is the last before the change.
+    Next,
 }

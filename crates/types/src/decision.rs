@@ -62,6 +62,8 @@ pub struct Decision {
     pub starts: Vec<(ValidatorId, StartId)>,
     /// The members go ahead although too few validators with their own disks answered to rule out a later block.
     pub accepts_loss: bool,
+    /// The members go ahead although liars among those that answered from their own disks could have hidden one.
+    pub trusts_answers: bool,
 }
 
 impl Approvable for Decision {

@@ -232,10 +232,10 @@ impl EpochChain {
         signers.check_certificate(header, certificate)
     }
 
-    /// Checks `handoff`, and goes on to the epoch that it begins unless a later one is known.
+    /// Checks `handoff`, even if its header is known, and goes on to the epoch that it begins unless a later one is known.
     pub fn extend(&mut self, handoff: &Handoff) -> Result<(), ProofError> {
         let Handoff { header, certificate } = handoff;
-        if self.handoffs.after(header.epoch).first().is_some_and(|kept| kept.header == *header) {
+        if self.handoffs.after(header.epoch).first().is_some_and(|kept| kept == handoff) {
             return Ok(());
         }
         self.check_header(header, certificate)?;

@@ -85,8 +85,7 @@ fn two_of_four_lose_their_disks_and_the_members_recover_with_every_receipt() {
     let folder = &net.folder;
     await_stall_from(folder, &[0, 1, 2, 3], &paid["height"]);
 
-    folder.run("recover propose decision.json").fails(3, "--trust-answers");
-    let proposed = folder.run("recover propose decision.json --trust-answers --receipt paid.json").done();
+    let proposed = folder.run("recover propose decision.json --receipt paid.json").done();
     assert_eq!(proposed["own_disks"], json!([2, 3]));
     assert_eq!((&proposed["may_lose_receipts"], &proposed["accepts_loss"]), (&json!(true), &json!(false)));
     assert_eq!(folder.run("recover show decision.json").done()["loss_takes_a_liar"], true);
@@ -135,11 +134,10 @@ fn a_liar_that_hides_its_seal_undoes_no_receipt_unasked() {
     let folder = &net.folder;
     await_stall(folder, &[0, 1, 2, 3], &json!(0));
 
-    folder.run("recover propose decision.json").fails(3, "if a validator with its own disk is lying");
-    folder.run("recover propose decision.json --trust-answers").done();
+    assert_eq!(folder.run("recover propose decision.json").done()["trusts_answers"], true);
     let proof = format!("your receipt proves block {}", paid["height"]);
     folder.run("recover show decision.json --receipt paid.json").fails(3, &proof);
-    folder.run("recover propose other.json --trust-answers --receipt paid.json").fails(3, &proof);
+    folder.run("recover propose other.json --receipt paid.json").fails(3, &proof);
     assert_eq!(
         folder.run("recover propose other.json --accept-loss --receipt paid.json").done()["accepts_loss"],
         true
@@ -152,6 +150,13 @@ fn a_liar_that_hides_its_seal_undoes_no_receipt_unasked() {
     }
 
     approve(folder, "recover approve decision.json");
+    let mut hushed: Value = serde_json::from_str(&folder.read("decision.json")).unwrap();
+    hushed["motion"]["trusts_answers"] = json!(false);
+    folder.write("hushed.json", &hushed.to_string());
+    folder.run("recover submit hushed.json").fails(1, "is not for this motion");
+    hushed["approvals"] = json!({});
+    folder.write("hushed.json", &hushed.to_string());
+    folder.run("recover show hushed.json").fails(3, "if a validator with its own disk is lying");
     folder.run("recover submit decision.json --receipt paid.json").fails(3, &proof);
     folder.run("recover submit decision.json").done();
     folder.run("recover submit decision.json --receipt paid.json").fails(1, "which your receipt proves");
@@ -250,7 +255,6 @@ fn decide_without_the_newest_block(net: &mut Net) -> Value {
     net.processes.start(ValidatorId(3)).unwrap();
     await_stall(&net.folder, &[1, 2, 3], &json!(0));
     net.folder.run("recover propose stale.json").fails(3, "--accept-loss");
-    net.folder.run("recover propose stale.json --trust-answers").fails(3, "--accept-loss");
     assert!(!net.folder.path("stale.json").exists());
     let proposed = net.folder.run("recover propose stale.json --accept-loss").done();
     assert_eq!((&proposed["may_lose_receipts"], &proposed["no_answer"]), (&json!(true), &json!([0])));
@@ -293,9 +297,7 @@ fn a_decision_is_refused_once_a_validator_with_a_higher_certificate_is_back() {
     let folder = &net.folder;
     folder.await_status(|status| status["validators"][0]["answered"] == true);
     folder.run("recover submit stale.json").fails(1, "holds a higher certificate");
-    assert!(
-        number(&folder.run("recover propose fresh.json --trust-answers").done()["height"]) > number(&height)
-    );
+    assert!(number(&folder.run("recover propose fresh.json").done()["height"]) > number(&height));
     approve(folder, "recover approve fresh.json");
     folder.run("recover submit fresh.json").done();
     assert_eq!(folder.run("balance 1").done()["balance"], 13);
@@ -306,7 +308,7 @@ fn a_decision_that_too_many_have_restarted_since_is_not_sent() {
     let net = &mut Net::start(10);
     wipe(net, &[0, 1]);
     await_stall(&net.folder, &[0, 1, 2, 3], &json!(0));
-    net.folder.run("recover propose decision.json --trust-answers").done();
+    net.folder.run("recover propose decision.json").done();
     approve(&net.folder, "recover approve decision.json");
     wipe(net, &[0, 1]);
     await_stall(&net.folder, &[0, 1, 2, 3], &json!(0));

@@ -7,6 +7,7 @@
 use switchyard_types::*;
 
 use super::Chain;
+use crate::Turn;
 use crate::mempool::pool::Pool;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,6 +42,15 @@ impl Chain {
                 block: self.tip.hash(),
             },
         }
+    }
+
+    pub fn turn_at(&self, frontier: Frontier) -> Option<Turn> {
+        let (newest, model) = (self.newest_after(frontier.proposal)?, self.epochs.current().model);
+        if self.ends_epoch(newest) {
+            return newest.next_epoch.as_ref().filter(|next| next.model != model).map(|_| Turn::Sealed);
+        }
+        let is_next = |switch: &Switch| switch.model != model && switch.height == newest.height.next().next();
+        newest.pending_switch.as_ref().is_some_and(is_next).then_some(Turn::Next)
     }
 
     /// A decision's base may itself be an epoch's last block, and lost disks may have voted in the epoch after it.

@@ -47,6 +47,7 @@ impl Core {
             peers,
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
+            turn: self.chain.turn_at(self.frontier()),
             start: start_id(self.config.nonce),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }

@@ -73,8 +73,14 @@ fn the_proposal_of_a_decision_makes_one_block_and_ends_the_epoch() {
         let (Tip { header, anchor }, first) = (chain.tip(), chain.genesis.header().next_epoch.unwrap());
         let (sequence, height, block) = (anchor.sequence, header.height, header.hash());
         let base = Frontier { round: Round(0), sequence, proposal: anchor.id, height, block };
-        let decision =
-            Decision { epoch: header.epoch, base, time: chain.now, starts: Vec::new(), accepts_loss: false };
+        let decision = Decision {
+            epoch: header.epoch,
+            base,
+            time: chain.now,
+            starts: Vec::new(),
+            accepts_loss: false,
+            trusts_answers: false,
+        };
         let [closing] = &chain.ledger.execute(&decision.proposal(), &[]).headers[..] else {
             panic!("one block")
         };

@@ -183,6 +183,17 @@ fn a_chain_of_epochs_takes_no_rival_and_no_ordinary_block() {
 }
 
 #[test]
+fn a_known_header_vouches_for_no_other_certificate() {
+    let network = Network::new(4, Byzantine);
+    let header = network.first_header(Some(Crash));
+    let sealed_by =
+        |signers| Handoff { certificate: seal(&network.epoch, &header, signers), header: header.clone() };
+    let mut epochs = network.epochs();
+    assert_eq!([3, 0, 4].map(|signers| epochs.extend(&sealed_by(signers))), [Ok(()), too_few(0, 3), Ok(())]);
+    assert_eq!(epochs.pinned().extend(&sealed_by(4)), Ok(()));
+}
+
+#[test]
 fn a_receipt_with_any_byte_changed_or_any_link_missing_proves_nothing() {
     let network = Network::new(4, Crash);
     let receipt = network.receipt();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::Client;
-use switchyard_engine::{EngineStatus, Phase};
+use switchyard_engine::{EngineStatus, Phase, Turn};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 
@@ -101,8 +101,31 @@ impl Findings {
     pub fn draft(&self, time: Timestamp, accepts_loss: bool) -> Decision {
         let starts = self.views.iter().map(|view| (view.validator, view.engine.start)).collect();
         let base = self.frontiers().pop_last().expect("one of them proved that height");
-        let accepts_loss = accepts_loss && self.risk(base) != Risk::RuledOut;
-        Decision { epoch: self.signers.epoch, base, time, starts, accepts_loss }
+        let trusts_answers = self.risk(base) != Risk::RuledOut;
+        let accepts_loss = accepts_loss && trusts_answers;
+        Decision { epoch: self.signers.epoch, base, time, starts, accepts_loss, trusts_answers }
+    }
+
+    /// How validators whose frontiers count say that the fault model changes there.
+    fn turns(&self) -> impl Iterator<Item = (Frontier, Turn)> {
+        self.views.iter().filter_map(|view| self.frontier_of(view).zip(view.engine.turn))
+    }
+
+    /// The smallest quorum that may have certified a later block. A sealed block may have ended the epoch, and whoever
+    /// sealed a block of the next would show its handoff. So no epoch after that counts.
+    fn least_quorum(&self) -> usize {
+        match self.turns().any(|(_, turn)| turn == Turn::Sealed) {
+            true => self.signers.committee().quorum(FaultModel::Crash),
+            false => self.signers.quorum(),
+        }
+    }
+
+    /// How many validators must seal a decision on `base`.
+    fn sealers_needed(&self, base: Frontier) -> usize {
+        match self.turns().any(|(frontier, _)| frontier == base) {
+            true => self.signers.sealers_needed(FaultModel::Byzantine),
+            false => self.signers.quorum(),
+        }
     }
 
     /// A disk that went back with its mark is a fault that a crash epoch has no room for. So there it counts
@@ -119,7 +142,7 @@ impl Findings {
     /// its own disk, and has sealed nothing that `base` leaves out.
     fn risk(&self, base: Frontier) -> Risk {
         let (committee, own_disks) = (self.signers.committee(), self.own_disks());
-        let outside_a_quorum = committee.size() - self.signers.quorum();
+        let outside_a_quorum = committee.size() - self.least_quorum();
         // Nothing here shows that a lower seal lies under the base. A liar may have named a rival of it.
         let is_kept = |its: Frontier| its == base || its.height <= self.certified.height;
         let witnesses = self
@@ -165,7 +188,8 @@ impl Findings {
 
     /// Refuses a decision that is needless, would drop a block, or could not end the stall.
     pub fn require_sound(&self, decision: &Decision) -> Result<(), Failure> {
-        let (height, quorum, base) = (self.certified.height, self.signers.quorum(), decision.base);
+        let (height, quorum, base) =
+            (self.certified.height, self.sealers_needed(decision.base), decision.base);
         let readmitted =
             self.those(|view| decision.starts.contains(&(view.validator, view.engine.start))).len();
         // Once the decision is under way, its own proposal is the furthest.
@@ -210,7 +234,7 @@ impl Findings {
         let is_under_way = self.frontiers().iter().any(|its| its.proposal == decision.proposal().id());
         match is_under_way && self.receipt_left_out(decision.base).is_none() {
             true => Ok(()),
-            false => self.require_risk_taken(decision, true),
+            false => self.require_risk_taken(decision),
         }
     }
 
@@ -227,15 +251,14 @@ impl Findings {
         Err(Failure::refused("given_up", message).with("kept_height", decision.base.height))
     }
 
-    /// Refuses a decision that might undo a receipt, unless that risk is taken on purpose.
-    pub fn require_risk_taken(&self, decision: &Decision, trusts_answers: bool) -> Result<(), Failure> {
+    /// Refuses a decision that might undo a receipt, unless its approvals sign that risk.
+    pub fn require_risk_taken(&self, decision: &Decision) -> Result<(), Failure> {
         let way_out = match self.risk(decision.base) {
             Risk::Open if !decision.accepts_loss => {
                 "If none can come back, propose a decision with --accept-loss"
             }
-            Risk::Liars if !trusts_answers => {
-                "If none can come back, have each member check its newest receipt with --receipt, and give \
-                 --trust-answers to take the validators' word"
+            Risk::Liars if !(decision.trusts_answers || decision.accepts_loss) => {
+                "If none can come back, propose another decision, which will state that risk"
             }
             _ => return Ok(()),
         };
@@ -403,11 +426,48 @@ mod tests {
     }
 
     #[test]
+    fn a_sealed_switch_to_a_crash_epoch_is_judged_by_that_epochs_quorum() {
+        let with = |turn| {
+            let mut views = vec![view(3, 9, 2, 10), view(4, 9, 0, 9)];
+            views[0].engine.turn = turn;
+            risk_of(&findings(5, FaultModel::Byzantine, views))
+        };
+        assert_eq!(
+            [None, Some(Turn::Next), Some(Turn::Sealed)].map(with),
+            [Risk::Liars, Risk::Liars, Risk::Open]
+        );
+    }
+
+    #[test]
+    fn a_decision_that_leaves_a_crash_epoch_waits_for_the_exit_quorum() {
+        for turn in [Turn::Next, Turn::Sealed] {
+            let is_sound = |running| {
+                let mut views: Vec<_> = (0..running).map(|validator| view(validator, 9, 2, 10)).collect();
+                for view in &mut views {
+                    (view.engine.turn, view.engine.phase) =
+                        (Some(turn), Phase::Following { reason: String::new() });
+                }
+                let findings = findings(7, FaultModel::Crash, views);
+                findings.require_sound(&findings.draft(Timestamp(0), true)).is_ok()
+            };
+            assert_eq!([5, 6].map(is_sound), [false, true]);
+        }
+    }
+
+    #[test]
+    fn a_decision_must_state_the_risk_that_the_answers_leave() {
+        let findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9), view(1, 9, 0, 9)]);
+        let decision = findings.draft(Timestamp(0), false);
+        assert!(decision.trusts_answers && findings.require_risk_taken(&decision).is_ok());
+        assert!(findings.require_risk_taken(&Decision { trusts_answers: false, ..decision }).is_err());
+    }
+
+    #[test]
     fn a_liar_that_says_it_has_sealed_the_decision_hides_no_risk() {
         let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
         let decision = findings.draft(Timestamp(0), false);
         findings.views[0].engine.frontier.proposal = decision.proposal().id();
-        assert!(findings.require_risk_taken(&decision, true).is_err());
+        assert!(findings.require_risk_taken(&decision).is_err());
         assert!(findings.require_fit_to_send(&decision).is_ok());
         findings.receipted.push(Header { height: Height(10), ..findings.certified.clone() });
         assert!(findings.require_fit_to_send(&decision).is_err());

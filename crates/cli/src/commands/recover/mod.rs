@@ -34,10 +34,8 @@ enum Step {
     Propose {
         /// The file to write
         file: PathBuf,
-        /// Go ahead although a validator that lies about its own disk could have payments with receipts undone
-        #[arg(long)]
-        trust_answers: bool,
-        /// Go ahead although they might be undone even if nobody lies. The members then sign that they accept it
+        /// Go ahead although payments with receipts might be undone even if nobody lies. The members then sign that
+        /// they accept it
         #[arg(long)]
         accept_loss: bool,
         #[command(flatten)]
@@ -106,15 +104,14 @@ impl Business for Decision {
     const FORMAT: &str = "switchyard recovery";
 
     fn describe(&self) -> String {
-        let Self { epoch, base: Frontier { height, block, .. }, starts, accepts_loss, .. } = self;
-        let loss = match accepts_loss {
-            true => {
-                "It ACCEPTS LOSS: any later block is given up, and its payments are undone although they have receipts"
-            }
-            false => {
-                "It RESTS ON THE VALIDATORS' WORD: if liars among them have hidden a later block, its payments are undone \
-                 although they have receipts"
-            }
+        let Self { epoch, base: Frontier { height, block, .. }, starts, .. } = self;
+        let loss = if self.accepts_loss {
+            "It ACCEPTS LOSS: any later block is given up, and its payments are undone although they have receipts"
+        } else if self.trusts_answers {
+            "It RESTS ON THE VALIDATORS' WORD: if liars among them have hidden a later block, its payments are undone \
+             although they have receipts"
+        } else {
+            "It keeps every block that has a receipt"
         };
         format!(
             "end epoch {epoch} after block {height} ({block}), and go on with {} validators. {loss}",
@@ -124,7 +121,8 @@ impl Business for Decision {
 
     fn confirm(&self) -> Result<(), Failure> {
         note!("You are about to approve the motion to {}.", self.describe());
-        if !(stdin().is_terminal() && stderr().is_terminal()) {
+        let is_risky = self.accepts_loss || self.trusts_answers;
+        if !(is_risky && stdin().is_terminal() && stderr().is_terminal()) {
             return Ok(());
         }
         note!("`recover show` says how great that risk is. Type yes to take it:");
@@ -135,14 +133,17 @@ impl Business for Decision {
     }
 
     fn to_json(&self) -> Value {
-        let Self { epoch, base, accepts_loss, .. } = self;
-        json!({"epoch": epoch, "height": base.height, "block": base.block, "accepts_loss": accepts_loss})
+        let Self { epoch, base, accepts_loss, trusts_answers, .. } = self;
+        json!({
+            "epoch": epoch, "height": base.height, "block": base.block, "accepts_loss": accepts_loss,
+            "trusts_answers": trusts_answers,
+        })
     }
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, trust_answers, accept_loss, asking } => {
+        Step::Propose { file, accept_loss, asking } => {
             let client = asking.net.connect()?;
             let views = findings::views(&client, &asking.without).await;
             let client = asking
@@ -150,7 +151,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let findings = asking.findings(&client).await?;
             let decision = findings.draft(now(), accept_loss);
             findings.require_sound(&decision)?;
-            findings.require_risk_taken(&decision, trust_answers || accept_loss)?;
+            findings.require_risk_taken(&decision)?;
             let found = findings.report(&decision);
             let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
             Ok(report.followed_by(found))
@@ -162,7 +163,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.reaching_back(&client, file.motion.base.height)?;
             let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
-            findings.require_risk_taken(&file.motion, true)?;
+            findings.require_risk_taken(&file.motion)?;
             let opening = "the validators bear out the motion to".into();
             Ok(file.report(opening, genesis).followed_by(findings.report(&file.motion)))
         }

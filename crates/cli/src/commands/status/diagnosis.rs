@@ -138,6 +138,7 @@ pub fn sample_status() -> EngineStatus {
             height: Height(0),
             block: Digest::ZERO,
         },
+        turn: None,
         start: Digest::ZERO,
         phase: Phase::Voting,
         chain_confirmed: true,

@@ -259,7 +259,7 @@ impl Run {
             self.await_views(|views| views.iter().all(|view| view["height"] == views[0]["height"]));
             let file = self.new_file("decision");
             let propose = |risk| self.calendar.run(&format!("recover propose {file}.json {risk}"));
-            let trusting = Some(propose("--trust-answers")).filter(|proposed| proposed.exit == 0);
+            let trusting = Some(propose("")).filter(|proposed| proposed.exit == 0);
             let proposed = trusting.unwrap_or_else(|| propose(accept));
             println!("  {}", proposed.json);
             if proposed.exit != 0 {
