@@ -2,9 +2,10 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
 use std::str::FromStr;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::Mutex;
 
 use switchyard_client::Addresses;
 use switchyard_node::Listen;
@@ -13,6 +14,7 @@ pub const PORTS_PER_VALIDATOR: u16 = 3;
 /// Below the ports that systems give to outgoing connections, one of which could take a stopped validator's.
 /// Those start at 32,768 on most systems, but at 16,384 on some.
 const SPARE_PORTS: Range<u16> = 2_000..15_000;
+const PORTS_PER_CLAIM: usize = 12;
 
 /// A validator's host and the first of its three ports.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,13 +50,17 @@ impl Host {
         (0..validators).map(host).collect()
     }
 
-    /// Loopback ports that are free now. A process starts at a random place and moves on with each call, so
-    /// that parallel tests do not choose the same ports before either listens.
+    /// Loopback ports that are free, and that no call in any process gets again while this process lives.
     pub fn free_on_loopback(validators: usize) -> Option<Vec<Self>> {
-        static NEXT: LazyLock<AtomicUsize> = LazyLock::new(|| usize::from(rand::random::<u16>()).into());
-        let take = || NEXT.fetch_add(validators * usize::from(PORTS_PER_VALIDATOR), Ordering::Relaxed);
-        let candidates = (0..100).map(|_| SPARE_PORTS.start + (take() % SPARE_PORTS.len()) as u16);
-        Self::first_free(validators, candidates)
+        static CLAIMS: Mutex<Vec<UnixDatagram>> = Mutex::new(Vec::new());
+        let blocks = (validators * usize::from(PORTS_PER_VALIDATOR)).div_ceil(PORTS_PER_CLAIM);
+        let starts: Vec<_> = SPARE_PORTS.step_by(PORTS_PER_CLAIM).collect();
+        starts.windows(blocks).find_map(|starts| {
+            let claims: Vec<_> = starts.iter().map(|&start| claim(start)).collect::<Option<_>>()?;
+            let hosts = Self::first_free(validators, [starts[0]].into_iter())?;
+            CLAIMS.lock().expect("nothing panics under this lock").extend(claims);
+            Some(hosts)
+        })
     }
 
     pub fn first_free(validators: usize, base_ports: impl Iterator<Item = u16>) -> Option<Vec<Self>> {
@@ -93,8 +99,31 @@ impl Host {
     }
 }
 
+/// A port is free while its validator is down, so that shows nothing of whose it is. A name of a socket does: one
+/// process holds it at a time, and only until that process ends.
+fn claim(first_port: u16) -> Option<UnixDatagram> {
+    let name = net::SocketAddr::from_abstract_name(format!("switchyard-ports-{first_port}")).ok()?;
+    UnixDatagram::bind_addr(&name).ok()
+}
+
 /// The first of the addresses on which nothing new can listen, and why.
 pub fn busy_address(listen: &Listen) -> Option<(SocketAddr, std::io::Error)> {
     let busy = |address| switchyard_node::listen(address).err().map(|cause| (address, cause));
     [listen.peer, listen.api, listen.http].into_iter().find_map(busy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ports_that_another_has_claimed_are_passed_over_although_nobody_listens() {
+        let starts = SPARE_PORTS.step_by(PORTS_PER_CLAIM).step_by(2).take(40);
+        let taken: Vec<_> = starts.filter_map(|start| Some((start, claim(start)?))).collect();
+        let hosts = Host::free_on_loopback(5).unwrap();
+        for (start, _) in &taken {
+            assert!(hosts.iter().all(|host| !(*start..start + PORTS_PER_CLAIM as u16).contains(&host.port)));
+        }
+        assert!(claim(hosts[0].port).is_none() && claim(hosts[4].port).is_none());
+    }
 }
