@@ -107,3 +107,34 @@ fn a_leader_cannot_use_up_a_members_ration_by_naming_one_batch_many_times() {
     }
     assert!(cluster.takes_submissions(victim));
 }
+
+#[test]
+fn payments_that_become_late_in_a_stall_use_up_no_ration() {
+    let mut cluster = quiet(Setup::new("pbft", 4));
+    [2, 3].into_iter().for_each(|machine| cluster.pause(machine));
+    for _ in 0..40 {
+        let payment = cluster.largest_payment();
+        cluster.submit(0, &payment);
+    }
+    cluster.run_for(seconds(62));
+    [2, 3].into_iter().for_each(|machine| cluster.resume(machine));
+    cluster.run_for(seconds(3));
+    cluster.settle(0, &[0, 1, 2, 3], SOON);
+}
+
+#[test]
+fn what_was_late_long_before_it_came_is_rationed() {
+    let mut cluster = quiet(lean("pbft", 4));
+    let content = junk(&mut cluster, 2000).content;
+    for _ in 0..2 {
+        cluster.run_for(seconds(125));
+        cluster.settle(0, &[0, 1, 2, 3], SOON);
+    }
+    for _ in 0..40 {
+        let late =
+            Content { id: SubmissionId::new(content.id.time(), &cluster.dice.bytes()), ..content.clone() };
+        cluster.submit(3, &Submission::sign(&cluster.genesis.id(), &SecretKey::from_seed(&[66; 32]), late));
+        cluster.run_for(millis(25));
+    }
+    assert!(!cluster.takes_submissions(3));
+}
