@@ -24,7 +24,9 @@ pub struct Overview {
     pub quorum: usize,
     /// Live voting validators, this one included.
     pub voters: usize,
+    /// The time that a block would have now, and that of the validators' clocks.
     pub network_time: Timestamp,
+    pub wall_time: Timestamp,
     pub peers: Vec<PeerOverview>,
     pub evidence: Vec<Equivocation>,
 }
@@ -45,7 +47,7 @@ pub struct PeerOverview {
 
 impl Overview {
     fn check_ready(&self) -> Result<(), Setback> {
-        let Self { voters, quorum, network_time, .. } = *self;
+        let Self { voters, quorum, network_time, wall_time, .. } = *self;
         if self.phase.phase == "recovering" {
             return Err(Setback::refused(Cause::Behind, "it is recovering"));
         }
@@ -53,9 +55,9 @@ impl Overview {
             let detail = format!("there is no quorum: {voters} validators vote, and it takes {quorum}");
             return Err(Setback::refused(Cause::Behind, detail));
         }
-        let (ahead, behind) = (now() - network_time, network_time - now());
-        if ahead > ID_EARLY_MAX || behind > ID_LATE_MAX / 2 {
-            let seconds = ahead.max(behind).as_secs();
+        let agrees = |time: Timestamp| now() - time <= ID_EARLY_MAX && time - now() <= ID_LATE_MAX / 2;
+        if !agrees(network_time) && !agrees(wall_time) {
+            let seconds = (now() - wall_time).max(wall_time - now()).as_secs();
             return Err(Setback::unreachable(format!(
                 "this machine's clock is {seconds} s off the network's"
             )));
@@ -116,14 +118,21 @@ impl Client {
         let (deadline, network) = (Instant::now() + self.timeout, *self.network_id());
         let ask = |link: Arc<Link>| async move {
             let validator = link.validator;
-            overview(link, network).await?.check_ready().map(|()| validator)
+            let overview = overview(link, network).await?;
+            overview.check_ready().map(|()| (validator, overview.network_time))
         };
         loop {
             match self.with_timeout(deadline - Instant::now()).read(prefer, ask).await {
                 Err(Error::Behind { .. }) if Instant::now() + 2 * READY_POLL_INTERVAL < deadline => {
                     sleep(READY_POLL_INTERVAL).await;
                 }
-                result => return result,
+                result => {
+                    let (validator, network_time) = result?;
+                    if network_time - self.id_time() > ID_LATE_MAX / 2 {
+                        self.latest_header().await?;
+                    }
+                    return Ok(validator);
+                }
             }
         }
     }

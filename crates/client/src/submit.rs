@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use switchyard_api::Cause::Expired;
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -83,9 +84,15 @@ impl Outgoing {
 }
 
 impl Client {
+    /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
+    pub fn id_time(&self) -> Timestamp {
+        let chain = &self.shared.chain;
+        chain.header(chain.highest()).map_or_else(now, |newest| newest.time.max(now()))
+    }
+
     /// Signs `action` under a new id, which can be ordered for the next 60 seconds.
     pub fn sign(&self, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
-        let id = SubmissionId::new(now(), &rand::random());
+        let id = SubmissionId::new(self.id_time(), &rand::random());
         Submission::sign(self.network_id(), key, Content { id, name, action })
     }
 
@@ -184,8 +191,17 @@ impl Client {
                 let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
             };
-            let (asking, receipt) =
-                (self.asking(), self.race(plan, ask, judge_receipts(self.witnesses())).await?);
+            let (asking, answer) =
+                (self.asking(), self.race(plan, ask, judge_receipts(self.witnesses())).await);
+            if matches!(
+                answer,
+                Err(Error::Refused { cause: Expired, .. } | Error::Unknown { last: Some(Expired), .. })
+            ) && self.id_time() - outgoing.content.id.time() < limits::ID_LATE_MAX
+            {
+                // Block time is ahead of this machine's clock, and the next id must be dated by it.
+                self.latest_header().await.ok();
+            }
+            let receipt = answer?;
             // The id's time serves a client whose clock is ahead of the chain's.
             let made = receipt.header().time.max(receipt.id().time());
             match self.stands(receipt.height(), made, asking).await {

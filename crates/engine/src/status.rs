@@ -89,8 +89,10 @@ pub struct EngineStatus {
     pub network_height: Height,
     /// How long work has waited with nothing certified; zero when idle.
     pub waiting_us: u64,
-    /// The median of the validators' clocks.
+    /// The time that a block would have now.
     pub network_time: Timestamp,
+    /// The median of the validators' clocks, which is the same unless they have been wrong.
+    pub wall_time: Timestamp,
     /// The engine's terms of the buffer cap, by owner.
     pub buffered_bytes: Vec<(String, usize)>,
     /// Every validator, this one included.

@@ -22,11 +22,9 @@ pub const DISTANCE_FORGETTING: Duration = ms(6000);
 pub const CLOCK_LEAP_MAX: Duration = ms(10_000);
 /// The trusted time gains on the monotonic clock by at most one part in this many.
 pub const CLOCK_SLEW_DIVISOR: u32 = 100;
-/// How long no payment may have been on time before early ones show that a leap of the wall clocks is real.
-pub const CLOCK_PROBATION: Duration = ms(5000);
 /// A clock that is slower by less holds nothing back: were it the right one, payments would still not expire.
 pub const CLOCK_DISSENT_MIN: Duration = ms(45_000);
-/// How long after a start one slow clock holds the time back. A liar can use it, so it must end.
+/// For how long a validator that starts listens for a peer that gives an earlier time.
 pub const CLOCK_DISSENT_SPAN: Duration = ms(15_000);
 
 /// Between two heartbeats, for each 64 validators. It bounds how soon a frozen leader is noticed.
@@ -66,6 +64,9 @@ pub const CLOCK_SAMPLE_LIFETIME: Duration = ms(1000);
 /// How far a proposal's time may be ahead of the wall clocks for a Byzantine vote.
 /// Validators that keep their clocks set differ by less.
 pub const TIME_AHEAD_MAX: Duration = ms(1000);
+
+/// Or ahead of the newest block, if that is later. A lying leader that adds this to every block falls behind real time.
+pub const TIME_CREEP_MAX: Duration = Duration::from_micros(100);
 
 /// How far it may be behind. An id may be early by more, so a leader's slow clock cannot keep fresh submissions out.
 pub const TIME_BEHIND_MAX: Duration = ms(4000);

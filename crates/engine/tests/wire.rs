@@ -83,6 +83,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
         cramped: false,
         mark: Some(mark),
         wall_clock: Timestamp(17),
+        trusted_time: Some(Timestamp(37)),
         sent: Time(18),
         echo: Some(Time(19)),
         strain_us: 34,
@@ -103,7 +104,7 @@ fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message 
 }
 
 #[test]
-fn version_3_keeps_its_layout() {
+fn version_4_keeps_its_layout() {
     let frames: String = samples().iter().map(|message| hex::encode(message.encode()) + "\n").collect();
     assert!((WIRE_VERSION, &frames[..]) == (4, VERSION_4), "the frames are now:\n{frames}");
 }

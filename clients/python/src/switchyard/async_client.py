@@ -1,7 +1,7 @@
 """Signs, submits and reads, and checks every answer."""
 
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Self
 from uuid import UUID
 
@@ -9,7 +9,7 @@ from .accounts import read_account
 from .credits import Credit, Feed
 from .crypto import SecretKey
 from .encoding import account_number, whole
-from .errors import AlreadyFinal, Refused, UsedBeforeUpgrade
+from .errors import AlreadyFinal, Refused, Unanswered, UsedBeforeUpgrade
 from .follow import block_hash
 from .genesis import Account
 from .network import Network
@@ -77,7 +77,7 @@ class AsyncClient:
         """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
         action = tuple(transfers)
         job = None if name is None else Name.of_job(name, action)
-        return Submission.sign(self._genesis.network_id, key, Content(new_id(), job, action))
+        return Submission.sign(self._genesis.network_id, key, Content(new_id(self._proved.time_us), job, action))
 
     async def submit(self, submission: Submission) -> Confirmation:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
@@ -87,6 +87,10 @@ class AsyncClient:
         except Refused as refusal:
             if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
                 raise await rerun_without_receipt(self._reader(), payer, content.name, content.id) from None
+            if refusal.cause == "expired" and (payer := content.payer()) is not None:
+                # Block time may be ahead of this machine's clock, and then the next id must be dated by it.
+                with suppress(Refused, Unanswered):
+                    await self.latest_account(payer)
             raise
         if (
             first.epoch.era is None

@@ -21,6 +21,8 @@ class Proved:
         self.recovery_round = _recovery_round(self.epochs)
         self.furthest = (0, 0)
         """The greatest `Header.place` that is proved."""
+        self.time_us = 0
+        """The time of that header."""
         self._recent: OrderedDict[tuple[bytes, ...], Sealed] = OrderedDict()
 
     def extend(self, handoff: Handoff) -> None:
@@ -62,7 +64,8 @@ class Proved:
     def _note_new_epochs(self) -> None:
         self._recent.clear()
         if (round := _recovery_round(self.epochs)) > self.recovery_round:
-            self.recovery_round, self.furthest = round, self.epochs.recoveries()[-1].header.place()
+            header = self.epochs.recoveries()[-1].header
+            self.recovery_round, self.furthest, self.time_us = round, header.place(), header.time_us
 
     def seal(self, finality: Finality) -> Sealed:
         """Headers that are proved already keep the certificate that was checked, whatever this one holds."""
@@ -70,7 +73,8 @@ class Proved:
         sealed = self._recent.get(hashes)
         if sealed is None:
             sealed = self._recent[hashes] = Sealed(self.epochs, finality)
-            self.furthest = max(self.furthest, finality.headers[-1].place())
+            if (newest := finality.headers[-1]).place() > self.furthest:
+                self.furthest, self.time_us = newest.place(), newest.time_us
             if len(self._recent) > FINALITIES_KEPT:
                 self._recent.popitem(last=False)
         return sealed

@@ -19,9 +19,9 @@ UUID_KIND_MASK, UUID_VERSION_7 = 0xF << 76 | 0b11 << 62, 7 << 76 | 0b10 << 62
 TRANSFER_NUMBERS = Struct("<IIQ")
 
 
-def new_id() -> UUID:
-    """A UUIDv7. Its submission must be ordered within 60 seconds."""
-    raw = time.time_ns() // 1_000_000 << 80 | int.from_bytes(os.urandom(10))
+def new_id(block_time_us: int = 0) -> UUID:
+    """A UUIDv7, dated now or by a block that is later. Its submission must be ordered within 60 seconds."""
+    raw = max(time.time_ns() // 1000, block_time_us) // 1000 << 80 | int.from_bytes(os.urandom(10))
     return UUID(int=raw & ~UUID_KIND_MASK | UUID_VERSION_7)
 
 

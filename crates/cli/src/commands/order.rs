@@ -188,9 +188,9 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
     let file = OrderFile::load(&path, client.network_id())?;
     let (scope, order) = (Scope::Member(file.member), file.order(&path)?);
     let attempt = async || {
-        file.submission_for_now(&path)?;
+        file.submission_at(client.id_time(), &path)?;
         check(&client, file.member, &order, risks).await?;
-        send_signed(&client, scope, || file.submission_for_now(&path)).await
+        send_signed(&client, scope, || file.submission_at(client.id_time(), &path)).await
     };
     carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt).await
 }

@@ -92,8 +92,7 @@ impl OrderFile {
     }
 
     /// The copy whose id has at least half of its life ahead.
-    pub fn submission_for_now(&self, path: &Path) -> Result<Submission, Failure> {
-        let time = now();
+    pub fn submission_at(&self, time: Timestamp, path: &Path) -> Result<Submission, Failure> {
         if !(self.from..self.until()).contains(&time) {
             let (from, until) = (show_time(self.from), show_time(self.until()));
             let message = format!(

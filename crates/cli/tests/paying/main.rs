@@ -3,6 +3,7 @@
 mod accounts;
 mod bad_disks;
 mod calendar;
+mod clocks;
 mod evidence;
 mod files;
 #[allow(dead_code, reason = "the operators' tests use the rest")]

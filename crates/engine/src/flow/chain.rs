@@ -11,7 +11,7 @@ const HURRIED_PROPOSALS_MAX: u64 = 32;
 impl Core {
     /// Under any protocol, a proposal from the future is taken only once it is certified.
     pub(super) fn accept_proposal(&mut self, proposal: Proposal) {
-        let lead = self.peers.clock.lead_of(self.now, proposal.time).min(proposal.time - self.chain.tip.time);
+        let lead = proposal.time - self.peers.clock.wall_time(self.now).max(self.chain.tip.time);
         let is_certified = || {
             self.chain.tree.wants.get(&proposal.id()).is_some_and(|want| want.backing == Backing::Certificate)
         };
@@ -139,7 +139,7 @@ impl Core {
             self.router.note_commit(&step.proposal);
             self.epoch.last_proposer = Some(step.proposal.proposer);
         }
-        self.peers.clock.note_commit(self.now, commit);
+        self.peers.clock.note_block(self.now, self.chain.tip.time);
         self.work_stirred = true;
         if commit.epoch == self.epoch_number() { self.move_anchor() } else { self.start_epoch(commit) }
     }

@@ -6,7 +6,7 @@ use switchyard_protocol::{Distance, Host, Note, PIPELINE_DEPTH_MAX, Recipient, R
 use switchyard_types::limits::MEMO_BYTES_MAX;
 
 use super::*;
-use crate::tuning::{FREEZE_SLACK, TIME_AHEAD_MAX, TIME_BEHIND_MAX};
+use crate::tuning::{FREEZE_SLACK, TIME_BEHIND_MAX};
 use crate::voting::outbox::Outgoing;
 
 impl Host for Core {
@@ -55,14 +55,15 @@ impl Host for Core {
         assert!(memo.len() <= MEMO_BYTES_MAX, "a memo of {} bytes is too long", memo.len());
         let (_, parent_sequence) =
             self.chain.tree.place(parent).filter(|_| self.chain.tree.is_ready(parent))?;
+        let batches = if self.may_be_jammed(round) { Vec::new() } else { self.select_batches(parent) };
         let proposal = Proposal::new(ProposalContent {
             parent,
             sequence: parent_sequence.next(),
             round,
             proposer: self.me(),
-            time: self.peers.network_time(self.now),
+            time: self.date(parent, &batches),
             memo,
-            batches: if self.may_be_jammed(round) { Vec::new() } else { self.select_batches(parent) },
+            batches,
         });
         let dealt_bytes = if self.is_carrying() { proposal.batch_bytes() } else { 0 };
         let dealing = Duration::from_secs_f64(dealt_bytes as f64 / self.mempool.dealing_bytes_per_second());
@@ -89,7 +90,7 @@ impl Host for Core {
     fn held(&self, proposal: ProposalId) -> Option<switchyard_protocol::Held<'_>> {
         let (tree, clock) = (&self.chain.tree, &self.peers.clock);
         let proposal = &tree.get(proposal)?.proposal;
-        let is_timely = clock.lead_of(self.now, proposal.time) <= TIME_AHEAD_MAX
+        let is_timely = !clock.is_ahead(self.now, proposal.time)
             && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX;
         Some(switchyard_protocol::Held { proposal, is_ready: tree.is_ready(proposal.id()), is_timely })
     }

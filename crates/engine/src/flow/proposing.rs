@@ -15,6 +15,13 @@ impl Core {
         self.mempool.select(taken, tree.pinned_bytes(), self.is_carrying().then_some(dealing as usize))
     }
 
+    pub(super) fn date(&mut self, parent: ProposalId, batches: &[BatchRef]) -> Timestamp {
+        let parent = self.chain.tree.get(parent).map_or(self.chain.tip.time, |node| node.proposal.time);
+        let pooled = batches.iter().filter_map(|batch| self.mempool.pool.get(batch.id));
+        let submissions = pooled.flat_map(|pooled| pooled.batch.submissions());
+        self.peers.clock.date(self.now, parent, submissions.map(|(submission, _)| submission.content.id))
+    }
+
     /// Whether earlier leaders' forks may leave a follower no room for a proposal of `round`. An empty one needs
     /// none, and its certificate clears those forks away. A liar can so delay batches by one commit at most.
     pub(super) fn may_be_jammed(&self, round: Round) -> bool {

@@ -43,6 +43,7 @@ impl Core {
             network_height: self.peers.network_height().max(self.chain.tip.height),
             waiting_us: work.map_or(0, |since| (now - since.max(self.chain.last_commit)).as_micros() as u64),
             network_time: self.peers.network_time(now),
+            wall_time: self.peers.clock.wall_time(now),
             buffered_bytes: buffers.into_iter().map(|(owner, bytes)| (owner.into(), bytes)).collect(),
             peers,
             evidence: self.evidence.clone(),

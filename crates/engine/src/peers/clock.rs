@@ -1,32 +1,47 @@
 //! The time by which this validator dates its proposals.
 //!
-//! Block time never goes back, so one block from the future expires every payment until real time has caught up.
-//! The median of the validators' wall clocks outvotes a few wrong ones. When most of them leap together, as on a
-//! bad time server, the monotonic clock shows it, and the leap is not followed unless the payers bear it out.
-//! A start has no such witness, and takes the wall clocks' word unless a peer contradicts them.
+//! Block time never goes back, so it must not follow clocks that are fast. The median of the validators' wall clocks
+//! outvotes a few wrong ones. For when most are wrong together, as on a bad time server, each validator keeps a
+//! *trusted* time, which runs by the monotonic clock. While the median is a leap ahead of that, one of the two is wrong.
+//! The validator then *holds* to the trusted time, until a payer's clock sides with the median.
+//!
+//! A start has no trusted time. It takes the median, unless a peer gives a much earlier time that nothing refutes.
 
 use std::time::Duration;
 
+use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
+use super::ranked;
 use crate::tuning::{
-    CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_PROBATION, CLOCK_SLEW_DIVISOR,
+    CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, TIME_AHEAD_MAX, TIME_CREEP_MAX,
 };
 
-/// Each time is held as its offset in microseconds from this process's monotonic clock.
+/// One validator's clocks. Each time here is an offset in microseconds from this process's monotonic clock.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub wall: i64,
+    /// None while it is starting.
+    pub trusted: Option<i64>,
+}
+
+enum Stage {
+    /// Too few clocks have been heard to outvote this machine's own.
+    Alone,
+    /// The `dissent` is the earliest time that a peer gives. It becomes the trusted time if it stands at the `end`.
+    Starting {
+        dissent: Option<i64>,
+        end: Time,
+    },
+    Running,
+}
+
 pub struct Clock {
-    /// What the wall clocks say.
     median: i64,
-    /// The latest time that is beyond doubt.
     trusted: i64,
-    /// Soon after a start, the slowest wall clock that no block refutes.
-    dissent: Option<i64>,
-    dissent_ends: Time,
+    stage: Stage,
     newest_block: Timestamp,
-    is_known: bool,
     updated: Time,
-    /// When the time last followed the median, or else a payer last agreed with it.
-    borne_out: Time,
 }
 
 pub fn offset_us(wall_clock: Timestamp, now: Time) -> i64 {
@@ -37,101 +52,128 @@ pub fn time_at(now: Time, offset_us: i64) -> Timestamp {
     Timestamp(now.0.saturating_add_signed(offset_us))
 }
 
-fn is_leap(from: i64, to: i64) -> bool {
-    to.saturating_sub(from) > CLOCK_LEAP_MAX.as_micros() as i64
+fn is_past(from: i64, to: i64, span: Duration) -> bool {
+    to.saturating_sub(from) > span.as_micros() as i64
 }
 
 impl Clock {
     pub fn new(now: Time, own: i64) -> Self {
-        Self {
-            median: own,
-            trusted: own,
-            dissent: None,
-            dissent_ends: now + CLOCK_DISSENT_SPAN,
-            newest_block: Timestamp(0),
-            is_known: false,
-            updated: now,
-            borne_out: now,
+        Self { median: own, trusted: own, stage: Stage::Alone, newest_block: Timestamp(0), updated: now }
+    }
+
+    pub fn is_known(&self) -> bool {
+        !matches!(self.stage, Stage::Alone)
+    }
+
+    fn held(&self) -> i64 {
+        match self.stage {
+            Stage::Starting { dissent: Some(dissent), .. } => dissent.min(self.trusted),
+            _ => self.trusted,
         }
     }
 
-    /// Whether enough clocks have been heard to outvote this machine's own.
-    pub fn is_known(&self) -> bool {
-        self.is_known
+    fn is_holding(&self) -> bool {
+        is_past(self.held(), self.median, CLOCK_LEAP_MAX)
     }
 
     pub fn offset_us(&self) -> i64 {
-        let held = self.dissent.map_or(self.trusted, |dissent| dissent.min(self.trusted));
-        if is_leap(held, self.median) { held } else { self.median }
+        if self.is_holding() { self.held() } else { self.median }
     }
 
     pub fn time(&self, now: Time) -> Timestamp {
         time_at(now, self.offset_us())
     }
 
-    /// How far `time` is past the wall clocks. Voters allow a leap that they would not make themselves, or
-    /// validators that judge one differently could keep each other from committing anything.
-    pub fn lead_of(&self, now: Time, time: Timestamp) -> Duration {
-        time - time_at(now, self.median)
+    /// The least time that a new block can have, by which an id is to be dated.
+    pub fn block_time(&self, now: Time) -> Timestamp {
+        self.time(now).max(self.newest_block)
     }
 
-    pub fn is_holding(&self) -> bool {
-        self.offset_us() != self.median
+    pub fn wall_time(&self, now: Time) -> Timestamp {
+        time_at(now, self.median)
+    }
+
+    /// For peers that start.
+    pub fn trusted_time(&self, now: Time) -> Option<Timestamp> {
+        matches!(self.stage, Stage::Running).then(|| time_at(now, self.trusted.min(self.median)))
+    }
+
+    /// Voters allow a leap that they would not make themselves, since only the leader may have seen what bears it out.
+    pub fn is_ahead(&self, now: Time, time: Timestamp) -> bool {
+        time > (self.wall_time(now) + TIME_AHEAD_MAX).max(self.newest_block + TIME_CREEP_MAX)
+    }
+
+    /// The time of a proposal that holds submissions with these `ids`. It is later than its `parent`'s if voters will
+    /// take that, so that payments which follow each other have different times although the estimate steps back.
+    pub fn date(
+        &mut self,
+        now: Time,
+        parent: Timestamp,
+        mut ids: impl Iterator<Item = SubmissionId>,
+    ) -> Timestamp {
+        let (held, wall) = (self.time(now), self.wall_time(now));
+        let sides_with_median = |id: SubmissionId| {
+            id.time() > held + ID_EARLY_MAX
+                && wall - id.time() < ID_LATE_MAX
+                && id.time() - wall < ID_EARLY_MAX
+        };
+        if self.is_holding() && ids.any(sides_with_median) {
+            tracing::warn!("a payer's clock agrees with the wall clocks, so block time follows them");
+            (self.trusted, self.stage) = (self.median, Stage::Running);
+        }
+        let next = parent.max(self.newest_block) + Duration::from_micros(1);
+        if self.is_ahead(now, next) { self.block_time(now) } else { self.time(now).max(next) }
     }
 
     /// Takes the live validators' clocks. The median is a slower one while they are few, since a slow estimate
     /// passes but a fast one is for ever. Without a majority, the old estimate runs on.
-    pub fn update(&mut self, now: Time, committee: Committee, mut offsets: Vec<i64>) {
-        if offsets.len() < committee.quorum(FaultModel::Crash) {
+    pub fn update(&mut self, now: Time, committee: Committee, readings: &[Reading]) {
+        if readings.len() < committee.quorum(FaultModel::Crash) {
             return;
         }
-        let was_holding = self.is_holding();
-        offsets.sort_unstable();
-        self.median = offsets[offsets.len().div_ceil(2).min(offsets.len() - committee.liars_max()) - 1];
-        let is_possible = |offset: &i64| time_at(now, *offset) + CLOCK_LEAP_MAX >= self.newest_block;
-        let matters =
-            |offset: &i64| self.median.saturating_sub(*offset) > CLOCK_DISSENT_MIN.as_micros() as i64;
-        self.dissent =
-            offsets.into_iter().find(is_possible).filter(matters).filter(|_| now < self.dissent_ends);
-        let slew = ((now - self.updated) / CLOCK_SLEW_DIVISOR).as_micros() as i64;
-        if !self.is_known {
-            self.trusted = self.trusted.max(self.median);
-        } else if !is_leap(self.trusted, self.median) {
+        let (was_holding, liars_max) = (self.is_holding(), committee.liars_max());
+        let rank = readings.len().div_ceil(2).min(readings.len() - liars_max);
+        self.median = ranked(readings.iter().map(|reading| reading.wall), rank).expect("there is a majority");
+        // What so many trust, an honest validator trusts.
+        let trusted = || readings.iter().filter_map(|reading| reading.trusted);
+        let vouched = ranked(trusted(), trusted().count().saturating_sub(liars_max));
+        let vouched = vouched.map_or(i64::MIN, |vouched| vouched.min(self.median));
+
+        match self.stage {
+            Stage::Alone => {
+                self.trusted = self.median;
+                self.stage = Stage::Starting { dissent: None, end: now + CLOCK_DISSENT_SPAN };
+            }
+            Stage::Starting { end, .. } if now >= end => {
+                (self.trusted, self.stage) = (self.held(), Stage::Running)
+            }
+            _ => {}
+        }
+        if let Stage::Starting { dissent, .. } = &mut self.stage {
+            let proved = offset_us(self.newest_block, now).max(vouched);
+            let given = readings.iter().map(|reading| reading.trusted.unwrap_or(reading.wall));
+            let earliest = given.filter(|&given| !is_past(given, proved, CLOCK_LEAP_MAX)).min();
+            *dissent = earliest.filter(|&earliest| is_past(earliest, self.median, CLOCK_DISSENT_MIN));
+        }
+        if !is_past(self.trusted, self.median, CLOCK_LEAP_MAX) {
+            let slew = ((now - self.updated) / CLOCK_SLEW_DIVISOR).as_micros() as i64;
             self.trusted = self.median.clamp(self.trusted, self.trusted + slew);
         }
-        (self.is_known, self.updated) = (true, now);
-        if !was_holding {
-            self.borne_out = now;
-        }
+        (self.trusted, self.updated) = (self.trusted.max(vouched), now);
+
         if !was_holding && self.is_holding() {
-            let seconds = (self.median - self.offset_us()) / 1_000_000;
+            let seconds = (self.median - self.held()) / 1_000_000;
             tracing::warn!(
                 seconds,
-                "the wall clocks have leapt ahead; block time follows only if payments do"
+                "the wall clocks have leapt ahead; block time follows only if a payer does"
             );
         }
     }
 
     pub fn note_block(&mut self, now: Time, time: Timestamp) {
         self.newest_block = time;
-        if is_leap(self.trusted, offset_us(time, now)) {
+        if is_past(self.trusted, offset_us(time, now), CLOCK_LEAP_MAX) {
             self.trusted = offset_us(time, now);
-        }
-    }
-
-    /// A leap is real once payers have been ahead of block time, and none has been on it, for a while.
-    pub fn note_commit(&mut self, now: Time, commit: &Commit) {
-        let Some(newest) = commit.headers().next_back() else { return };
-        self.note_block(now, newest.time);
-        if !self.is_holding() || self.time(now) - newest.time > CLOCK_LEAP_MAX {
-            return;
-        }
-        let has = |fate| commit.steps.iter().any(|step| step.execution.fates.contains(&fate));
-        if has(Fate::Included) {
-            self.borne_out = now;
-        } else if has(Fate::Early) && now - self.borne_out >= CLOCK_PROBATION {
-            tracing::warn!("payments bear out the wall clocks, so block time follows them");
-            (self.trusted, self.dissent, self.dissent_ends) = (self.trusted.max(self.median), None, now);
         }
     }
 }

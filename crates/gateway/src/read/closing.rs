@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use switchyard_engine::Input;
+use switchyard_types::limits::ID_EARLY_MAX;
 use switchyard_types::*;
 use tokio::time::Instant;
 
@@ -17,12 +18,14 @@ pub fn ask_for_block(context: &Context, end: Timestamp) {
         return;
     }
     *asked_at = Some(Instant::now());
-    // Any batch makes a block. This one's only submission lapsed in 1970, so it enters none and changes nothing.
-    let reference = format!("{} {}", context.config.me, now.0);
-    let action =
-        Action::Transfers(vec![Transfer { from: AccountId(0), to: AccountId(0), amount: 0, reference }]);
-    let content = Content { id: SubmissionId::new(Timestamp(0), &[0; 10]), name: None, action };
-    let lapsed = Submission::sign(&context.network, &SecretKey::from_seed(&[0; 32]), content);
-    let batch = Batch::of(&[lapsed]).ok().and_then(|batch| batch.check(&context.network));
+    // If block time is held short of `end`, the asker's word that it has passed sides with the wall clocks.
+    let is_held = (context.sources.status)().is_some_and(|now| end - now.engine.network_time > ID_EARLY_MAX);
+    let id = SubmissionId::new(if is_held { now } else { end }, &[0; 10]);
+    // Any batch makes a block. This one's only submission has no payer, so it enters none and changes nothing.
+    let (nobody, reference) = (AccountId(u32::MAX), format!("{} {}", context.config.me, now.0));
+    let action = Action::Transfers(vec![Transfer { from: nobody, to: nobody, amount: 0, reference }]);
+    let content = Content { id, name: None, action };
+    let void = Submission::sign(&context.network, &SecretKey::from_seed(&[0; 32]), content);
+    let batch = Batch::of(&[void]).ok().and_then(|batch| batch.check(&context.network));
     (context.sources.engine)(Input::Submit(batch.expect("the batch is well formed and signed")));
 }

@@ -18,6 +18,8 @@ const LAG_BLOCKS_MAX: u64 = 200;
 const LAG_MAX: Duration = Duration::from_secs(2);
 /// An idle chain's tip is old, so its next blocks are no sign of a lag.
 const LAG_BLOCKS_IGNORED: u64 = 2;
+/// Between block time and the clocks, beyond which a payer that dates its ids by its own clock may notice.
+const TIME_GAP_MAX: Duration = Duration::from_secs(5);
 const FREE_PERCENT_MIN: u64 = 10;
 const DAY_SECONDS: i64 = 24 * 60 * 60;
 const CERTIFICATE_NOTICE_DAYS: i64 = 30;
@@ -87,7 +89,14 @@ impl Snapshot {
         let without_udp = self.links.without_udp.iter().map(|peer| {
             format!("UDP does not reach validator {peer}, so its link uses TCP alone and is slower when packets are lost")
         });
-        clones.chain(switch).chain(failures).chain(without_udp)
+        let (blocks, clocks) = (self.engine.network_time, self.engine.wall_time);
+        let held = (clocks - blocks > TIME_GAP_MAX).then(|| {
+            "the validators' clocks have leapt ahead, and block time waits for a payer to agree with them"
+                .into()
+        });
+        let ahead = (blocks - clocks > TIME_GAP_MAX)
+            .then(|| format!("the newest block is dated {blocks}, and block time stands still until then"));
+        clones.chain(switch).chain(held).chain(ahead).chain(failures).chain(without_udp)
     }
 }
 

@@ -136,3 +136,106 @@ fn payments_bring_block_time_forward_when_a_leap_is_real() {
         });
     }
 }
+
+fn restart(cluster: &mut Cluster, machines: &[MachineId]) {
+    machines.iter().for_each(|&machine| cluster.kill(machine));
+    machines.iter().for_each(|&machine| cluster.restart(machine));
+    cluster.expect_voting(machines, SOON);
+}
+
+/// Has each validator in turn lead, as far as the protocol lets one choose.
+fn change_leaders(cluster: &mut Cluster) {
+    for machine in 0..8 {
+        let leader = cluster.leader().unwrap_or(machine % 4);
+        cluster.pause(leader);
+        cluster.run_for(seconds(3));
+        cluster.resume(leader);
+        cluster.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn validators_that_restart_while_the_clocks_are_fast_learn_the_time_from_those_that_did_not() {
+    let in_turn = [&[0][..], &[1], &[2], &[3]];
+    for (fast, restarts) in [(3, &[&[3][..]][..]), (4, &in_turn), (4, &[&[0, 1, 2]])] {
+        on_every_protocol(4, |cluster| {
+            cluster.run_for(seconds(16));
+            (0..fast).for_each(|machine| cluster.skew_clock(machine, HOUR_US));
+            for machines in restarts {
+                restart(cluster, machines);
+                cluster.run_for(seconds(20));
+            }
+            cluster.set_load(Some(millis(200)));
+            change_leaders(cluster);
+            assert_pays_on_time(cluster);
+        });
+    }
+}
+
+/// Any submission shows its signer's clock, though no block may take it.
+fn submit_dated(cluster: &mut Cluster, skew_us: i64) {
+    let time = Timestamp(cluster.true_wall_clock().0.saturating_add_signed(skew_us));
+    let content = Content { id: SubmissionId::new(time, &cluster.dice.bytes()), ..junk(cluster, 1).content };
+    cluster.submit(3, &Submission::sign(&cluster.genesis.id(), &SecretKey::from_seed(&[66; 32]), content));
+}
+
+#[test]
+fn a_payer_whose_clock_is_wrong_in_another_way_bears_no_leap_out() {
+    for skew_us in [8_000_000, HOUR_US / 2, 2 * HOUR_US] {
+        on_every_protocol(4, |cluster| {
+            skew_three(cluster, HOUR_US);
+            cluster.run_for(seconds(8));
+            submit_dated(cluster, skew_us);
+            cluster.run_for(seconds(2));
+            assert_pays_on_time(cluster);
+        });
+    }
+}
+
+#[test]
+fn the_first_payment_after_slow_clocks_are_set_settles_whatever_others_pay() {
+    for slow_us in [15_000_000, 25_000_000, 120_000_000] {
+        on_every_protocol(4, |cluster| {
+            (0..4).for_each(|machine| cluster.kill(machine));
+            cluster.run_for(seconds(600));
+            (0..4).for_each(|machine| cluster.skew_clock(machine, -slow_us));
+            (0..4).for_each(|machine| cluster.restart(machine));
+            cluster.run_for(seconds(20));
+            (0..4).for_each(|machine| cluster.skew_clock(machine, 0));
+            cluster.run_for(seconds(2));
+            submit_dated(cluster, -slow_us);
+            assert_pays_on_time(cluster);
+        });
+    }
+}
+
+#[test]
+fn a_validator_rejoins_while_block_time_is_ahead() {
+    on_every_protocol(4, |cluster| {
+        for skew_us in [HOUR_US, 0] {
+            (0..4).for_each(|machine| cluster.skew_clock(machine, skew_us));
+            restart(cluster, &[0, 1, 2, 3]);
+            cluster.pay(0);
+            cluster.run_for(seconds(2));
+        }
+        assert!(cluster.newest().time > cluster.true_wall_clock() + seconds(3000));
+        cluster.kill(3);
+        cluster.wipe_data(3);
+        cluster.restart(3);
+        cluster.expect_voting(&[3], SOON);
+    });
+}
+
+/// A statement's period can then begin or end between any two payments that followed each other.
+#[test]
+fn a_later_payment_has_a_later_time_although_the_clocks_step_back() {
+    on_every_protocol(4, |cluster| {
+        for step in 1..40 {
+            let before = cluster.newest().time;
+            (0..4).for_each(|machine| cluster.skew_clock(machine, -90_000 * step));
+            cluster.run_for(millis(20));
+            cluster.settle(1, &[0, 1, 2, 3], SOON);
+            assert!(cluster.newest().time > before);
+        }
+    });
+}

@@ -156,6 +156,7 @@ pub fn sample_status() -> EngineStatus {
         network_height: Height(9),
         waiting_us: 0,
         network_time: Timestamp(0),
+        wall_time: Timestamp(0),
         buffered_bytes: Vec::new(),
         peers: Vec::new(),
         evidence: Vec::new(),
