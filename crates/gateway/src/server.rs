@@ -4,8 +4,8 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 
+use switchyard_api::DESCRIPTORS;
 use switchyard_api::validator_server::{SERVICE_NAME, ValidatorServer};
-use switchyard_api::{DESCRIPTORS, REQUEST_BYTES_MAX};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tonic::service::Routes;
@@ -79,7 +79,7 @@ fn routes(context: &Arc<Context>) -> Routes {
             .register_encoded_file_descriptor_set(DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    Routes::new(ValidatorServer::new(Service(context.clone())).max_decoding_message_size(REQUEST_BYTES_MAX))
+    Routes::new(ValidatorServer::new(Service(context.clone())))
         .add_service(reflection().build_v1().expect("the descriptors are generated"))
         .add_service(reflection().build_v1alpha().expect("the descriptors are generated"))
 }

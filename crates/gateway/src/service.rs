@@ -43,6 +43,7 @@ impl Validator for Service {
     }
 
     async fn get_accounts(&self, request: Request<AccountsRequest>) -> Reply<AccountsReply> {
+        let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         self.0.require_confirmed().await?;
         reply(read::accounts(&self.0, &caller(&request), request.into_inner()).await)
     }
@@ -58,13 +59,15 @@ impl Validator for Service {
     }
 
     async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
+        let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         self.0.require_confirmed().await?;
-        reply(read::names(&self.0, &caller(&request), request.into_inner()).await)
+        reply(read::names(&self.0, request.into_inner()).await)
     }
 
     async fn get_old_names(&self, request: Request<OldNamesRequest>) -> Reply<OldNamesReply> {
+        let _held = read::lists::hold(&self.0, &caller(&request), request.get_ref())?;
         self.0.require_confirmed().await?;
-        reply(read::old_names(&self.0, &caller(&request), request.into_inner()).await)
+        reply(read::old_names(&self.0, request.into_inner()).await)
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustls::crypto::ring;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, Der, PrivateKeyDer, TrustAnchor, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{RootCertStore, ServerConfig};
@@ -22,6 +22,13 @@ pub struct Tls {
     pub validity: Range<i64>,
 }
 
+/// It can have signed nothing. The library takes no empty list, and an empty one must admit nobody.
+const KEYLESS_AUTHORITY: TrustAnchor = TrustAnchor {
+    subject: Der::from_slice(&[]),
+    subject_public_key_info: Der::from_slice(&[]),
+    name_constraints: None,
+};
+
 type Cause = Box<dyn Error + Send + Sync>;
 
 impl Tls {
@@ -30,8 +37,14 @@ impl Tls {
     pub fn new(certificate: &[u8], key: &[u8], client_authority: &[u8]) -> Result<Self, StartError> {
         let provider = Arc::new(ring::default_provider());
         let verifier = using("client_authority", || {
-            let mut admitted = RootCertStore::empty();
-            certificates(client_authority)?.into_iter().try_for_each(|authority| admitted.add(authority))?;
+            let authorities = certificates(client_authority)?;
+            if authorities.is_empty() {
+                tracing::warn!(
+                    "`api_tls.client_authority` holds no certificate in PEM, so no client is admitted"
+                );
+            }
+            let mut admitted = RootCertStore { roots: vec![KEYLESS_AUTHORITY] };
+            authorities.into_iter().try_for_each(|authority| admitted.add(authority))?;
             // A list of every admitted name would outgrow a handshake's 64 KiB, and tell it to strangers.
             let builder = WebPkiClientVerifier::builder_with_provider(admitted.into(), provider.clone());
             Ok(builder.clear_root_hint_subjects().build()?)
@@ -59,12 +72,14 @@ fn using<T>(setting: &'static str, work: impl FnOnce() -> Result<T, Cause>) -> R
     work().map_err(|cause| StartError::Tls { setting, cause })
 }
 
+/// This parser finds a certificate wherever it begins, as after a byte-order mark or on the line of the one before.
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, Cause> {
-    let all = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
-    if all.is_empty() { Err("it holds no certificate in PEM".into()) } else { Ok(all) }
+    let sections = pem::parse_many(pem)?.into_iter().filter(|section| section.tag() == "CERTIFICATE");
+    Ok(sections.map(|section| section.into_contents().into()).collect())
 }
 
 fn validity(chain: &[CertificateDer]) -> Result<Range<i64>, Cause> {
+    chain.first().ok_or("it holds no certificate in PEM")?;
     chain.iter().try_fold(i64::MIN..i64::MAX, |all, certificate| {
         let own = x509_parser::parse_x509_certificate(certificate)?.1.tbs_certificate.validity;
         Ok(all.start.max(own.not_before.timestamp())..all.end.min(own.not_after.timestamp()))

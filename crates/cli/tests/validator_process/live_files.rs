@@ -59,6 +59,27 @@ fn a_client_is_admitted_and_a_certificate_replaced_without_a_restart() {
 }
 
 #[test]
+fn the_only_client_is_shut_out_and_is_admitted_again_however_the_list_is_saved() {
+    let validator = with_tls();
+    let read = |path: PathBuf| fs::read_to_string(path).unwrap();
+    let (client, other) =
+        (read(validator.net.path().join("client.pem")), read(validator.home.join("api.pem")));
+    validator.edit("clients.pem", |_| client.clone());
+    let _running = validator.start("");
+    validator.await_output(BALANCE, 0, "");
+    for (without, with) in [
+        ("", format!("\u{feff}{}", client.replace('\n', "\r\n"))),
+        ("# Removed today\n", format!("{}{client}", other.trim_end())),
+        ("\n", format!("  {}", client.replace('\n', "\n  "))),
+    ] {
+        validator.edit("clients.pem", |_| without.into());
+        validator.await_output(BALANCE, 3, "does not admit this client");
+        validator.edit("clients.pem", |_| with);
+        validator.await_output(BALANCE, 0, "");
+    }
+}
+
+#[test]
 fn a_change_that_cannot_be_taken_is_reported_and_the_old_settings_stay() {
     let validator = with_tls();
     admit(&validator);

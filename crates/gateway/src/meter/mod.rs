@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use parking_lot::Mutex;
-use switchyard_api::{Cause, Refusal};
+use switchyard_api::{Cause, DESCRIPTORS, REQUEST_BYTES_MAX, Refusal};
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderName, HeaderValue, Request, Response};
@@ -21,26 +21,49 @@ use crate::allowance::Charge;
 use crate::limits::*;
 use crate::room::Caller;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Read,
+    /// These have limits of their own.
+    Stream,
+    Other,
+    /// Health and reflection. A library serves them, so what they keep cannot be counted, only bounded.
+    Stock,
+}
+
+impl Kind {
+    fn of(path: &str) -> Self {
+        match path.strip_prefix("/switchyard.v1.Validator/") {
+            Some(method) if method.starts_with("Get") => Self::Read,
+            Some(method) if method == "SubmitStream" || method.starts_with("Follow") => Self::Stream,
+            Some(_) => Self::Other,
+            None => Self::Stock,
+        }
+    }
+
+    fn request_bytes_max(self) -> usize {
+        if self == Self::Stock { STOCK_REQUEST_BYTES_MAX } else { REQUEST_BYTES_MAX }
+    }
+}
+
 /// The call is counted at once, and not when its task first runs.
 pub fn serve(
     routes: Routes,
     caller: &Arc<Caller>,
     mut request: Request<Incoming>,
 ) -> impl Future<Output = Response<Body>> + use<> {
-    let method = request.uri().path().strip_prefix("/switchyard.v1.Validator/").unwrap_or_default();
-    let (is_read, is_stream) =
-        (method.starts_with("Get"), method == "SubmitStream" || method.starts_with("Follow"));
+    let kind = Kind::of(request.uri().path());
     let place = caller.begin_call();
-    let call = Call::open(caller, is_stream, &request);
+    let call = Call::open(caller, kind, &request);
     request.extensions_mut().insert(caller.clone());
-    let admitted = (place.is_ok() && (is_stream || !caller.is_greedy(0))).then(|| {
+    let admitted = (place.is_ok() && (kind == Kind::Stream || !caller.is_greedy(0))).then(|| {
         // Boxed, so that a call that is refused never has room for it.
         Box::pin(routes.oneshot(request.map(|body| Body::new(RequestBody::new(body, &call)))))
     });
     async move {
         let Some(response) = admitted else { return place.map_or_else(crowded, |()| busy()).into_http() };
         let Ok(response) = response.await;
-        if is_read && call.caller.is_greedy(0) {
+        if kind == Kind::Read && call.caller.is_greedy(0) {
             return busy().into_http();
         }
         let meter = move |bytes| Bytes::from_owner(Unsent::new(bytes, &call));
@@ -64,14 +87,16 @@ fn crowded(places: usize) -> Status {
 /// It lasts until the last of its reply has been written to the socket.
 struct Call {
     caller: Arc<Caller>,
-    is_stream: bool,
+    kind: Kind,
     _overhead: Charge,
+    /// Its longest request, which it may keep for as long as it lasts.
+    request: Mutex<Charge>,
     /// The bytes that wait for the socket, and the most that ever did, for which the encoder keeps its buffer.
     reply: Mutex<(usize, Charge)>,
 }
 
 impl Call {
-    fn open(caller: &Arc<Caller>, is_stream: bool, request: &Request<Incoming>) -> Arc<Self> {
+    fn open(caller: &Arc<Caller>, kind: Kind, request: &Request<Incoming>) -> Arc<Self> {
         let hidden = &mut *caller.hidden.lock();
         hidden.open_calls += 1;
         hidden.tables.raise_to((hidden.open_calls + hidden.ended_calls) * CALL_TABLES_BYTES);
@@ -80,12 +105,16 @@ impl Call {
         };
         let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len())
             + request.uri().authority().map_or(0, |authority| authority.as_str().len());
-        let allowance = if is_stream { &caller.all } else { &caller.calls };
+        let allowance = if kind == Kind::Stream { &caller.all } else { &caller.calls };
+        // Reflection keeps one reply in its queue and makes the next, and each may be the whole description.
+        let queued =
+            if request.uri().path().starts_with("/grpc.reflection.") { 2 * DESCRIPTORS.len() } else { 0 };
+        let headers: usize = request.headers().iter().map(weigh).sum();
         Arc::new(Self {
             caller: caller.clone(),
-            is_stream,
-            _overhead: allowance
-                .charge(CALL_OVERHEAD_BYTES + target + request.headers().iter().map(weigh).sum::<usize>()),
+            kind,
+            _overhead: allowance.charge(CALL_OVERHEAD_BYTES + target + headers + queued),
+            request: Mutex::new(allowance.charge(0)),
             reply: Mutex::new((0, allowance.charge(0))),
         })
     }

@@ -1,4 +1,4 @@
-//! What a call is sent counts from the socket until it has been decoded.
+//! What a call is sent counts from the socket until the call ends.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -7,10 +7,9 @@ use std::task::{Context, Poll, Wake, Waker};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
 use parking_lot::Mutex;
-use switchyard_api::REQUEST_BYTES_MAX;
 use tonic::Status;
 
-use super::{Call, busy};
+use super::{Call, Kind, busy};
 use crate::allowance::Charge;
 use crate::limits::CODEC_BUFFER_BYTES;
 use crate::room::Caller;
@@ -21,10 +20,9 @@ const PREFIX_BYTES: usize = 5;
 pub struct RequestBody {
     body: Incoming,
     bell: Arc<Bell>,
-    is_stream: bool,
+    call: Arc<Call>,
     lengths: Lengths,
-    /// The decoder's, which grows to the longest message as soon as that is announced.
-    buffer: Charge,
+    _decoder: Charge,
 }
 
 /// Stands in for the reader's waker, to learn of data that arrives while the reader does something else.
@@ -41,24 +39,29 @@ enum Reader {
 }
 
 impl RequestBody {
-    pub(super) fn new(body: Incoming, call: &Call) -> Self {
-        let Call { caller, is_stream, .. } = call;
+    pub(super) fn new(body: Incoming, call: &Arc<Call>) -> Self {
+        let caller = &call.caller;
         let bell = Arc::new(Bell { caller: caller.clone(), state: Mutex::new(Reader::Gone) });
         bell.change(&mut bell.state.lock(), Reader::Behind);
-        let buffer = if *is_stream { &caller.all } else { &caller.calls }.charge(CODEC_BUFFER_BYTES);
-        Self { body, bell, is_stream: *is_stream, lengths: Lengths::default(), buffer }
+        let allowance = if call.kind == Kind::Stream { &caller.all } else { &caller.calls };
+        let _decoder = allowance.charge(CODEC_BUFFER_BYTES);
+        Self { body, bell, call: call.clone(), lengths: Lengths::default(), _decoder }
     }
 
+    /// The decoder makes room for a message as soon as its length is announced.
     fn take(&mut self, data: &[u8]) -> Result<(), Status> {
-        let caller = &self.bell.caller;
+        let Call { caller, kind, request, .. } = &*self.call;
         let unread = &mut caller.hidden.lock().unread;
         unread.set(unread.bytes().saturating_sub(data.len()));
-        // The decoder refuses a longer one before it allocates.
-        let bytes = CODEC_BUFFER_BYTES + self.lengths.longest(data).min(REQUEST_BYTES_MAX);
-        if bytes > self.buffer.bytes() && !self.is_stream && caller.is_greedy(bytes) {
+        let (bytes, bytes_max, request) =
+            (self.lengths.longest(data), kind.request_bytes_max(), &mut request.lock());
+        if bytes > bytes_max {
+            return Err(Status::out_of_range(format!("a request has up to {bytes_max} bytes, not {bytes}")));
+        }
+        if bytes > request.bytes() && *kind != Kind::Stream && caller.is_greedy(bytes) {
             return Err(busy());
         }
-        self.buffer.raise_to(bytes);
+        request.raise_to(bytes);
         Ok(())
     }
 }

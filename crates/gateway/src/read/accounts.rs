@@ -25,12 +25,6 @@ pub async fn accounts(
     request: AccountsRequest,
 ) -> Result<AccountsReply, Refusal> {
     let (count, proofs) = (request.accounts.len(), !request.without_proofs);
-    let count_max = if proofs { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX };
-    if count > count_max {
-        let detail = format!("this read takes up to {count_max} accounts, not {count}");
-        return Err(context.refusal(Cause::TooLarge, detail));
-    }
-    let _ids = caller.charge(2 * count * size_of::<AccountId>());
     let is_run = !proofs && request.accounts.is_sorted_by(|a, b| a.checked_add(1) == Some(*b));
     let per_turn = if is_run { RUN_PER_TURN } else { ACCOUNTS_PER_TURN };
     let _turn = context.turns.reads.turn(context, 1 + count / per_turn).await?;
@@ -48,7 +42,10 @@ pub async fn accounts(
     let (accounts, finality) = match recent {
         Some(accounts) if proofs => (accounts, finality(context, height).await?),
         Some(accounts) => (accounts, Bytes::new()),
-        None => (context.read(Source::Disk, move |context| old(context, &ids, height)).await?, Bytes::new()),
+        None => {
+            let _turn = context.turn_for_old_state().await?;
+            (context.read(Source::Disk, move |context| old(context, &ids, height)).await?, Bytes::new())
+        }
     };
     Ok(AccountsReply { height: height.0, accounts, finality })
 }

@@ -8,6 +8,7 @@ mod closing;
 pub mod confirmation;
 pub mod follow;
 mod freshness;
+pub mod lists;
 mod movements;
 mod names;
 mod receipt;

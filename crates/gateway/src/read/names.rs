@@ -5,37 +5,27 @@ use std::sync::Arc;
 use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_replica::{NameError, OldUses};
-use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
 use super::turns::Source;
 use crate::context::Context;
-use crate::room::Caller;
 use crate::stored::behind;
 
 /// This many parts count as one read.
 const PARTS_PER_TURN: usize = 32;
-/// The most that one part adds to a request as it is held, and to the list of a reply.
-const PART_BYTES: usize = 64;
 /// Release 0.4.0 asks without a job. Its `submit` does so before it sends anything, so this refusal keeps it from a new
 /// name. A name that has been used is answered for, since a rerun would take the refusal for its payment's.
 const NO_JOB: &str = "a job has 16 bytes. If this is a command or client of release 0.4.0, upgrade it: that release \
                       could pay a refused line twice";
 
-pub async fn names(
-    context: &Arc<Context>,
-    caller: &Caller,
-    request: NamesRequest,
-) -> Result<NamesReply, Refusal> {
+pub async fn names(context: &Arc<Context>, request: NamesRequest) -> Result<NamesReply, Refusal> {
     let (count, label) = (request.parts.len(), request.name);
-    check_size(context, count, label.len())?;
     let parts: Result<Vec<_>, _> = request.parts.into_iter().map(parse).collect();
     let parts = parts.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
     let has_job = !request.job.is_empty();
     let job = if has_job { request.job[..].try_into() } else { Ok([0; 16]) };
     let job: [u8; 16] = job.map_err(|_| context.refusal(Cause::Malformed, NO_JOB))?;
     let job = (job != [0; 16]).then(|| job_mark(&job));
-    let _parts = caller.charge(count * PART_BYTES);
     let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
     let needed = context.fresh_height().await?;
     let read = move |context: &Context| {
@@ -65,15 +55,12 @@ pub async fn names(
 /// Version 1 has ended for good, so this needs no word from a quorum.
 pub async fn old_names(
     context: &Arc<Context>,
-    caller: &Caller,
     OldNamesRequest { names }: OldNamesRequest,
 ) -> Result<OldNamesReply, Refusal> {
     let count = names.len();
-    check_size(context, count, names.iter().map(|old| old.name.len()).max().unwrap_or(0))?;
     let parse = |old: OldName| Ok((old.name, parse(old.part.unwrap_or_default())?));
     let names: Result<Vec<_>, &str> = names.into_iter().map(parse).collect();
     let names = names.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let _names = caller.charge(count * (PART_BYTES + NAME_BYTES_MAX));
     let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
     let read = move |context: &Context| {
         let uses =
@@ -84,15 +71,6 @@ pub async fn old_names(
         Ok(OldNamesReply { may_be_used: may_be_used.map_err(busy)? })
     };
     context.read(Source::Disk, read).await
-}
-
-fn check_size(context: &Context, parts: usize, name_bytes: usize) -> Result<(), Refusal> {
-    if parts > READ_NAMES_MAX || name_bytes > NAME_BYTES_MAX {
-        let detail =
-            format!("this read takes up to {READ_NAMES_MAX} parts of names of up to {NAME_BYTES_MAX} bytes");
-        return Err(context.refusal(Cause::TooLarge, detail));
-    }
-    Ok(())
 }
 
 fn parse(NamePart { scope, part }: NamePart) -> Result<(Scope, u32), &'static str> {

@@ -27,6 +27,7 @@ pub struct Turns {
     followers: Arc<Semaphore>,
     disk: Arc<Semaphore>,
     ledger: Arc<Semaphore>,
+    old_state: Semaphore,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +47,7 @@ impl Turns {
             followers: Arc::new(Semaphore::new(FOLLOWERS_MAX)),
             disk: Arc::new(Semaphore::new(DISK_READS_MAX)),
             ledger: Arc::new(Semaphore::new(LEDGER_READS_MAX)),
+            old_state: Semaphore::new(DISK_READS_MAX - 1),
         }
     }
 }
@@ -88,6 +90,12 @@ impl Context {
     pub(super) fn follower(&self) -> Result<OwnedSemaphorePermit, Refusal> {
         let place = self.turns.followers.clone().try_acquire_owned();
         place.map_err(|_| self.refusal(Cause::Busy, "too many clients follow this validator"))
+    }
+
+    /// A state that the ledger has forgotten is rebuilt from the disk, which takes far longer than other reads.
+    pub(super) async fn turn_for_old_state(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+        let turn = timeout(READ_WAIT_MAX, self.turns.old_state.acquire()).await.ok().and_then(Result::ok);
+        turn.ok_or_else(|| self.refusal(Cause::Busy, "too many reads of old balances are waiting"))
     }
 
     /// Refuses a height that the validator has not reached.

@@ -1,5 +1,7 @@
 //! What is refused at the door, and that it harms nobody else.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
@@ -179,4 +181,64 @@ async fn reflection_lists_the_service() {
     let mut client = reflection::server_reflection_client::ServerReflectionClient::new(validator.channel());
     let mut replies = client.server_reflection_info(tokio_stream::once(request)).await.unwrap().into_inner();
     assert!(format!("{:?}", replies.message().await).contains("switchyard.v1.Validator"));
+}
+
+/// Opens a call, and sends the beginning of a message of 100,000 bytes.
+async fn begin_long_request(channel: Channel, path: &str) -> http::Response<Body> {
+    let frames =
+        Full::new(Bytes::from_static(&[0, 0, 1, 0x86, 0xa0, 0])).with_trailers(std::future::pending());
+    let request = http::Request::post(path).body(Body::new(frames));
+    channel.oneshot(request.unwrap()).await.unwrap()
+}
+
+#[tokio::test]
+async fn health_and_reflection_end_a_long_request_as_soon_as_it_is_announced() {
+    let validator = Validator::new();
+    // Reflection's library ends its stream in the same way whatever the cause.
+    for (path, code) in [
+        ("/grpc.health.v1.Health/Check", Code::OutOfRange),
+        ("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", Code::Ok),
+    ] {
+        let refused = async {
+            let (head, body) = begin_long_request(validator.channel(), path).await.into_parts();
+            body.collect().await.unwrap().trailers().cloned().unwrap_or(head.headers)
+        };
+        let trailers = tokio::time::timeout(Duration::from_secs(60), refused).await.unwrap();
+        assert_eq!(Status::from_header_map(&trailers).unwrap().code(), code);
+    }
+}
+
+#[tokio::test]
+async fn requests_that_wait_for_their_answers_make_only_that_connection_busy() {
+    let mut validator = Validator::new();
+    let (api, mut calls) = (validator.api(), tokio::task::JoinSet::new());
+    // One at a time, so that no two are half sent at once.
+    let first_answer = loop {
+        assert!(calls.len() < 100, "25 MB of requests are held");
+        let submit =
+            SubmitRequest { submission: encode(&validator.chain.pay(1, 2, 5)).into(), known_epoch: 0 };
+        let question =
+            Question { challenge: vec![0; 250_000].into(), call: Some(question::Call::Submit(submit)) };
+        let (mut api, request) =
+            (api.clone(), WitnessRequest { question: prost::Message::encode_to_vec(&question).into() });
+        calls.spawn(async move { api.witness(request).await });
+        tokio::select! {
+            answer = calls.join_next() => break answer.unwrap().unwrap(),
+            _ = validator.next_batch() => {}
+        }
+    };
+    assert_eq!(cause(first_answer), Cause::Busy);
+    validator.api().get_block(BlockRequest { height: 0 }).await.unwrap();
+}
+
+#[tokio::test]
+async fn too_long_a_list_is_refused_before_its_call_waits() {
+    let validator = Validator::unconfirmed();
+    let names = OldNamesRequest { names: vec![OldName::default(); 125_000] };
+    assert_eq!(cause(validator.api().get_old_names(names).await), Cause::TooLarge);
+    let parts = NamesRequest { parts: vec![NamePart::default(); 125_000], ..NamesRequest::default() };
+    assert_eq!(cause(validator.api().get_names(parts).await), Cause::TooLarge);
+    let accounts = AccountsRequest { accounts: vec![0; 250_000], ..AccountsRequest::default() };
+    assert_eq!(cause(validator.api().get_accounts(accounts).await), Cause::TooLarge);
+    assert_eq!(cause(validator.api().get_old_names(OldNamesRequest::default()).await), Cause::Behind);
 }

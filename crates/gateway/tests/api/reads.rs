@@ -1,6 +1,6 @@
 //! Reads answer from exactly the height that they name, or say why not.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use switchyard_api::movements_request::Holder;
@@ -269,4 +269,30 @@ async fn commits_are_followed_across_a_switch() {
             commits[from as usize - 1..]
         );
     }
+}
+
+#[tokio::test]
+async fn reads_of_old_balances_that_would_wait_long_are_busy_and_other_reads_are_not() {
+    let mut validator = Validator::new();
+    let many = vec![transfer(1, 2, 1); 2_000];
+    let costly = (0..100).map(|_| vec![batch(&[validator.chain.pay_all(None, many.clone())])]).collect();
+    validator.commit(costly).await;
+    validator.chain.now = validator.chain.now + Duration::from_secs(600);
+    let later = (0..300).map(|_| vec![batch(&[validator.chain.pay(1, 2, 1)])]).collect();
+    validator.commit(later).await;
+
+    let (mut api, mut reads) = (validator.api(), tokio::task::JoinSet::new());
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let refused = loop {
+        let mut api = api.clone();
+        reads.spawn(async move { api.get_accounts(accounts(&[1, 2], Some(100))).await });
+        if reads.len() > 300
+            && let Err(status) = reads.join_next().await.unwrap().unwrap()
+        {
+            break status;
+        }
+        assert!(Instant::now() < deadline, "no read was refused");
+    };
+    assert!(refused.message().contains("old balances"), "{refused}");
+    api.get_block(BlockRequest { height: 1 }).await.unwrap();
 }

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_engine::{Input, Room};
-use switchyard_gateway::{Config, Gateway, Sources, StartError, Tls};
+use switchyard_gateway::{Config, Gateway, Health, Sources, StartError, Tls};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -22,6 +24,7 @@ pub struct Validator {
     pub gateway: Gateway,
     pub address: SocketAddr,
     pub inputs: mpsc::UnboundedReceiver<Input>,
+    is_unconfirmed: Arc<AtomicBool>,
 }
 
 pub const CONNECTIONS_BYTES: usize = 12 << 20;
@@ -30,6 +33,13 @@ pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20 };
 impl Validator {
     pub fn new() -> Self {
         Self::start("127.0.0.1:0", None).unwrap()
+    }
+
+    /// It hears no peer, so each read waits and is then refused.
+    pub fn unconfirmed() -> Self {
+        let validator = Self::new();
+        validator.is_unconfirmed.store(true, Relaxed);
+        validator
     }
 
     pub fn start(address: &str, tls: Option<watch::Receiver<Tls>>) -> Result<Self, StartError> {
@@ -49,18 +59,20 @@ impl Validator {
             buffer_cap_bytes: 1 << 28,
             connections_bytes: CONNECTIONS_BYTES,
         };
+        let is_unconfirmed = Arc::new(AtomicBool::new(false));
+        let unconfirmed = is_unconfirmed.clone();
         let sources = Sources {
             genesis: chain.genesis.clone(),
             key: SecretKey::from_seed(&[7; 32]),
             reader: chain.replica.reader.clone(),
             engine: Box::new(move |input| drop(engine.send(input))),
             status: Box::new(|| None),
-            health: Box::new(Default::default),
+            health: Box::new(move || Health { unconfirmed: unconfirmed.load(Relaxed), ..Health::default() }),
             observe: Box::new(|_, _| {}),
         };
         let gateway = Gateway::start(listener, config, sources)?;
         gateway.set_intake(Ok(ROOM));
-        Ok(Self { chain, gateway, address, inputs })
+        Ok(Self { chain, gateway, address, inputs, is_unconfirmed })
     }
 
     /// The term of the buffer cap for clients' submissions.

@@ -1,0 +1,55 @@
+//! Requests that hold a list, which can take twenty times its bytes once decoded. Each is counted before it waits.
+
+use switchyard_api::*;
+use switchyard_types::limits::NAME_BYTES_MAX;
+
+use crate::allowance::Charge;
+use crate::context::Context;
+use crate::room::Caller;
+
+/// The most that one part of a name adds to a request as it is held, and to the list of a reply.
+const PART_BYTES: usize = 64;
+
+pub trait List {
+    /// What the list takes while its call is served, or else the limit that it passes.
+    fn bytes(&self) -> Result<usize, String>;
+}
+
+pub fn hold(context: &Context, caller: &Caller, request: &impl List) -> Result<Charge, Refusal> {
+    let held = caller.calls.charge(request.bytes().map_err(|limit| context.refusal(Cause::TooLarge, limit))?);
+    caller.enforce();
+    Ok(held)
+}
+
+impl List for AccountsRequest {
+    fn bytes(&self) -> Result<usize, String> {
+        let count = self.accounts.len();
+        let count_max = if self.without_proofs { READ_ACCOUNTS_MAX } else { READ_PROOFS_MAX };
+        if count > count_max {
+            return Err(format!("this read takes up to {count_max} accounts, not {count}"));
+        }
+        Ok((self.accounts.capacity() + count) * size_of::<u32>())
+    }
+}
+
+impl List for NamesRequest {
+    fn bytes(&self) -> Result<usize, String> {
+        names_bytes(self.parts.len(), self.name.len())
+    }
+}
+
+impl List for OldNamesRequest {
+    fn bytes(&self) -> Result<usize, String> {
+        let (count, longest) = (self.names.len(), self.names.iter().map(|old| old.name.len()).max());
+        Ok(names_bytes(count, longest.unwrap_or(0))? + count * NAME_BYTES_MAX)
+    }
+}
+
+fn names_bytes(parts: usize, name_bytes: usize) -> Result<usize, String> {
+    if parts > READ_NAMES_MAX || name_bytes > NAME_BYTES_MAX {
+        return Err(format!(
+            "this read takes up to {READ_NAMES_MAX} parts of names of up to {NAME_BYTES_MAX} bytes"
+        ));
+    }
+    Ok(parts * PART_BYTES)
+}

@@ -1,0 +1,14 @@
+# Removing the only client left it admitted
+
+**Found by** a model that followed the runbook for a leaked client key, on a validator fresh from `init`. Another saw that a byte-order mark, an indented
+certificate or a missing line break loses a client in silence. A third saw that a lost machine's certificate stays admitted.
+
+**Cause.** A file without a certificate counted as unusable, and an unusable change leaves the old list in force. The parser looked for a certificate only at the start of a line.
+The runbook only added certificates.
+
+**Fix.** A list without certificates admits nobody, at a start too, and is logged. The `pem` crate reads the list, and finds a certificate wherever it begins. The runbook
+removes the lost machine's.
+
+**Cost.** A wrong file in place of `clients.pem` now shuts every client out, where it used to be refused.
+
+**Test.** `the_only_client_is_shut_out_and_is_admitted_again_however_the_list_is_saved`.
