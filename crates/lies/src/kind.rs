@@ -84,6 +84,14 @@ pub enum Kind {
     Scheme,
     /// Gives clients false refusals, false receipts and stale reads
     CheatClients,
+    /// Names a validator that does not exist in its panels, or as the source of a batch
+    Strangers,
+    /// Fills its parcels with batches of one byte
+    Crumbs,
+    /// Offers snapshots whose handoff has no seals
+    Unseal,
+    /// Keeps the only certificate of a block, and says that it has pruned the block
+    FeignPruning,
 }
 
 impl Kind {
@@ -152,6 +160,10 @@ impl Kind {
             Self::Gerrymander => Box::<Gerrymander>::default(),
             Self::Turncoat => Box::<Turncoat>::default(),
             Self::Scheme => Box::<Scheme>::default(),
+            Self::Strangers => Box::new(Strangers),
+            Self::Crumbs => Box::new(Crumbs),
+            Self::Unseal => Box::new(Unseal),
+            Self::FeignPruning => Box::new(FeignPruning),
             Self::Hoard | Self::Deaf | Self::CheatClients => return None,
         })
     }

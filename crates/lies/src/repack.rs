@@ -23,7 +23,13 @@ pub fn redeal(deal: &Deal, network: &NetworkId, key: &SecretKey, versions: Vec<V
     let is_shared = versions.iter().all(|(_, its_delay, its)| (its_delay, its) == (delay, messages));
     let batches =
         rest.iter().map(batch).collect::<Option<_>>().filter(|_| is_shared && !note.proposals.is_empty());
-    let contents = batches.map(|batches| encode(&Parcel { note: note.clone(), mark: *mark, batches }));
+    let named = |mut batches: Vec<Batch>| {
+        let take =
+            |named: &BatchRef| Some(batches.remove(batches.iter().position(|its| its.id() == named.id)?));
+        note.proposals[0].batches.iter().filter_map(take).collect()
+    };
+    let contents =
+        batches.map(named).map(|batches| encode(&Parcel { note: note.clone(), mark: *mark, batches }));
     let Some(contents) = contents.filter(|contents| Shape::of(contents.len()).is_some()) else {
         return versions;
     };

@@ -53,6 +53,7 @@ impl Replica {
         let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
         let is_own = sender == self.leader_of(proposal.round) && sender == proposal.proposer;
         require(is_own, "only a view's leader proposes in it")?;
+        require(self.seating_in(&proposal.memo).is_some(), "a memo names panels of validators")?;
         if let Some(lock) = note.quorum_of(PREPARE)? {
             self.on_prepared(now, lock.clone(), host);
         }

@@ -38,7 +38,9 @@ impl Reader {
             }
             // These are answered from memory, or not at all.
             Request::Proposal { .. } | Request::Manifest { .. } => Ok(Vec::new()),
-            Request::NewestSnapshot { epoch } => stored(newest_snapshot(&self.catalog, epoch)),
+            Request::NewestSnapshot { epoch } => {
+                stored(newest_snapshot(&self.catalog, &self.history.handoffs(), epoch))
+            }
             Request::SnapshotPiece { height, number } => {
                 stored(snapshot_piece(&self.catalog, height, number))
             }

@@ -50,6 +50,10 @@ impl Committee {
         self.size
     }
 
+    pub fn has(self, validator: ValidatorId) -> bool {
+        validator.index() < self.size
+    }
+
     /// Into how many groups of [`limits::VALIDATORS_PER_GROUP`] the validators fall.
     pub fn groups(self) -> usize {
         self.size.div_ceil(limits::VALIDATORS_PER_GROUP)

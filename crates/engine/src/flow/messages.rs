@@ -17,11 +17,20 @@ impl Core {
             Ok(message) => message,
             Err(error) => return self.peers.convict(self.now, from, &error),
         };
+        if !self.is_sound(from, &message, frame.len()) {
+            return;
+        }
         self.peers.hear(self.now, from);
         match message {
             Message::Piece(piece) => self.on_piece(from, &piece, frame),
             message => self.on_decoded(from, message, frame.len()),
         }
+    }
+
+    /// If not, `from` is convicted.
+    pub(super) fn is_sound(&mut self, from: ValidatorId, message: &Message, bytes: usize) -> bool {
+        let checked = message.check(self.peers.committee(), bytes);
+        checked.inspect_err(|flaw| self.peers.convict(self.now, from, flaw)).is_ok()
     }
 
     /// `from` has sent the message itself, or signed the parcel that held it.
@@ -81,7 +90,7 @@ impl Core {
             Message::Report(report) => self.on_report(from, *report),
             Message::Probe { nonce } => self.on_probe(from, nonce),
             Message::Sealed { nonce, height, era } => self.on_sealed(from, nonce, height, era),
-            Message::Stored(bytes) => self.outbox.push(Output::Stored { peer: from, bytes }),
+            Message::Stored(bytes) => self.on_stored(from, bytes),
         }
     }
 

@@ -6,7 +6,7 @@ use switchyard_protocol::Recipient;
 use super::*;
 use crate::sync::fetcher::Fetching;
 use crate::sync::server::answer_from_memory;
-use crate::wire::{FETCH_BYTES_MAX, Lane, Request};
+use crate::wire::{Lane, Offer, Request};
 
 impl Core {
     pub(super) fn fetch_missing(&mut self) {
@@ -32,12 +32,24 @@ impl Core {
         self.fetcher.note_piece(self.now);
     }
 
-    pub(super) fn on_request(&mut self, from: ValidatorId, request: Request) {
-        if let Request::Batches { batches, .. } = &request
-            && batches.iter().map(|id| id.bytes as usize).sum::<usize>() > FETCH_BYTES_MAX
-        {
-            return self.peers.convict(self.now, from, &"it asked for too much at once");
+    /// Passes on to the download no offer that would have this validator skip a block which may have no honest holder.
+    /// If it holds the offered proposal, the certificate is all that it needs.
+    pub(super) fn on_stored(&mut self, from: ValidatorId, bytes: Vec<u8>) {
+        match Offer::read(&bytes) {
+            Some(offer) if self.is_logged(&offer.proposal) => {
+                self.on_proposals(from, Vec::new(), Some(offer.certificate))
+            }
+            Some(offer) if !self.fetcher.may_skip_to(offer.header.height, &self.peers) => {}
+            _ => self.outbox.push(Output::Stored { peer: from, bytes }),
         }
+    }
+
+    fn is_logged(&self, proposal: &Proposal) -> bool {
+        let tree = &self.chain.tree;
+        proposal.id() != tree.anchor.id && tree.is_ready(proposal.id())
+    }
+
+    pub(super) fn on_request(&mut self, from: ValidatorId, request: Request) {
         self.counters.frames_dropped += u64::from(!self.server.enqueue(from, request));
     }
 

@@ -114,8 +114,7 @@ impl Manifests {
     pub fn take_holdings(&mut self, from: ValidatorId, holdings: &[Holdings], height: Height) {
         let (bytes, mut origins) = (len_max(self.committee).div_ceil(8), ValidatorSet::default());
         let is_possible = |its: &&Holdings| {
-            let is_possible = its.origin.index() < self.committee.size()
-                && !origins.contains(its.origin)
+            let is_possible = !origins.contains(its.origin)
                 && (1..=bytes).contains(&its.held.len())
                 && its.available.len() == its.held.len();
             if is_possible {

@@ -87,7 +87,7 @@ impl Quarantine {
         let liars_max = self.committee.liars_max();
         let mut names = vec![0; self.committee.size()];
         for named in live.iter().flat_map(|voter| self.senders[voter.index()].names.iter()) {
-            names.get_mut(named.index()).into_iter().for_each(|count| *count += 1);
+            names[named.index()] += 1;
         }
         let mut named: Vec<_> =
             self.committee.validators().filter(|v| names[v.index()] > liars_max).collect();

@@ -117,7 +117,7 @@ impl Network {
                     (Outbox::default(), self.epoch(), &mut self.routers[to.index()]);
                 match Message::decode(&frame).unwrap() {
                     Message::Plan(plan) => {
-                        router.take_plan(from, *plan).unwrap();
+                        router.take_plan(from, *plan);
                         router.follow(from, epoch);
                     }
                     Message::Piece(_) if self.withholders.contains(from) => {}
@@ -311,7 +311,7 @@ fn relays_are_still_blamed_under_the_next_leader() {
     }
     let (epoch, successor, router) = (network.epoch(), ValidatorId(2), &mut network.routers[0]);
     let blamed = router.misses.blamed();
-    router.take_plan(successor, Plan { start: 2, ..(**router.plan().unwrap()).clone() }).unwrap();
+    router.take_plan(successor, Plan { start: 2, ..(**router.plan().unwrap()).clone() });
     router.follow(successor, epoch);
     assert!(!blamed.is_empty() && router.misses.blamed() == blamed);
 }
@@ -410,7 +410,10 @@ fn a_plan_that_loads_one_validator_with_a_whole_circle_is_refused() {
         round: Round(0),
         after: Sequence(0),
     };
-    assert!(Network::new().routers[0].take_plan(LEADER, plan).is_err());
+    assert_eq!(
+        Message::Plan(Box::new(plan)).check(Committee::new(VALIDATORS), 0),
+        Err(crate::wire::Unsound::Plan)
+    );
 }
 
 #[test]

@@ -1,21 +1,18 @@
-//! Asks peers that claim to be ahead for certified stretches of the chain, or has a snapshot downloaded. A
-//! claim only chooses whom to ask: nothing is believed without its certificate.
+//! Asks peers that claim to be ahead for certified stretches of the chain.
+//! A claim only chooses whom to ask: nothing is believed without its certificate.
 
 use switchyard_types::*;
 
 use super::fetcher::Fetching;
 use super::requester::{Item, Requester, Sources, patience};
-use crate::Output;
 use crate::chain::tree::Tree;
-use crate::tuning::{CATCH_UP_STUCK, DOWNLOAD_YIELD, DOWNLOAD_YIELD_MAX, SNAPSHOT_REMINDER, TRAIL_YIELD_MAX};
+use crate::tuning::{CATCH_UP_STUCK, DOWNLOAD_YIELD, DOWNLOAD_YIELD_MAX, TRAIL_YIELD_MAX};
 use crate::wire::{
     FETCH_BYTES_MAX, Position, Request, STRETCH_BATCH_BYTES, STRETCH_PROPOSAL_BYTES, proposal_bytes,
 };
 
 /// A backlog begins when final proposals that lack batches name this much, and ends when one request would do.
 const BACKLOG_BYTES: usize = 1 << 20;
-/// Further behind than this, a snapshot is quicker than a replay.
-const REPLAY_BLOCKS_MAX: u64 = 10_000;
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -24,9 +21,6 @@ pub struct CatchUp {
     asked_near_after: Option<Sequence>,
     /// The last commit, or the last fresh start from the anchor.
     moved: Time,
-    /// Those that lack what follows this validator's position.
-    pub pruned: ValidatorSet,
-    next_snapshot_reminder: Time,
     /// When downloads gained their first piece and their latest, since this validator fell behind.
     pieces: Option<(Time, Time)>,
     /// In this epoch: when the trail was first followed, where it ends, and when it came there.
@@ -35,7 +29,7 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn committed(&mut self, now: Time, ends_epoch: bool) {
-        (self.moved, self.pruned) = (now, ValidatorSet::default());
+        self.moved = now;
         self.asked_near_after.take_if(|_| ends_epoch);
         self.trail.take_if(|_| ends_epoch);
     }
@@ -105,20 +99,6 @@ impl CatchUp {
             *grew = now;
         }
         now - *began < TRAIL_YIELD_MAX && now - *grew < patience(context.peers)
-    }
-
-    pub fn consider_snapshot(&mut self, context: &mut Fetching) {
-        let (now, peers, position) = (context.now, &*context.peers, context.chain.position());
-        if now < self.next_snapshot_reminder {
-            return;
-        }
-        let ahead: Vec<_> = context.reached(position.sequence.next()).collect();
-        let all_pruned = !ahead.is_empty() && ahead.iter().all(|&peer| self.pruned.contains(peer));
-        let far = peers.network_height().0.saturating_sub(position.height.0) > REPLAY_BLOCKS_MAX;
-        if far || all_pruned || self.pruned.len() > peers.committee().liars_max() {
-            self.next_snapshot_reminder = now + SNAPSHOT_REMINDER;
-            context.outbox.push(Output::WantSnapshot { peers: ahead });
-        }
     }
 }
 

@@ -7,3 +7,4 @@ pub mod reads;
 pub mod recovery;
 mod requester;
 pub mod server;
+mod skipping;

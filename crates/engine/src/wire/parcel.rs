@@ -9,7 +9,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use switchyard_crypto::{Context, HashDomain, Purpose};
-use switchyard_types::limits::PROPOSAL_BYTES_MAX;
+use switchyard_types::limits::{PROPOSAL_BATCHES_MAX, PROPOSAL_BYTES_MAX};
 use switchyard_types::link::PIECE_FRAME_BYTES;
 use switchyard_types::*;
 
@@ -20,8 +20,13 @@ const LEAF: HashDomain = HashDomain::new("switchyard 3 piece");
 const BRANCH: HashDomain = HashDomain::new("switchyard 3 pieces");
 /// A piece's frame, without its path and its data.
 const WRAPPING_BYTES: usize = 109;
-/// The batches, and the largest note of the largest network.
-const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + (224 << 10);
+/// Holds the largest note of the largest network.
+const NOTE_BYTES_MAX: usize = 224 << 10;
+const PARCEL_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + NOTE_BYTES_MAX;
+/// A batch of one byte takes this much of a parcel, with its length and its place in the proposal.
+const CARRIED_BYTES_MIN: usize = 43;
+/// What a batch takes in memory beside its bytes.
+const BATCH_OVERHEAD_BYTES: usize = size_of::<Batch>() + 32;
 /// Parity covers two of ten relays. The two pieces on top make a small parcel as safe from loss as a large one.
 const DATA_PER_PARITY: usize = 4;
 const PARITY_MIN: usize = 2;
@@ -40,6 +45,7 @@ const CARRIED: BatchId = BatchId { digest: Digest::ZERO, bytes: 0 };
 pub struct Parcel {
     pub note: WireNote,
     pub mark: Option<SignedMark>,
+    /// Some of those that the note's proposal names, in that order.
     pub batches: Vec<Batch>,
 }
 
@@ -91,9 +97,10 @@ impl Shape {
         (1..=PARCEL_BYTES_MAX).contains(&parcel_bytes).then(|| (1..).find_map(at_depth))?
     }
 
-    /// The most that such a parcel's batches come to.
+    /// The most that such a parcel's batches take in memory.
     pub fn batch_bytes_max(&self) -> usize {
-        PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX)
+        let unpacked = PARCEL_BYTES_MAX.min(self.parcel_bytes * EXPANSION_MAX);
+        unpacked + PROPOSAL_BATCHES_MAX.min(unpacked / CARRIED_BYTES_MIN) * BATCH_OVERHEAD_BYTES
     }
 }
 
@@ -188,8 +195,18 @@ impl BorshSerialize for Parcel {
 
 impl BorshDeserialize for Parcel {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (mut note, mark, batches): (WireNote, _, Vec<_>) =
-            borsh::from_slice(&unpack(reader, PARCEL_BYTES_MAX)?)?;
+        let mut contents = &unpack(reader, PARCEL_BYTES_MAX)?[..];
+        let mut head = io::Read::take(&mut contents, NOTE_BYTES_MAX as u64);
+        let (mut note, mark, count) = <(WireNote, _, u32)>::deserialize_reader(&mut head)?;
+        let named = note.proposals.first().map_or(&[][..], |proposal| &proposal.batches);
+        if count as usize != named.iter().filter(|named| named.id == CARRIED).count() {
+            return Err(io::Error::other("its batches are not those that its proposal names"));
+        }
+        let batches =
+            (0..count).map(|_| Batch::deserialize(&mut contents)).collect::<io::Result<Vec<_>>>()?;
+        if !contents.is_empty() {
+            return Err(io::Error::other("bytes follow its last batch"));
+        }
         rename(&mut note, &batches, |_| CARRIED, Batch::id);
         if note.proposals.iter().any(|proposal| proposal.batch_bytes() > PROPOSAL_BYTES_MAX) {
             return Err(io::Error::other("the proposal exceeds a limit"));

@@ -49,10 +49,10 @@ impl Circle {
 impl Plan {
     /// Whether it names each validator once at most, and has at least half of each circle serve. A lying leader
     /// thus cannot load one validator with more than a few copies of its parcels.
-    pub fn is_sound(&self, committee: Committee) -> bool {
+    pub(super) fn is_sound(&self) -> bool {
         let mut named = ValidatorSet::default();
         let mut members = self.circles.iter().flat_map(Circle::members);
-        members.all(|member| member.index() < committee.size() && named.insert(member))
+        members.all(|member| named.insert(member))
             && self.circles.iter().all(|its| its.relays.len() >= its.rest.len().max(1))
     }
 

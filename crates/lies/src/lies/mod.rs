@@ -2,6 +2,7 @@
 
 mod boast;
 mod censor;
+mod crumbs;
 mod epochs;
 mod equivocate;
 mod flood_bytes;
@@ -24,6 +25,8 @@ mod rivals;
 mod shy;
 mod silent;
 mod slow;
+mod snapshots;
+mod strangers;
 mod turncoat;
 mod two_faced;
 mod usurp;
@@ -33,6 +36,7 @@ use std::time::Duration;
 
 pub use boast::Boast;
 pub use censor::Censor;
+pub use crumbs::Crumbs;
 pub use epochs::{Rejoining, Rekeying};
 pub use equivocate::Equivocate;
 pub use flood_bytes::FloodBytes;
@@ -54,6 +58,8 @@ pub use relay::{DeadRelay, FickleRelay, ForgingRelay};
 pub use shy::Shy;
 pub use silent::Silent;
 pub use slow::Slow;
+pub use snapshots::{FeignPruning, Unseal};
+pub use strangers::Strangers;
 use switchyard_engine::Deal;
 use switchyard_engine::wire::Message;
 use switchyard_types::{Time, ValidatorId};

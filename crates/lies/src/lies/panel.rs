@@ -147,7 +147,8 @@ impl Lie for Gerrymander {
             {
                 let first = &note.proposals[0];
                 if self.reign_in(*epoch, first.round).is_none() {
-                    let panel = Seating::read(&first.memo).and_then(|seating| seating.panel);
+                    let panel =
+                        Seating::read(&first.memo, pen.cast.committee).and_then(|seating| seating.panel);
                     let trunk = Branch {
                         audience: pen.honest(),
                         parent: first.parent,

@@ -12,7 +12,7 @@ const SIZE: usize = 13;
 const NEAR: usize = 8;
 
 fn seating(proposal: &Proposal) -> Seating {
-    Seating::read(&proposal.memo).unwrap()
+    Seating::read(&proposal.memo, Committee::new(SIZE)).unwrap()
 }
 
 fn members(network: &Network) -> Option<Vec<usize>> {

@@ -33,8 +33,8 @@ impl Narrow {
 
 impl Replica {
     /// None if the memo cannot be read. Plain PBFT ignores memos.
-    fn seating_in(&self, memo: &[u8]) -> Option<Seating> {
-        if self.has_panels { Seating::read(memo) } else { Some(Seating::default()) }
+    pub fn seating_in(&self, memo: &[u8]) -> Option<Seating> {
+        if self.has_panels { Seating::read(memo, self.committee) } else { Some(Seating::default()) }
     }
 
     /// None if the proposal is not held.
@@ -69,7 +69,10 @@ impl Replica {
     }
 
     pub fn cast_prepare(&self, proposal: Place, panel: Panel, host: &mut dyn Host) {
-        if let Some(statement) = rules::prepare(self.me, proposal, panel) {
+        // A lock from a release up to 0.5.0 may name a validator that does not exist.
+        if rules::is_within(panel, self.committee)
+            && let Some(statement) = rules::prepare(self.me, proposal, panel)
+        {
             host.vote(statement);
         }
     }

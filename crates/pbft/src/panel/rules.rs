@@ -15,14 +15,20 @@ pub struct Seating {
 }
 
 impl Seating {
-    /// An empty memo stands for everyone, with no handover.
-    pub fn read(memo: &[u8]) -> Option<Self> {
-        if memo.is_empty() { Some(Self::default()) } else { borsh::from_slice(memo).ok() }
+    /// An empty memo stands for everyone, with no handover. None if a panel names a validator that does not exist.
+    pub fn read(memo: &[u8], committee: Committee) -> Option<Self> {
+        let seating = if memo.is_empty() { Self::default() } else { borsh::from_slice(memo).ok()? };
+        (is_within(seating.panel, committee) && is_within(seating.handover.flatten(), committee))
+            .then_some(seating)
     }
 
     pub fn memo(self) -> Vec<u8> {
         if self == Self::default() { Vec::new() } else { encode(&self) }
     }
+}
+
+pub fn is_within(panel: Panel, committee: Committee) -> bool {
+    panel.is_none_or(|members| members.iter().all(|member| committee.has(member)))
 }
 
 /// Rules 7 and 8: the panel of a child, in `view`, of a `parent` with this `seating`.

@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use landing::Landing;
 pub(crate) use serve::{newest_snapshot, snapshot_piece};
-use survey::Survey;
+use survey::{Survey, learn};
 use switchyard_ledger::PieceChecker;
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
@@ -100,8 +100,12 @@ impl Download {
         match (input, &mut self.phase) {
             (DownloadInput::Wanted { peers }, Phase::Idle) => {
                 self.peers = peers.into_iter().collect();
-                let survey =
-                    Survey::begin(now, self.patience() / 2, self.peers, &self.epochs, &mut self.requests);
+                let (own, patience) = (self.history.handoffs(), self.patience() / 2);
+                if learn(&mut self.epochs, &own).is_err() {
+                    self.epochs = EpochChain::new(&self.genesis);
+                    learn(&mut self.epochs, &own)?;
+                }
+                let survey = Survey::begin(now, patience, self.peers, own.epoch(), &mut self.requests);
                 self.phase = Phase::Survey(survey);
             }
             (DownloadInput::Reply { peer, bytes }, Phase::Survey(survey)) => {
@@ -110,6 +114,12 @@ impl Download {
             }
             (DownloadInput::Reply { peer, bytes }, Phase::Transfer(transfer)) => {
                 let Ok(reply) = borsh::from_slice(&bytes) else { return Ok(()) };
+                if let Reply::Handoffs(handoffs) = &reply
+                    && transfer.unheard.contains(peer)
+                {
+                    transfer.unheard.remove(peer);
+                    _ = learn(&mut self.epochs, handoffs);
+                }
                 let before = transfer.pieces_checked();
                 transfer.take(now, peer, reply)?;
                 self.has_gained |= transfer.pieces_checked() > before;
@@ -129,9 +139,7 @@ impl Download {
             Phase::Transfer(transfer) if transfer.is_complete() => self.install(*transfer)?,
             Phase::Transfer(transfer) if transfer.has_failed(now) => {
                 tracing::warn!(height = %transfer.proof.header.height, "the peers did not deliver a snapshot");
-                self.failures += 1;
-                self.failed = self.failed.iter().chain(transfer.offerers.iter()).collect();
-                self.abandon()?
+                self.fail(transfer.offerers)?
             }
             phase => phase,
         };
@@ -192,13 +200,24 @@ impl Download {
         self.catalog.disk.remove(DRAFT).map(|()| Phase::Idle)
     }
 
-    fn install(&self, Transfer { proof, landing, .. }: Transfer) -> Result<Phase, StoreError> {
-        let (epoch, height) = (proof.point().epoch, proof.header.height);
-        let (mut handoffs, opening) = (Handoffs::default(), proof.opening.as_deref());
-        let earlier = self.epochs.handoffs().iter().filter(|handoff| handoff.header.epoch.next() < epoch);
-        handoffs.extend(earlier.chain(opening).cloned());
+    fn fail(&mut self, offerers: ValidatorSet) -> Result<Phase, StoreError> {
+        self.failures += 1;
+        self.failed = self.failed.iter().chain(offerers.iter()).collect();
+        self.abandon()
+    }
+
+    /// A recovery may have become known since the offer was checked.
+    fn install(&mut self, Transfer { proof, landing, offerers, .. }: Transfer) -> Result<Phase, StoreError> {
+        let height = proof.header.height;
         let transfers = self.catalog.newest_up_to(height).map_or(0, |own| own.transfers);
-        landing.finish(&Manifest { proof, handoffs, transfers, downloaded: true })?;
+        let stands = proof.check(&mut self.epochs);
+        match stands.and_then(|()| Manifest::of_offer(proof, &self.epochs, &self.genesis, transfers)) {
+            Ok(manifest) => landing.finish(&manifest)?,
+            Err(flaw) => {
+                tracing::warn!(%height, %flaw, "a snapshot's offer proves nothing");
+                return self.fail(offerers);
+            }
+        }
         tracing::info!(%height, "downloaded and checked a snapshot");
         Ok(Phase::Installed)
     }

@@ -15,26 +15,29 @@ pub(super) struct Survey {
     asked: BTreeMap<ValidatorId, EpochNumber>,
     /// Each is proved to be a tip of the chain. That its sender holds a snapshot of it is only a claim.
     offers: BTreeMap<ValidatorId, TipProof>,
+    /// Those that have said anything.
+    heard: ValidatorSet,
     patience: Duration,
     pub until: Time,
 }
 
 impl Survey {
+    /// The peers are asked for what follows this validator's `own` epoch, since any later one that it has been told of
+    /// may have been given up.
     pub fn begin(
         now: Time,
         patience: Duration,
         peers: ValidatorSet,
-        epochs: &EpochChain,
+        own: EpochNumber,
         requests: &mut Requests,
     ) -> Self {
-        let mut survey =
-            Self { asked: BTreeMap::new(), offers: BTreeMap::new(), patience, until: now + patience };
-        peers.iter().for_each(|peer| survey.ask(peer, epochs, requests));
+        let (asked, offers, heard) = Default::default();
+        let mut survey = Self { asked, offers, heard, patience, until: now + patience };
+        peers.iter().for_each(|peer| survey.ask(peer, own, requests));
         survey
     }
 
-    fn ask(&mut self, peer: ValidatorId, epochs: &EpochChain, requests: &mut Requests) {
-        let epoch = epochs.current().config.number;
+    fn ask(&mut self, peer: ValidatorId, epoch: EpochNumber, requests: &mut Requests) {
         self.asked.insert(peer, epoch);
         requests.push((peer, Request::NewestSnapshot { epoch }.frame()));
     }
@@ -55,34 +58,40 @@ impl Survey {
             return;
         }
         let Some(told) = self.asked.remove(&peer) else { return };
+        self.heard.insert(peer);
+        let (known, recovery) = (epochs.current().config.number, epochs.newest_recovery());
         match reply {
             Reply::Handoffs(handoffs) => {
-                let known = epochs.current().config.number;
-                let mut new = handoffs.iter().filter(|handoff| handoff.header.epoch >= known);
-                let is_sound = new.try_for_each(|handoff| epochs.extend(handoff)).is_ok();
-                if epochs.current().config.number > known {
+                let is_sound = learn(epochs, &handoffs).is_ok();
+                let reached = epochs.current().config.number;
+                if reached > known {
                     self.until = now + self.patience;
                 }
-                if is_sound && epochs.current().config.number > told {
-                    self.ask(peer, epochs, requests);
+                if is_sound && (reached > told || epochs.newest_recovery() > recovery) {
+                    self.ask(peer, reached, requests);
                 }
             }
-            Reply::Offer(opening, proof) => {
-                let proof = TipProof { opening, ..*proof };
+            Reply::Offer(offer) => {
+                let proof = TipProof::from(*offer);
                 self.offers.extend(proof.check(epochs).is_ok().then_some((peer, proof)));
             }
             _ => {}
         }
+        if epochs.newest_recovery() > recovery {
+            self.offers.retain(|_, proof| proof.check(epochs).is_ok());
+        }
     }
 
-    /// Offers go stale, so once one `is_promising` it does not wait for as many peers as may be faulty.
+    /// Offers go stale, so once one `is_promising` it does not wait for as many peers as may be faulty. It
+    /// does wait for an honest one, who would tell of a recovery.
     pub fn is_over(
         &self,
         now: Time,
         faulty: usize,
         is_promising: impl Fn(ValidatorId, &TipProof) -> bool,
     ) -> bool {
-        let will_do = self.offers.iter().any(|(peer, proof)| is_promising(*peer, proof));
+        let will_do =
+            self.heard.len() > faulty && self.offers.iter().any(|(peer, proof)| is_promising(*peer, proof));
         self.asked.len() <= if will_do { faulty } else { 0 } || now >= self.until
     }
 
@@ -93,4 +102,12 @@ impl Survey {
     pub fn into_offers(self) -> Vec<(ValidatorId, TipProof)> {
         self.offers.into_iter().collect()
     }
+}
+
+/// Checks and keeps those of `handoffs` whose headers are new.
+pub(super) fn learn(epochs: &mut EpochChain, handoffs: &[Handoff]) -> Result<(), ProofError> {
+    handoffs.iter().try_for_each(|handoff| match epochs.handoffs().after(handoff.header.epoch).first() {
+        Some(kept) if kept.header == handoff.header => Ok(()),
+        _ => epochs.extend(handoff),
+    })
 }

@@ -106,10 +106,10 @@ impl Transfer {
 
     pub fn take(&mut self, now: Time, peer: ValidatorId, reply: Reply) -> Result<(), StoreError> {
         match reply {
-            Reply::Offer(_, proof) if self.unheard.contains(peer) => {
+            Reply::Offer(offer) if self.unheard.contains(peer) => {
                 self.unheard.remove(peer);
                 self.sources.insert(peer);
-                if proof.header.height == self.proof.header.height {
+                if offer.header.height == self.proof.header.height {
                     self.allowances.insert(peer, ASKS_PER_SOURCE_MIN);
                 }
             }

@@ -1,18 +1,19 @@
 //! The contents of `Message::Stored`. What cannot be decoded is dropped.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_engine::wire::Offer;
 use switchyard_types::*;
 
 use crate::archive::OldNamesReply;
 use crate::mend::Page;
-use crate::snapshot::TipProof;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Reply {
-    /// The newest snapshot is of a later era, and these lead towards it.
+    /// The sender is in a later era, and these lead towards it.
     Handoffs(Vec<Handoff>),
-    /// With the handoff that began the snapshot's epoch.
-    Offer(Option<Box<Handoff>>, Box<TipProof>),
+    Offer(Box<Offer>) = Offer::KIND,
     /// Empty past the last piece.
     Piece {
         height: Height,

@@ -1,6 +1,7 @@
 //! What a snapshot is of.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_engine::wire::Offer;
 use switchyard_store::{Base, Point};
 use switchyard_types::*;
 
@@ -13,6 +14,12 @@ pub(crate) struct TipProof {
     /// In an offer, the handoff that began the tip's epoch. A manifest lists it with the others.
     #[borsh(skip)]
     pub opening: Option<Box<Handoff>>,
+}
+
+impl From<Offer> for TipProof {
+    fn from(Offer { opening, header, proposal, certificate }: Offer) -> Self {
+        Self { header, proposal, certificate, opening: opening.map(Box::new) }
+    }
 }
 
 impl TipProof {
@@ -67,6 +74,27 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
+    /// That of a download, by the `epochs` that the peers have proved. All of it is checked from the genesis, as a start
+    /// will check it.
+    pub fn of_offer(
+        proof: TipProof,
+        epochs: &EpochChain,
+        genesis: &Genesis,
+        transfers: u64,
+    ) -> Result<Self, ProofError> {
+        let (epoch, mut handoffs) = (proof.point().epoch, Handoffs::default());
+        let earlier = epochs.handoffs().iter().filter(|handoff| handoff.header.epoch.next() < epoch);
+        handoffs.extend(earlier.chain(proof.opening.as_deref()).cloned());
+        let manifest = Self { proof, handoffs, transfers, downloaded: true };
+        manifest.proof.check(&mut manifest.base(genesis)?.epochs)?;
+        Ok(manifest)
+    }
+
+    pub fn offer(self) -> Offer {
+        let TipProof { header, proposal, certificate, .. } = self.proof;
+        Offer { opening: self.handoffs.last().cloned(), header, proposal, certificate }
+    }
+
     pub fn base(&self, genesis: &Genesis) -> Result<Base, ProofError> {
         let mut epochs = EpochChain::new(genesis);
         self.handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;

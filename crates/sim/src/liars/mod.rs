@@ -4,11 +4,13 @@ mod attacks;
 mod equivocator;
 mod mutator;
 mod overheard;
+mod scrambler;
 
 pub use attacks::{Starved, double_voter, forger, mute, truthful, withholder};
 pub use equivocator::equivocator;
 pub use mutator::{garble, mutate, mutator};
 pub use overheard::Overheard;
+pub use scrambler::scrambler;
 use switchyard_engine::wire::Message;
 use switchyard_types::*;
 

@@ -1,0 +1,23 @@
+//! The one kind of [`super::Message::Stored`] that the engine reads too.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_types::*;
+
+/// The tip of the sender's newest snapshot, unchecked.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    /// The handoff that began the tip's epoch.
+    pub opening: Option<Handoff>,
+    pub header: Header,
+    pub proposal: Proposal,
+    pub certificate: Certificate,
+}
+
+impl Offer {
+    /// The byte in front of it.
+    pub const KIND: u8 = 1;
+
+    pub fn read(stored: &[u8]) -> Option<Self> {
+        borsh::from_slice(stored.strip_prefix(&[Self::KIND])?).ok()
+    }
+}

@@ -1,0 +1,90 @@
+//! Well-signed messages with numbers, sets and sizes that no honest validator sends.
+
+use switchyard_engine::wire::{Heartbeat, Label, Message, Request, WireNote};
+
+use crate::fixture::*;
+use crate::relays::among_relays;
+
+fn offences(cluster: &Cluster, judge: MachineId, accused: MachineId) -> u64 {
+    cluster.status(judge).unwrap().peers[accused].offences
+}
+
+fn expect_conviction(cluster: &mut Cluster, liar: MachineId) {
+    cluster.expect("most convict the liar", SOON, |cluster| {
+        let judges = cluster.honest().into_iter().filter(|&judge| offences(cluster, judge, liar) > 0);
+        judges.count() > cluster.honest().len() / 2
+    });
+}
+
+#[test]
+fn a_leader_that_names_a_stranger_is_convicted_and_stops_nobody() {
+    on_byzantine_protocols(4, |cluster| {
+        let liar = cluster.leader().unwrap();
+        cluster.conspire(&[liar], &[Kind::Strangers]);
+        cluster.set_load(Some(millis(10)));
+        expect_conviction(cluster, liar);
+        cluster.serve(&cluster.honest(), seconds(2), SOON);
+    });
+}
+
+#[test]
+fn a_leader_that_deals_crumbs_is_convicted() {
+    among_relays(&[FaultModel::Byzantine], |cluster| {
+        let liar = cluster.leader().unwrap();
+        cluster.conspire(&[liar], &[Kind::Crumbs]);
+        cluster.serve(&cluster.honest(), seconds(1), SOON);
+        expect_conviction(cluster, liar);
+    });
+}
+
+#[test]
+fn a_stranger_in_any_message_or_a_message_beyond_its_lane_convicts_its_sender() {
+    run(Setup::new("panel", 4), |cluster| {
+        let (epoch, stranger, seal) = (cluster.epoch().config.number, id(4), last_seal(cluster));
+        let with_stranger: ValidatorSet = (0..=4).map(id).collect();
+        let slot = Slot { kind: 1, sequence: seal.slot.sequence.next(), ..seal.slot };
+        let prepare = Statement { slot, claim: Claim::Panel(with_stranger), ..seal };
+        let heartbeat = |heartbeat| Message::Heartbeat(Box::new(heartbeat));
+        let label = Label { author: id(0), start: 0, epoch, plan: 0, serial: 0 };
+        let next_epoch = WireNote { body: vec![0; 2 << 10], ..WireNote::default() };
+        let padding = Statement { claim: Claim::Panel((0..4).map(id).collect()), ..prepare };
+        let padded = WireNote { votes: vec![cluster.pen(3).sign(epoch, padding)], ..WireNote::default() };
+        for message in [
+            vote(cluster, 3, epoch, prepare),
+            heartbeat(Heartbeat { blamed: with_stranger, ..Heartbeat::default() }),
+            heartbeat(Heartbeat { withholders: with_stranger, ..Heartbeat::default() }),
+            Message::FetchedManifest { origin: stranger, batches: Vec::new() },
+            Message::Request(Request::Manifest { origin: stranger, digest: Digest::ZERO }),
+            Message::Note { epoch: epoch.next(), note: next_epoch, mark: None },
+            Message::Note { epoch: epoch.next(), note: padded, mark: None },
+            Message::Lacking { label, held: vec![false; 100 << 10] },
+        ] {
+            let before = offences(cluster, 0, 3);
+            cluster.inject_bytes(3, id(0), message.encode());
+            cluster.run_for(millis(100));
+            assert_eq!(offences(cluster, 0, 3), before + 1, "{:.200}", format!("{message:?}"));
+        }
+    });
+}
+
+/// The lead is taken from each liar at once, so every lie has a network of its own.
+#[test]
+fn no_field_that_a_leader_changes_and_signs_again_stops_a_validator_or_the_chain() {
+    let seeds = std::env::var("SEEDS").map_or(90, |seeds| seeds.parse().unwrap());
+    for (seed, protocol) in (0..seeds).zip(["panel", "hotstuff", "panel", "pbft"].into_iter().cycle()) {
+        println!("seed {seed}");
+        let mut cluster = quiet(Setup { seed, ..lean(protocol, 4) });
+        cluster.settle(1, &cluster.everyone(), SOON);
+        let liar = cluster.leader().unwrap();
+        cluster.corrupt(liar, liars::scrambler(seed, [100, 30, 10][seed as usize % 3]));
+        cluster.set_load(Some(millis(20)));
+        cluster.run_for(millis(400));
+        // A restart brings the messages of catching up.
+        let restarted = cluster.honest()[0];
+        cluster.kill(restarted);
+        cluster.restart(restarted);
+        cluster.expect_voting(&cluster.honest(), SOON);
+        cluster.serve(&cluster.honest(), millis(300), SOON);
+        cluster.audit();
+    }
+}
