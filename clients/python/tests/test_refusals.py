@@ -89,12 +89,12 @@ def test_names_and_references_are_strings(text: Any) -> None:
             client.receipt(0, text)
 
 
-def test_pruned_stands_once_all_say_so_or_the_witnesses_do_and_time_is_up() -> None:
+def test_pruned_stands_only_once_all_say_so() -> None:
     with hearing(*["pruned"] * 4) as client, pytest.raises(Refused, match=r"pruned: $"):
         client.receipt(PAYER, PAID.content.id)
     with (
         hearing(*["pruned"] * 3, None, timeout_seconds=2) as client,
-        pytest.raises(Refused, match="no validator that answers"),
+        pytest.raises(Unanswered, match="Validator 3 may still hold it"),
     ):
         client.receipt(PAYER, PAID.content.id)
     with hearing("pruned", None, None, None, timeout_seconds=1) as client, pytest.raises(Unanswered):
@@ -108,6 +108,18 @@ def test_one_validators_receipt_outranks_the_refusals_of_all_that_lack_its_block
 ) -> None:
     with hearing(*(RECEIPT if validator == holder else cause for validator in range(4))) as client:
         assert client.submit(PAID).submission == client.receipt(PAYER, PAID.content.id).submission == PAID
+
+
+def test_a_name_gets_its_first_result_although_a_silent_validator_may_hold_its_receipt() -> None:
+    with hearing(*["pruned"] * 3, None, timeout_seconds=2) as client, pytest.raises(AlreadyFinal):
+        client.receipt(PAYER, "rent")
+
+
+def test_a_validator_whose_signed_refusal_a_receipt_belies_is_left() -> None:
+    with hearing("expired", RECEIPT, RECEIPT, RECEIPT) as client:
+        for _ in range(200):
+            client.submit(PAID)
+    assert SUBMITTED_TO.count(0) < 100
 
 
 @pytest.mark.parametrize("last", ["used", None])

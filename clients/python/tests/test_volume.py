@@ -3,11 +3,14 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 import pytest
 from networks import OPENING_BALANCE, Cluster, pay
@@ -161,3 +164,32 @@ def test_on_a_slow_line_nothing_times_out_or_comes_twice(network: Network, clien
             assert carried() - before < 4.5 * size
 
     asyncio.run(scenario())
+
+
+def test_a_client_serves_one_event_loop_after_another(network: Network) -> None:
+    client = AsyncClient(network)
+
+    async def use(is_last: bool) -> None:
+        async with asyncio.timeout(60):
+            assert await client.submit(pay(client, network, Transfer(6, 6, 1)))
+            assert (await client.account(6)).balance == OPENING_BALANCE
+        if is_last:
+            await client.close()
+
+    asyncio.run(use(is_last=False))
+    asyncio.run(use(is_last=True))
+
+
+def test_a_thread_reaches_a_named_host_after_the_main_thread_has_returned(folder: Path) -> None:
+    program = """if True:
+        import dataclasses, pathlib, sys, threading, switchyard
+        network = switchyard.Network.load(pathlib.Path(sys.argv[1]))
+        named = tuple(address.replace("127.0.0.1", "localhost") for address in network.addresses)
+        client = switchyard.Client(dataclasses.replace(network, addresses=named))
+        def work():
+            threading.main_thread().join()
+            print(client.account(6).balance)
+        threading.Thread(target=work).start()
+    """
+    done = subprocess.run([sys.executable, "-c", program, folder], stdout=subprocess.PIPE, text=True)
+    assert done.stdout == f"{OPENING_BALANCE}\n"

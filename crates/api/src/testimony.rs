@@ -38,6 +38,7 @@ impl Witness<'_> {
             Call::GetNames(call) => encoded(service.get_names(outer.map(|()| call)).await),
             Call::GetOldNames(call) => encoded(service.get_old_names(outer.map(|()| call)).await),
             Call::GetHandoffs(call) => encoded(service.get_handoffs(outer.map(|()| call)).await),
+            Call::GetHeightAt(call) => encoded(service.get_height_at(outer.map(|()| call)).await),
             Call::GetMovementsDigest(call) => {
                 encoded(service.get_movements_digest(outer.map(|()| call)).await)
             }

@@ -40,7 +40,7 @@ impl From<Error> for Failure {
                 .with("kept_block", kept_block),
             Error::Wrong { .. } => Self::refused("wrong", error),
             Error::Behind { .. } => Self::not_now("behind", error),
-            Error::Unavailable { .. } => Self::not_now("unavailable", error),
+            Error::Unavailable { .. } | Error::MaybePruned { .. } => Self::not_now("unavailable", error),
             Error::Unknown { .. } => Self::unknown("unknown", error),
         }
     }

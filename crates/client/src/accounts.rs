@@ -41,7 +41,7 @@ pub struct Accounts {
 }
 
 impl Client {
-    /// The account at `height`, or else in a state no older than any block that this client has seen.
+    /// The account at `height`, or else as [`Self::latest_accounts`] gives it.
     pub async fn account(
         &self,
         account: AccountId,
@@ -51,17 +51,37 @@ impl Client {
         Ok((read.height, read.accounts[0]))
     }
 
-    /// Any number of accounts, all at one height. If one does not exist, the read fails.
+    /// Any number of accounts, all at one height. If one does not exist, the read fails. Without a height, the state is
+    /// as fresh as that of [`Self::latest_accounts`], unless proofs are skipped.
     pub async fn accounts(
         &self,
         accounts: &[AccountId],
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
-        let height = match (height, proofs) {
-            (None, Proofs::Witnessed) => Some(self.latest_header().await?.height),
-            _ => height,
-        };
+        if height.is_none() && proofs == Proofs::Checked && accounts.len() < BULK_ACCOUNTS_MIN {
+            return self.latest_accounts(accounts).await;
+        }
+        loop {
+            let asking = self.asking();
+            let height = match (height, proofs) {
+                (None, Proofs::Checked | Proofs::Witnessed) => Some(self.latest_header().await?.height),
+                _ => height,
+            };
+            let all = self.pages(accounts, height, proofs).await?;
+            let made = self.shared.chain.header(all.height).map(|header| header.time);
+            if proofs == Proofs::Skipped || self.stands(all.height, made, asking).await? {
+                return Ok(all);
+            }
+        }
+    }
+
+    async fn pages(
+        &self,
+        accounts: &[AccountId],
+        height: Option<Height>,
+        proofs: Proofs,
+    ) -> Result<Accounts, Error> {
         let mut pages =
             accounts.chunks(if proofs == Proofs::Checked { READ_PROOFS_MAX } else { READ_ACCOUNTS_MAX });
         let mut all = self.page(pages.next().unwrap_or_default(), height, proofs).await?;
@@ -115,34 +135,15 @@ impl Client {
         self.put(question, self.witnesses(), judge).await
     }
 
+    /// Unless proofs are skipped, it needs a height.
     async fn page(
         &self,
         accounts: &[AccountId],
         height: Option<Height>,
         proofs: Proofs,
     ) -> Result<Accounts, Error> {
-        loop {
-            let (asking, page) = (self.asking(), self.page_of_any_chain(accounts, height, proofs).await?);
-            let made = self.shared.chain.header(page.height).map_or(Timestamp(0), |header| header.time);
-            if !page.proved || page.height == Height(0) || self.stands(page.height, made, asking).await? {
-                return Ok(page);
-            }
-        }
-    }
-
-    async fn page_of_any_chain(
-        &self,
-        accounts: &[AccountId],
-        mut height: Option<Height>,
-        proofs: Proofs,
-    ) -> Result<Accounts, Error> {
-        if height.is_none() || proofs == Proofs::Skipped {
-            let answer = self.put(self.question(accounts, height, proofs, false), 1, Verdict::Done).await?;
-            // The latest state comes with proofs, unless it is block 0 and the genesis is short.
-            if answer.proved || proofs == Proofs::Skipped {
-                return Ok(answer);
-            }
-            height = Some(answer.height);
+        if proofs == Proofs::Skipped {
+            return self.put(self.question(accounts, height, proofs, false), 1, Verdict::Done).await;
         }
         let mut words = Words::new(self.witnesses());
         let judge = |answer: Accounts| if answer.proved { Verdict::Done(answer) } else { words.hear(answer) };
@@ -190,13 +191,11 @@ struct Question {
 
 impl Question {
     async fn reply(&self, link: &Link) -> Result<AccountsReply, Setback> {
-        if !self.needs_witnesses {
-            match link.api.clone().get_accounts(self.request.clone()).await.map_err(Setback::from) {
-                Err(Setback::Hearsay { .. }) => {}
-                reply => return reply.map(tonic::Response::into_inner),
-            }
+        let call = Call::GetAccounts(self.request.clone());
+        match self.needs_witnesses {
+            true => link.witness(call).await,
+            false => link.or_signed(link.api.clone().get_accounts(self.request.clone()).await, call).await,
         }
-        link.witness(Call::GetAccounts(self.request.clone())).await
     }
 
     async fn ask(self: Arc<Self>, link: Arc<Link>) -> Result<Accounts, Setback> {

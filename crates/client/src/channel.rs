@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
-use switchyard_api::{REPLY_BYTES_MAX, ValidatorClient};
+use switchyard_api::{REPLY_HANDOFFS_MAX, ValidatorClient};
 use switchyard_types::ValidatorId;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tower::ServiceExt;
@@ -19,18 +19,23 @@ const CONNECT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Only clears away connections to machines that have vanished: failing over does not wait for it.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
+/// Only a commit, or a page of a large network's handoffs, is longer. A liar's reply grows 50-fold as it is decoded.
+const SHORT_REPLY_BYTES_MAX: usize = 4 << 20;
+/// Two keys, a seal and a rejoin in each.
+const HANDOFF_PAGE_BYTES_PER_VALIDATOR: usize = REPLY_HANDOFFS_MAX * 192;
+
 pub(crate) type Api = ValidatorClient<Channel>;
 
 /// One for each validator. Needs a Tokio runtime.
 pub(crate) fn open_all(network: &Network) -> Result<Vec<(Api, Arc<Line>)>, Error> {
     let tls = network.tls.as_ref().map(tls_config).transpose()?;
+    let reply_bytes_max =
+        SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * network.committee().size());
     let open = |validator: ValidatorId| {
         let address = &network.validators[validator.index()].api;
-        open(address, tls.clone()).map_err(|reason| Error::Address {
-            validator,
-            address: address.clone(),
-            reason,
-        })
+        let unusable = |reason| Error::Address { validator, address: address.clone(), reason };
+        let (api, line) = open(address, tls.clone()).map_err(unusable)?;
+        Ok((api.max_decoding_message_size(reply_bytes_max), line))
     };
     network.committee().validators().map(open).collect()
 }
@@ -70,7 +75,7 @@ fn open(address: &str, tls: Option<ClientTlsConfig>) -> Result<(Api, Arc<Line>),
     let watch =
         move |socket: TokioIo<_>| TokioIo::new(Watched { socket: socket.into_inner(), line: watched });
     let channel = endpoint.connect_with_connector_lazy(dialler.map_response(watch));
-    Ok((ValidatorClient::new(channel).max_decoding_message_size(REPLY_BYTES_MAX), line))
+    Ok((ValidatorClient::new(channel), line))
 }
 
 fn is_loopback(host: &str) -> bool {

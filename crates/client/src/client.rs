@@ -183,7 +183,11 @@ impl Client {
 
     /// The bare gRPC client of one validator. Nothing that it returns is checked.
     pub fn api(&self, validator: ValidatorId) -> Result<channel::Api, Error> {
-        Ok(self.checked_link(validator)?.api.clone())
+        Ok(self
+            .checked_link(validator)?
+            .api
+            .clone()
+            .max_decoding_message_size(switchyard_api::REPLY_BYTES_MAX))
     }
 
     pub(crate) fn checked_link(&self, validator: ValidatorId) -> Result<&Arc<Link>, Error> {

@@ -32,6 +32,7 @@ pub enum Error {
     /// The ledger's refusal of an order, for calls that go on after its receipt.
     #[error("the ledger refused it: {}", outcome.name())]
     Rejected { outcome: Outcome },
+    /// Every validator has answered, and too few hold it.
     #[error("{detail}")]
     Pruned { detail: String },
     /// A recovery gave up the blocks after `kept_height`, and a follower has read some. Unless `is_certain`, it was
@@ -43,7 +44,7 @@ pub enum Error {
         kept_height.next()
     )]
     GivenUp { kept_height: Height, kept_block: Bookmark, is_certain: bool },
-    /// An answer failed its check, and no other validator gave a good one.
+    /// More validators gave false answers than can lie, and none gave a good one.
     #[error("{detail}")]
     Wrong { detail: String },
 
@@ -53,6 +54,9 @@ pub enum Error {
     /// Nothing was submitted.
     #[error("{detail}")]
     Unavailable { detail: String },
+    /// More validators have pruned it than can lie, but one that gives no answer now may hold it.
+    #[error("{detail}")]
+    MaybePruned { detail: String },
 
     /// The submission has left this process, so it may have settled or may yet. `last` is the cause that
     /// a validator last gave, if any.

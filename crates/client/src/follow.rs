@@ -1,24 +1,35 @@
 //! Following the chain, block by block, with no gaps.
+//!
+//! A liar may send true blocks as slowly as it likes. So a validator that sends old blocks has only a turn, and the
+//! next is drawn by chance.
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_api::{BlockReply, Span};
-use switchyard_types::{Header, Height, Timestamp, ValidatorId};
-use tokio::time::{Instant, sleep};
+use switchyard_types::{Header, Height, ValidatorId};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
 use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::race::Kind;
 use crate::setback::Setback;
+use crate::standing::is_present;
 use crate::trail::{Last, Trail};
-use crate::{Bookmark, Client, Error, FinalBlock, now};
+use crate::{Bookmark, Client, Error, FinalBlock};
 
 /// A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
+/// A turn ends once a stream has kept the follower waiting this long, beyond what a slow line would explain. It ends
+/// after [`TRICKLE_MAX`] in any case.
+const IDLING_MAX: Duration = Duration::from_secs(2);
+/// A line that is full brings bytes this often.
+const BUSY_LINE_GAP_MAX: Duration = Duration::from_millis(100);
+const SLOW_LINE_BYTES_PER_SECOND: f64 = 16_000.0;
 
 /// Yields every block in order. To resume after a restart, give [`Self::next_height`] and [`Self::last_block`] to
 /// [`Client::resume`].
@@ -30,11 +41,54 @@ pub struct Follower {
     prefer: Option<ValidatorId>,
     source: Option<Source>,
     trail: Trail,
-    /// The trail shows a recovery from then on.
-    began: Timestamp,
 }
 
-type Source = (Arc<Link>, Streaming<BlockReply>);
+/// A block, and the stream that goes on after it.
+type Served = (Option<Source>, FinalBlock);
+
+struct Source {
+    link: Arc<Link>,
+    blocks: Streaming<BlockReply>,
+    /// For the blocks since it last sent a new one.
+    waited: Duration,
+    idled: Duration,
+}
+
+impl Source {
+    fn has_turn(&self) -> bool {
+        self.idled < IDLING_MAX && self.waited < TRICKLE_MAX
+    }
+
+    /// None if the stream stays quiet.
+    async fn receive(&mut self, height: Height) -> Option<Result<FinalBlock, Setback>> {
+        let (Self { link, blocks, .. }, asked_at) = (&mut *self, Instant::now());
+        let next = async {
+            let mut message = pin!(blocks.message());
+            let (reply, is_busy) = match timeout(BUSY_LINE_GAP_MAX, &mut message).await {
+                Ok(reply) => (reply, true),
+                Err(_) => {
+                    let is_busy = link.line.heard_since(asked_at).is_some();
+                    (message.await, is_busy)
+                }
+            };
+            let reply = reply?.ok_or_else(|| Setback::unreachable("it ended the stream"))?;
+            let bytes = if is_busy { reply.block.len() + reply.finality.len() } else { 0 };
+            Ok((FinalBlock::check(reply, height, link).await?, bytes))
+        };
+        let received = link.line.wait(SILENCE_MAX, TRICKLE_MAX, next).await;
+        let waited = asked_at.elapsed();
+        let cut_off = || Err(Setback::unreachable("its block did not arrive"));
+        let received = received.or_else(|| (waited >= TRICKLE_MAX).then(cut_off))?;
+        Some(received.map(|(block, bytes)| {
+            let explained = Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_SECOND);
+            (self.waited, self.idled) = match is_present(block.block.header.time) {
+                true => Default::default(),
+                false => (self.waited + waited, self.idled + waited.saturating_sub(explained)),
+            };
+            block
+        }))
+    }
+}
 
 impl Client {
     /// Follows from block `from`, or from block 1 if that is 0. A later height from a recovery on could be one of a
@@ -50,15 +104,7 @@ impl Client {
 
     pub(crate) fn follow_after(&self, from: Height, last: Last) -> Follower {
         let (next_height, trail) = (from.max(Height(1)), Trail::new(last));
-        Follower {
-            client: self.for_bulk(),
-            next_height,
-            until: None,
-            prefer: None,
-            source: None,
-            trail,
-            began: now(),
-        }
+        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None, trail }
     }
 
     /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
@@ -93,29 +139,28 @@ impl Follower {
     /// recovery has given up a block that was read.
     pub async fn next(&mut self) -> Result<FinalBlock, Error> {
         loop {
-            let mut asking = self.client.asking();
-            asking.at = self.began;
+            let asking = self.client.asking();
             let (source, block) = self.fetch().await?;
             let Header { height, time, .. } = block.block.header;
-            if self.client.stands(height, time, asking).await? {
+            if self.client.stands(height, Some(time), asking).await? {
                 self.trail.extend(&self.client, &block).await?;
-                (self.source, self.next_height) = (Some(source), self.next_height.next());
+                (self.source, self.next_height) = (source.filter(Source::has_turn), self.next_height.next());
                 return Ok(block);
             }
         }
     }
 
-    async fn fetch(&mut self) -> Result<(Source, FinalBlock), Error> {
-        let mut served_at = Instant::now();
+    async fn fetch(&mut self) -> Result<Served, Error> {
+        let (mut served_at, mut must_exist) = (Instant::now(), self.until.is_some());
         loop {
             if let Some(mut source) = self.source.take()
-                && let Some(Ok(block)) = self.receive(&mut source).await
+                && let Some(Ok(block)) = source.receive(self.next_height).await
             {
-                return Ok((source, block));
+                return Ok((Some(source), block));
             }
             match self.open().await {
                 Ok(Some(served)) => return Ok(served),
-                Ok(None) if self.until.is_none() => {
+                Ok(None) if !must_exist => {
                     self.trail.check_while_quiet(&self.client, self.next_height).await?;
                     served_at = Instant::now();
                 }
@@ -130,13 +175,17 @@ impl Follower {
                 {
                     return Err(error);
                 }
-                Err(_) => sleep(REOPEN_PAUSE).await,
+                Err(error) => {
+                    // A quiet stream is then no sign of an idle network.
+                    must_exist |= matches!(error, Error::MaybePruned { .. });
+                    sleep(REOPEN_PAUSE).await
+                }
             }
         }
     }
 
     /// Tries the stream of a validator picked at random. None if it stays quiet.
-    async fn open(&mut self) -> Result<Option<(Source, FinalBlock)>, Error> {
+    async fn open(&mut self) -> Result<Option<Served>, Error> {
         // With an end, a stream is not held to the validator's own check of the last block.
         let (height, until_height) = (self.next_height, Some(self.until.map_or(u64::MAX, |until| until.0)));
         let first = self.prefer.take().unwrap_or_else(|| self.draw_validator());
@@ -146,14 +195,14 @@ impl Follower {
                 .clone()
                 .follow_blocks(Span { from_height: height.0, until_height, ..Span::default() })
                 .await?;
-            Ok((link, blocks.into_inner()))
+            Ok(Source { link, blocks: blocks.into_inner(), waited: Duration::ZERO, idled: Duration::ZERO })
         };
         let mut source = self.client.read(Some(first), open).await?;
-        match self.receive(&mut source).await {
-            Some(Ok(block)) => Ok(Some((source, block))),
+        match source.receive(height).await {
+            Some(Ok(block)) => Ok(Some((Some(source), block))),
             None => Ok(None),
             // A plain read asks the others, and tells a pruned block from one validator's failure.
-            Some(Err(_)) => self.client.block(height).await.map(|block| Some((source, block))),
+            Some(Err(_)) => self.client.block(height).await.map(|block| Some((None, block))),
         }
     }
 
@@ -163,17 +212,5 @@ impl Follower {
         let drawn = self.client.any_validator();
         self.client.health(Kind::Read).pardon(drawn);
         drawn
-    }
-
-    /// None if the stream stays quiet.
-    async fn receive(&self, (link, blocks): &mut Source) -> Option<Result<FinalBlock, Setback>> {
-        let next = async {
-            let reply = blocks.message().await?.ok_or_else(|| Setback::unreachable("it ended the stream"))?;
-            FinalBlock::check(reply, self.next_height, link).await
-        };
-        let asked_at = Instant::now();
-        let cut_off = || Err(Setback::unreachable("its block did not arrive"));
-        let block = link.line.wait(SILENCE_MAX, TRICKLE_MAX, next).await;
-        block.or_else(|| (asked_at.elapsed() >= TRICKLE_MAX).then(cut_off))
     }
 }

@@ -66,7 +66,8 @@ impl Client {
         }
         let prove = |link: Arc<Link>| async move {
             let request = AccountsRequest { height: Some(height.0), ..AccountsRequest::default() };
-            let reply = link.api.clone().get_accounts(request).await?.into_inner();
+            let plain = link.api.clone().get_accounts(request.clone()).await;
+            let reply = link.or_signed(plain, Call::GetAccounts(request)).await?;
             link.chain.prove_at(height, &reply.finality, &link.api).await
         };
         let sealed = self.standing(|| self.read(None, prove), |sealed| sealed.header()).await?;
@@ -129,22 +130,28 @@ impl Client {
         if newest.time < time || newest.height == Height(0) {
             return Ok(newest.height);
         }
-        self.for_bulk().read(None, |link| height_before(link, time)).await
+        let client = self.for_bulk();
+        let first = self.standing(|| client.read(None, |link| first_from(link, time)), |first| first).await?;
+        Ok(Height(first.height.0 - 1))
     }
 }
 
 async fn block(link: &Link, height: Height) -> Result<FinalBlock, Setback> {
-    let reply = link.api.clone().get_block(BlockRequest { height: height.0 }).await?;
-    FinalBlock::check(reply.into_inner(), height, link).await
+    let request = BlockRequest { height: height.0 };
+    let reply = link.or_signed(link.api.clone().get_block(request).await, Call::GetBlock(request)).await?;
+    FinalBlock::check(reply, height, link).await
 }
 
-/// Block times never go back, so the blocks on either side of `time` prove the answer.
-async fn height_before(link: Arc<Link>, time: Timestamp) -> Result<Height, Setback> {
-    let reply = link.api.clone().get_height_at(HeightAtRequest { time_us: time.0, close: false }).await?;
-    let height = Height(reply.get_ref().height);
-    let is_before = height == Height(0) || block(&link, height).await?.block.header.time < time;
-    if is_before && block(&link, height.next()).await?.block.header.time >= time {
-        return Ok(height);
+/// The first block from `time` on. Block times never go back, so the blocks on either side prove the answer.
+async fn first_from(link: Arc<Link>, time: Timestamp) -> Result<Header, Setback> {
+    let request = HeightAtRequest { time_us: time.0, close: false };
+    let plain = link.api.clone().get_height_at(request).await;
+    let height = Height(link.or_signed(plain, Call::GetHeightAt(request)).await?.height);
+    if height == Height(0) || block(&link, height).await?.block.header.time < time {
+        let first = block(&link, height.next()).await?.block.header;
+        if first.time >= time {
+            return Ok(first);
+        }
     }
     Err(Setback::lie(format!("block {height} is not the last before that time")))
 }

@@ -1,7 +1,8 @@
 //! Tells a slow line from a silent validator, by the bytes that arrive on a connection.
 //!
 //! A validator that has begun to send may pause for as long as it has been sending, within limits. So a transfer
-//! that goes on is never taken for a failure, and a validator that freezes is soon noticed.
+//! that goes on is never taken for a failure, and a validator that freezes is soon noticed. But the bytes must
+//! come at the rate of a real line, or while this client's own may still be on their way, so a trickle excuses nothing.
 
 use std::io;
 use std::pin::{Pin, pin};
@@ -20,13 +21,17 @@ const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// A liar can trickle bytes for ever. After this long, bytes no longer keep a request from other validators.
 pub(crate) const TRICKLE_MAX: Duration = Duration::from_secs(30);
-/// The longest reply takes this long on a line of 150 kbit/s.
-pub(crate) const TRANSFER_MAX: Duration = Duration::from_secs(3600);
+/// A reply of 4 MiB takes nearly this long on a line of 120 kbit/s.
+pub(crate) const TRANSFER_MAX: Duration = Duration::from_secs(300);
+/// What a byte takes on the slowest line, if several connections share that.
+const BYTE_TIME: Duration = Duration::from_micros(500);
 
 /// One connection to a validator, across its reopenings.
 #[derive(Debug, Default)]
 pub(crate) struct Line {
     heard_at: Mutex<Option<Instant>>,
+    /// Until when the slowest line would be busy with the bytes so far, in either direction.
+    busy_until: Mutex<Option<Instant>>,
 }
 
 impl Line {
@@ -39,7 +44,18 @@ impl Line {
     pub fn excuse(&self, asked_at: Instant, longest: Duration) -> Instant {
         let heard_at = self.heard_since(asked_at);
         let until = heard_at.map_or(asked_at, |at| at + (at - asked_at).clamp(PAUSE_MIN, PAUSE_MAX));
-        until.min(asked_at + longest)
+        until.min(asked_at + longest).min(self.busy_until.lock().unwrap_or(asked_at))
+    }
+
+    fn note_arrival(&self, bytes: usize) {
+        *self.heard_at.lock() = Some(Instant::now());
+        self.carry(bytes, PAUSE_MAX);
+    }
+
+    fn carry(&self, bytes: usize, ahead_max: Duration) {
+        let (now, busy_until) = (Instant::now(), &mut *self.busy_until.lock());
+        let before = busy_until.map_or(now, |until| until.max(now));
+        *busy_until = Some(before.max((before + BYTE_TIME * bytes as u32).min(now + ahead_max)));
     }
 
     /// Waits for `answer` for `patience`, and then for as long as bytes keep coming, up to `longest`.
@@ -68,15 +84,16 @@ pub(crate) struct Watched {
 
 impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        *self.line.heard_at.lock() = Some(Instant::now());
+        self.line.note_arrival(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Watched {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -84,7 +101,9 @@ impl AsyncWrite for Watched {
         cx: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices))?;
+        self.line.carry(written, TRANSFER_MAX);
+        Poll::Ready(Ok(written))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -104,13 +123,13 @@ impl AsyncWrite for Watched {
 mod tests {
     use super::*;
 
-    /// How long a wait lasts when a byte arrives every 100 ms for `sending`, and the answer never does.
-    async fn waited(sending: Duration) -> Duration {
+    /// How long a wait lasts when `bytes` arrive every 100 ms for `sending`, and the answer never does.
+    async fn waited(bytes: usize, sending: Duration) -> Duration {
         let (line, began) = (Line::default(), Instant::now());
         let trickle = async {
             while began.elapsed() < sending {
                 tokio::time::sleep(Duration::from_millis(100)).await;
-                *line.heard_at.lock() = Some(Instant::now());
+                line.note_arrival(bytes);
             }
             std::future::pending::<()>().await
         };
@@ -121,7 +140,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_wait_outlasts_its_patience_only_while_bytes_come_and_not_for_ever() {
         for (sending, ends) in [(0, 1), (2, 4), (20, 25), (1000, 30)] {
-            assert_eq!(waited(Duration::from_secs(sending)).await, Duration::from_secs(ends));
+            assert_eq!(waited(1500, Duration::from_secs(sending)).await, Duration::from_secs(ends));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_trickle_prolongs_no_wait() {
+        assert!(waited(100, Duration::from_secs(1000)).await < Duration::from_millis(1100));
     }
 }

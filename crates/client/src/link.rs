@@ -148,6 +148,11 @@ impl Link {
         Poll::Ready(Some(Submissions { submissions }))
     }
 
+    /// How many submissions the stream has carried.
+    pub fn sent(&self) -> u64 {
+        self.outbox.lock().next_number
+    }
+
     /// Hands over the answer to submission `number`, which is worked out only if somebody still waits.
     pub fn deliver(&self, number: u64, answer: impl FnOnce() -> Answer) {
         let waiting = self.outbox.lock().sent.remove(&number);

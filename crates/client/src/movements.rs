@@ -15,6 +15,7 @@ use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
+use crate::standing::Asking;
 use crate::witness::Words;
 use crate::{Client, Confirmation, Error};
 
@@ -61,14 +62,16 @@ impl<'a> Movement<'a> {
 
 impl Client {
     /// Passes on, in order, the transfers of every submission that concerns `holder`. Each is proved, and more
-    /// validators than can lie have signed that none is left out.
+    /// validators than can lie have signed that none is left out. If it fails, what it has passed on may be of a chain
+    /// that a recovery has given up meanwhile.
     pub async fn movements(
         &self,
         holder: Holder,
         span: RangeInclusive<Height>,
         mut each: impl FnMut(Movement),
     ) -> Result<(), Error> {
-        let (mut next, last) = ((*span.start()).max(Height(1)), *span.end());
+        let (start, last) = ((*span.start()).max(Height(1)), *span.end());
+        let (mut next, mut asking) = (start, self.asking());
         let (mut progress_at, mut blocks, mut unchecked) = (Instant::now(), PAGE_BLOCKS_MIN, None::<Page>);
         while next <= last {
             // The next page is fetched while the witnesses read this one.
@@ -77,8 +80,17 @@ impl Client {
             let rest = unchecked.as_mut().and_then(|page| page.rest.take());
             let fetched =
                 OptionFuture::from((first <= last).then(|| self.fetch_page(holder, first..=until, rest)));
-            let checked = OptionFuture::from(unchecked.take().map(|page| self.check_page(holder, page)));
+            let checked =
+                OptionFuture::from(unchecked.take().map(|page| self.check_page(holder, page, asking)));
             let (fetched, checked) = tokio::join!(fetched, checked);
+            if self.witnesses() > 1 && self.has_news(asking) {
+                if next > start {
+                    let detail = "there was a recovery while the movements were read: ask again".into();
+                    return Err(Error::Unavailable { detail });
+                }
+                asking = self.asking();
+                continue;
+            }
             if let Some(Ok(Page { first, last, entries, .. })) = &checked {
                 entries
                     .iter()
@@ -87,8 +99,16 @@ impl Client {
                 blocks = PAGE_BLOCKS_MIN.max(2 * (last.0 + 1 - first.0));
                 (next, progress_at) = (last.next(), Instant::now());
             }
+            let failed_blocks = first.0 - next.0;
+            let was_checking = matches!(checked, Some(Err(_)));
             match checked.transpose().and(fetched.transpose()) {
                 Ok(page) => unchecked = page,
+                // A witness must hold a whole page, and each may lack another part of this one.
+                Err(Error::Pruned { .. } | Error::MaybePruned { .. })
+                    if was_checking && failed_blocks > 1 && progress_at.elapsed() <= self.timeout =>
+                {
+                    blocks = failed_blocks / 2;
+                }
                 Err(pruned @ Error::Pruned { .. }) => return Err(pruned),
                 Err(error) if progress_at.elapsed() > self.timeout => return Err(error),
                 Err(_) => sleep(REOPEN_PAUSE).await,
@@ -127,6 +147,8 @@ impl Client {
         }
         let validator = source.link.validator;
         if next == first {
+            // The witnesses tell a pruned block from one validator's failure.
+            self.agreed_digest(request(holder, first, first)).await?;
             let detail = format!("validator {validator} does not serve the movements of block {first}");
             return Err(Error::Unavailable { detail });
         }
@@ -135,14 +157,20 @@ impl Client {
         Ok(Page { validator, first, last: Height(next.0 - 1), entries, rest: goes_on.then_some(source) })
     }
 
-    async fn check_page(&self, holder: Holder, page: Page) -> Result<Page, Error> {
+    /// The digest fits any chain that has movements in the same places, so the page's proofs must stand too. If they
+    /// do not, the client has news.
+    async fn check_page(&self, holder: Holder, page: Page, asking: Asking) -> Result<Page, Error> {
         let mut digest = MovementsDigest::default();
         page.entries.iter().for_each(|one| digest.add(one.height().0, one.index()));
         if digest != self.agreed_digest(request(holder, page.first, page.last)).await? {
-            return Err(Error::Wrong {
-                detail: format!("validator {} leaves out movements", page.validator),
+            let detail = format!("validator {} leaves out movements", page.validator);
+            return Err(if self.witnesses() == 1 {
+                Error::Wrong { detail }
+            } else {
+                Error::Unavailable { detail }
             });
         }
+        self.stands(page.last, None, asking).await?;
         Ok(page)
     }
 

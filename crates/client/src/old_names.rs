@@ -46,7 +46,7 @@ impl Client {
         let found = match self.patiently(uses).await {
             Ok(found) => found,
             // Too few have a record, but a receipt needs only one.
-            Err(Error::Pruned { detail }) => {
+            Err(Error::Pruned { detail } | Error::MaybePruned { detail }) => {
                 let receipt = self.receipt(scope, &by_name).await.ok().filter(|first| first.is_for(content));
                 return receipt.map(Some).ok_or(Error::Unknown { last: Some(Cause::Pruned), detail });
             }

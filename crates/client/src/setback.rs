@@ -26,9 +26,9 @@ const TLS_FAILURES: [(&str, &str); 5] = [
 pub(crate) enum Setback {
     /// `sent` is false only if the request certainly did not leave this process.
     Unreachable { reason: String, sent: bool },
-    /// If the cause is final, the validator has signed it.
+    /// If the cause is final or `pruned`, the validator has signed it.
     Refused { cause: Cause, detail: String },
-    /// A refusal that would be final, but that nobody has signed.
+    /// A refusal that would count, but that nobody has signed.
     Hearsay { refusal: String },
     /// An answer that no honest validator gives.
     Lie { reason: String },
@@ -74,7 +74,7 @@ impl Display for Setback {
 
 impl From<Refusal> for Setback {
     fn from(refusal: Refusal) -> Self {
-        match is_final(refusal.cause()) {
+        match is_final(refusal.cause()) || refusal.cause() == Cause::Pruned {
             true => Self::Hearsay { refusal: printable(refusal) },
             false => Self::refused(refusal.cause(), refusal.detail),
         }

@@ -1,5 +1,8 @@
 //! Whether an answer comes from the chain that stands. A chain that a recovery gave up has true certificates, so a
 //! liar could show its receipts and blocks to a client that has not heard of that recovery.
+//!
+//! So nothing is shown unless more validators than can lie have said, within the last second, which recoveries there
+//! are. No block's time spares a read that question, since this machine's clock may be off the chain's by any amount.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -24,39 +27,45 @@ const TURN_WAIT_SHARE: f64 = 0.9;
 
 /// When the witnesses were last asked, and the height that they had all reached. Calls take turns, and so share that.
 #[derive(Default)]
-pub(crate) struct Witnessed(Mutex<(Timestamp, Height)>);
+pub(crate) struct Witnessed(Mutex<Option<(Instant, Height)>>);
 
-/// What a client knew when it asked for a proof.
+/// The newest recovery that a client knew when it asked for a proof.
 #[derive(Clone, Copy)]
-pub(crate) struct Asking {
-    pub at: Timestamp,
-    recovery: Option<Round>,
+pub(crate) struct Asking(Option<Round>);
+
+/// Whether `time` lies between `start` and now by this machine's clock, give or take what no recovery fits in.
+pub(crate) fn is_since(start: Timestamp, time: Timestamp) -> bool {
+    start <= time + RECOVERY_MIN && time <= now() + RECOVERY_MIN
+}
+
+pub(crate) fn is_present(time: Timestamp) -> bool {
+    is_since(now(), time)
 }
 
 impl Client {
     pub(crate) fn asking(&self) -> Asking {
-        Asking { at: now(), recovery: self.shared.chain.newest_recovery() }
+        Asking(self.shared.chain.newest_recovery())
     }
 
     pub(crate) fn has_news(&self, asking: Asking) -> bool {
-        self.shared.chain.newest_recovery() != asking.recovery
+        self.shared.chain.newest_recovery() != asking.0
     }
 
-    /// Whether a proved block at `height`, which was `made` no earlier than that, stood when it was asked for. If not,
-    /// the client has learnt of a recovery since, and must ask again.
+    /// Whether the block at `height`, which was proved after `asking`, stands. If not, the client has learnt of a
+    /// recovery since, and must ask again. `made` is the block's time, if that is known.
     pub(crate) async fn stands(
         &self,
         height: Height,
-        made: Timestamp,
+        made: Option<Timestamp>,
         asking: Asking,
     ) -> Result<bool, Error> {
-        if self.witnesses() == 1 || made + RECOVERY_MIN >= asking.at {
+        if self.witnesses() == 1 || height == Height(0) {
             return Ok(true);
         }
-        Box::pin(self.hear_witnesses(height, asking)).await
+        Box::pin(self.hear_witnesses(height, made.is_some_and(is_present), asking)).await
     }
 
-    /// Repeats `ask` until its answer stands. `place` gives the answer's height and age.
+    /// Repeats `ask` until its answer stands. `place` gives the newest block that the answer rests on.
     pub(crate) async fn standing<T, F: Future<Output = Result<T, Error>>>(
         &self,
         ask: impl Fn() -> F,
@@ -65,24 +74,26 @@ impl Client {
         loop {
             let (asking, answer) = (self.asking(), ask().await?);
             let &Header { height, time, .. } = place(&answer);
-            if self.stands(height, time, asking).await? {
+            if self.stands(height, Some(time), asking).await? {
                 return Ok(answer);
             }
         }
     }
 
-    async fn hear_witnesses(&self, height: Height, asking: Asking) -> Result<bool, Error> {
+    /// A block that `is_new` may be beyond the height that the witnesses had a moment ago.
+    async fn hear_witnesses(&self, height: Height, is_new: bool, asking: Asking) -> Result<bool, Error> {
         let has_news = || self.has_news(asking);
-        let deadline = Instant::now() + self.timeout;
+        let (began, deadline) = (Instant::now(), Instant::now() + self.timeout);
+        let covers = |(asked_at, reached)| asked_at + RECOVERY_MIN >= began && (is_new || reached >= height);
         let unconfirmed = |cause: &dyn Display| Error::Unavailable {
             detail: format!("too few validators say that no recovery has undone block {height}: {cause}"),
         };
         let turn = timeout(self.timeout.mul_f64(TURN_WAIT_SHARE), self.shared.witnessed.0.lock()).await;
         let mut witnessed = turn.map_err(|_| unconfirmed(&"an earlier question is still open"))?;
-        while !has_news() && (witnessed.0 + RECOVERY_MIN < asking.at || witnessed.1 < height) {
+        while !has_news() && !witnessed.is_some_and(covers) {
             let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
             let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
-            let (asked_at, mut reached) = (now(), Vec::new());
+            let (asked_at, mut reached) = (Instant::now(), Vec::new());
             let judge = |its_height| {
                 reached.push(its_height);
                 match plan.width - reached.len() {
@@ -92,7 +103,7 @@ impl Client {
             };
             match client.race(plan, |validator| witness(client.link(validator).clone(), height), judge).await
             {
-                Ok(lowest) => *witnessed = (asked_at, lowest.unwrap_or_default()),
+                Ok(lowest) => *witnessed = lowest.map(|lowest| (asked_at, lowest)),
                 Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
                 Err(error) => return Err(unconfirmed(&error)),
             }

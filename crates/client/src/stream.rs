@@ -26,11 +26,15 @@ pub(crate) async fn run(
     let mut replies = link.api.clone().submit_stream(request).await?.into_inner();
     // The shortest wait for a first sign of life. There is none until the validator has shown that it sends pulses.
     let mut round_trip: Option<Duration> = None;
-    let mut newest_first = VecDeque::new();
+    let (mut newest_first, mut answered) = (VecDeque::new(), 0);
     while let Some(reply) = next(link, &mut replies, round_trip).await? {
         round_trip = round_trip.or(reply.pulse.then(|| opened_at.elapsed()));
         if let (Some(shortest), Some(since)) = (&mut round_trip, link.debt_since()) {
             *shortest = since.elapsed().min(*shortest);
+        }
+        answered += reply.answers.len() as u64;
+        if answered > link.sent() || reply.finalities.len() > reply.answers.len() {
+            return Err(Setback::lie("it answers what was not sent"));
         }
         for finality in &reply.finalities {
             newest_first.push_front(link.chain.prove_for_receipts(decode(finality)?, &link.api).await?);

@@ -19,6 +19,7 @@ use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
+use crate::standing::is_since;
 use crate::{Client, Confirmation, Error, now};
 
 /// More than this only wait. Without a limit, a process that is offered more than it can check falls so far
@@ -191,8 +192,8 @@ impl Client {
                 let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
             };
-            let (asking, answer) =
-                (self.asking(), self.race(plan, ask, judge_receipts(self.witnesses())).await);
+            let (asking, began) = (self.asking(), now());
+            let answer = self.race(plan, ask, judge_receipts(self.witnesses())).await;
             if matches!(
                 answer,
                 Err(Error::Refused { cause: Expired, .. } | Error::Unknown { last: Some(Expired), .. })
@@ -202,9 +203,12 @@ impl Client {
                 self.latest_header().await.ok();
             }
             let receipt = answer?;
-            // The id's time serves a client whose clock is ahead of the chain's.
-            let made = receipt.header().time.max(receipt.id().time());
-            match self.stands(receipt.height(), made, asking).await {
+            // A submission that was signed or ordered just now was in no earlier block, so it needs no witnesses.
+            let is_new = is_since(began, receipt.id().time()) || is_since(began, receipt.header().time);
+            if is_new && receipt.id() == outgoing.content.id {
+                return Ok(receipt);
+            }
+            match self.stands(receipt.height(), Some(receipt.header().time), asking).await {
                 Ok(true) => return Ok(receipt),
                 Ok(false) => {}
                 Err(error) => return Err(Error::Unknown { last: None, detail: error.to_string() }),

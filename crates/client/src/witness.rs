@@ -32,6 +32,18 @@ impl Link {
         Reply::decode(testimony.answer).map_err(Setback::lie)
     }
 
+    /// The `plain` reply to `call`. A refusal that counts only when it is signed is asked for again.
+    pub async fn or_signed<Reply: Message + Default>(
+        &self,
+        plain: tonic::Result<tonic::Response<Reply>>,
+        call: Call,
+    ) -> Result<Reply, Setback> {
+        match plain.map_err(Setback::from) {
+            Err(Setback::Hearsay { .. }) => self.witness(call).await,
+            reply => reply.map(tonic::Response::into_inner),
+        }
+    }
+
     /// `claimed` is who the other end says that it is.
     pub fn check_identity(&self, claimed: u32) -> Result<(), Setback> {
         let mistaken =

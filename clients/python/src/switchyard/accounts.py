@@ -7,7 +7,7 @@ from .encoding import ProofError, account_number, decode, require
 from .genesis import Account, Genesis
 from .link import Link
 from .race import Race, agreed, in_tasks
-from .standing import Asking, Standing
+from .standing import Standing
 from .state import check_account
 from .v1 import validator_pb2 as api
 from .validators import Validators
@@ -24,12 +24,10 @@ async def read_account(
     reads: Validators, standing: Standing, genesis: Genesis, number: int, latest: bool
 ) -> Account:
     """If `latest`, the newest from more validators than can lie, and otherwise one validator's."""
-    while True:
-        asking, newest = Asking.now(reads.home.proved), await _newest(reads, number, latest)
-        if newest.account is None:
-            return genesis.account(number) or await _opening(reads, number)
-        if await standing.holds(newest.place[1], newest.time_us, asking):
-            return newest.account
+    newest = await standing.checked(
+        lambda: _newest(reads, number, latest), lambda reading: (reading.place[1], reading.time_us)
+    )
+    return newest.account or genesis.account(number) or await _opening(reads, number)
 
 
 async def _newest(reads: Validators, number: int, latest: bool) -> Reading:

@@ -1,6 +1,7 @@
 """Signs, submits and reads, and checks every answer."""
 
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
+import asyncio
+from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing, suppress
 from typing import Self
 from uuid import UUID
@@ -9,7 +10,7 @@ from .accounts import read_account
 from .credits import Credit, Feed
 from .crypto import SecretKey
 from .encoding import account_number, whole
-from .errors import AlreadyFinal, Refused, Unanswered, UsedBeforeUpgrade
+from .errors import AlreadyFinal, MaybePruned, Refused, Unanswered, UsedBeforeUpgrade
 from .follow import block_hash
 from .genesis import Account
 from .network import Network
@@ -27,7 +28,7 @@ from .results import (
     witnesses_needed,
 )
 from .sieve import Sieve
-from .standing import Asking, Standing
+from .standing import Standing, is_since, now_us
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
 from .submitter import Submitter
 from .v1 import validator_pb2 as api
@@ -38,7 +39,7 @@ class AsyncClient:
     """For one event loop at a time. Any number of its calls may run at once.
 
     Requests start at `validator`. Without it, they start at that of the member of the first account used.
-    Without `cross_check`, one validator is trusted to refuse old names, and to show nothing that was undone.
+    Without `cross_check`, one validator is trusted on old names, on `account`, and on what was undone.
     """
 
     def __init__(
@@ -59,6 +60,7 @@ class AsyncClient:
         self._standing: Standing | None = None
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
+        self._loop: asyncio.AbstractEventLoop | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -68,6 +70,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Calls that are running end as `Unanswered`. A later call opens new connections."""
+        self._enter_loop()
         used = self._submitter.validators if self._submitter else None, self._reads
         self._submitter = self._reads = self._standing = self._sieve = None
         for validators in filter(None, used):
@@ -77,13 +80,15 @@ class AsyncClient:
         """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
         action = tuple(transfers)
         job = None if name is None else Name.of_job(name, action)
-        return Submission.sign(self._genesis.network_id, key, Content(new_id(self._proved.time_us), job, action))
+        return Submission.sign(
+            self._genesis.network_id, key, Content(new_id(self._proved.time_us), job, action)
+        )
 
     async def submit(self, submission: Submission) -> Confirmation:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
         content = submission.content
         try:
-            first = await self._standing_receipt(lambda: self._first_receipt(submission))
+            first = await self._standing_receipt(submission)
         except Refused as refusal:
             if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
                 raise await rerun_without_receipt(self._reader(), payer, content.name, content.id) from None
@@ -101,6 +106,7 @@ class AsyncClient:
         return first
 
     async def _first_receipt(self, submission: Submission) -> Confirmation:
+        self._enter_loop()
         payer = submission.content.payer()
         if (
             self._cross_check
@@ -113,12 +119,16 @@ class AsyncClient:
         self._submitter = self._submitter or Submitter(self._connect(payer))
         return await self._submitter.submit(submission)
 
-    async def _standing_receipt(self, ask: Callable[[], Awaitable[Confirmation]]) -> Confirmation:
+    async def _standing_receipt(self, submission: Submission) -> Confirmation:
+        own_id = submission.content.id
         while True:
-            asking, receipt = Asking.now(self._proved), await ask()
-            # The id's time serves a client whose clock is ahead of the chain's.
-            made_us = max(receipt.time_us, (receipt.submission.content.id.int >> 80) * 1000)
-            if asking.is_met_by(made_us) or await self._witnesses().holds(receipt.height, made_us, asking):
+            recovery, began_us = self._proved.recovery_round, now_us()
+            receipt = await self._first_receipt(submission)
+            # A submission that was signed or ordered just now was in no earlier block.
+            is_new = is_since(began_us, (own_id.int >> 80) * 1000) or is_since(began_us, receipt.time_us)
+            if is_new and receipt.submission.content.id == own_id:
+                return receipt
+            if await self._witnesses().holds(receipt.height, receipt.time_us, recovery):
                 return receipt
 
     async def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
@@ -144,18 +154,17 @@ class AsyncClient:
             return confirmation_of(await Race(reads, ask, witnesses_needed).run())
 
         try:
-            return await self._standing_receipt(find)
-        except Refused as refusal:
-            if refusal.cause == "pruned" and isinstance(id_or_name, str):
+            return await self._witnesses().checked(find, lambda receipt: (receipt.height, receipt.time_us))
+        except (Refused, MaybePruned) as lack:
+            if isinstance(id_or_name, str) and (isinstance(lack, MaybePruned) or lack.cause == "pruned"):
                 first, _ = await first_use(reads, payer, id_or_name, part)
                 raise AlreadyFinal(first.height, first.outcomes) from None
             raise
 
     async def account(self, number: int) -> Account:
-        """The account in a certified state that is no older than any that this client has seen."""
-        return await read_account(
-            self._reader(number), self._witnesses(), self._genesis, number, latest=False
-        )
+        """As `latest_account`. Without `cross_check`, one validator's, no older than any seen so far."""
+        reads = self._reader(number)
+        return await read_account(reads, self._witnesses(), self._genesis, number, latest=self._cross_check)
 
     async def latest_account(self, number: int) -> Account:
         """The newest from more validators than can lie, so it covers every receipt that anyone holds."""
@@ -165,7 +174,7 @@ class AsyncClient:
         """That of a final block, for a feed of credits that is to start there."""
         if whole(height, 64, "a height") == 0:
             raise ValueError("the first block is block 1")
-        return await block_hash(self._reader(), height)
+        return await block_hash(self._reader(), self._witnesses(), height)
 
     async def credits(
         self,
@@ -198,12 +207,20 @@ class AsyncClient:
             async for credits in blocks:
                 yield credits
 
+    def _enter_loop(self) -> None:
+        """Connections and timers belong to the event loop that made them, and end with it."""
+        if (loop := asyncio.get_running_loop()) is not self._loop:
+            self._loop = loop
+            self._submitter = self._reads = self._standing = self._sieve = None
+
     def _reader(self, account: int | None = None) -> Validators:
+        self._enter_loop()
         self._reads = self._reads or self._connect(account)
         return self._reads
 
     def _witnesses(self) -> Standing:
-        self._standing = self._standing or Standing(self._reader(), self._cross_check)
+        reads = self._reader()
+        self._standing = self._standing or Standing(reads, self._cross_check)
         return self._standing
 
     def _connect(self, account: int | None) -> Validators:

@@ -3,8 +3,12 @@
 grpclib is used for that reason: grpcio shows nothing of a reply until all of it has come.
 """
 
+import asyncio
+import socket
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from concurrent.futures import Future
+from contextlib import contextmanager, suppress
 from time import monotonic
 from typing import Any, Generic, TypeVar
 
@@ -16,12 +20,17 @@ from grpclib.protocol import H2Protocol
 
 from .network import Network, split_address
 from .setback import Setback, Unreachable, Word
+from .v1 import validator_pb2 as api
 
 R = TypeVar("R", bound=Message)
 
-REPLY_BYTES_MAX = 64 << 20
-# Progress is a whole message or this many bytes, so that pings, pulses and a trickle are none.
+# Only a commit, or a page of a large network's handoffs, is longer. A liar's reply grows as it is decoded.
+REPLY_BYTES_MAX = 4 << 20
+HANDOFF_PAGE_BYTES_PER_VALIDATOR = 128 * 192
+# Progress is a whole answer or this many bytes, so that pings, pulses and a trickle are none.
 PROGRESS_BYTES = 4096
+# An empty message is progress too, for as long as what was sent would take on the slowest line.
+SLOWEST_LINE_BYTES_PER_SECOND = 2_000
 MESSAGE_PREFIX_BYTES = 5
 # With its frame of HTTP/2.
 PULSE_BYTES = 16
@@ -33,9 +42,11 @@ class Channel(grpclib.client.Channel):
     """It connects when it is needed, and reads the certificates anew each time."""
 
     def __init__(self, network: Network, validator: int) -> None:
-        super().__init__(*split_address(network.addresses[validator]), config=CONFIGURATION)
+        self._address = split_address(network.addresses[validator])
+        super().__init__(*self._address, config=CONFIGURATION)
         self._network = network
         self._scheme = "http" if network.tls_folder is None else "https"
+        self.reply_bytes_max = max(REPLY_BYTES_MAX, HANDOFF_PAGE_BYTES_PER_VALIDATOR * len(network.addresses))
         self._uncounted_bytes = 0
         self.progress_at = 0.0
         self.heard_at = 0.0
@@ -44,8 +55,21 @@ class Channel(grpclib.client.Channel):
         """How many messages have begun to arrive and are not whole yet."""
 
     async def _create_connection(self) -> H2Protocol:
-        self._ssl = self._network.tls()
-        return await super()._create_connection()
+        tls, loop = self._network.tls(), asyncio.get_running_loop()
+        host, port = self._address
+
+        async def connect(address: str) -> H2Protocol:
+            name = host if tls else None
+            made = await loop.create_connection(
+                self._protocol_factory, address, port, ssl=tls, server_hostname=name
+            )
+            return made[1]
+
+        *others, last = await _resolve(host, port)
+        for address in others:
+            with suppress(OSError):
+                return await connect(address)
+        return await connect(last)
 
     def _protocol_factory(self) -> H2Protocol:
         channel = self
@@ -64,6 +88,23 @@ class Channel(grpclib.client.Channel):
         self._uncounted_bytes, self.progress_at = 0, monotonic()
 
 
+async def _resolve(host: str, port: int) -> list[str]:
+    """On a thread of its own, because Python shuts asyncio's pool down once the main thread has returned."""
+    found: Future[list[str]] = Future()
+
+    def look_up() -> None:
+        if found.set_running_or_notify_cancel():
+            try:
+                found.set_result(
+                    [str(its[4][0]) for its in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)]
+                )
+            except Exception as error:
+                found.set_exception(error)
+
+    threading.Thread(target=look_up, name="switchyard resolver", daemon=True).start()
+    return await asyncio.wrap_future(found)
+
+
 class Call(Generic[R]):
     """One gRPC call, of any kind. Whatever goes wrong in it is a `Setback`. It must be closed."""
 
@@ -73,6 +114,7 @@ class Call(Generic[R]):
         headers = {"switchyard-pulses": "1"} if with_pulses else None
         self._stream: Any = channel.request(path, Cardinality.STREAM_STREAM, Message, reply, metadata=headers)
         self._is_open = False
+        self._sending_until = 0.0
 
     async def open(self, only_request: Message | None = None) -> None:
         with self._failures():
@@ -84,6 +126,8 @@ class Call(Generic[R]):
                 await self._stream.send_message(only_request, end=True)
 
     async def send(self, request: Message) -> None:
+        takes = request.ByteSize() / SLOWEST_LINE_BYTES_PER_SECOND
+        self._sending_until = max(self._sending_until, monotonic()) + takes
         with self._failures():
             await self._stream.send_message(request)
 
@@ -93,7 +137,8 @@ class Call(Generic[R]):
             if reply is None:
                 await self._stream.recv_trailing_metadata()
                 raise Unreachable("it ended the call")
-        if getattr(reply, "pulse", False):
+        is_idle = isinstance(reply, api.Answers) and not reply.answers
+        if is_idle and (getattr(reply, "pulse", False) or monotonic() > self._sending_until):
             self._channel._uncounted_bytes -= PULSE_BYTES
         else:
             self._channel.note_progress()
@@ -112,7 +157,7 @@ class Call(Generic[R]):
             self._stream._release_stream()
 
     async def _read_part(self, size: int) -> bytes:
-        if size > REPLY_BYTES_MAX:
+        if size > self._channel.reply_bytes_max:
             raise Unreachable(f"its reply has {size} bytes")
         is_body = size > MESSAGE_PREFIX_BYTES
         self._channel.arriving += is_body

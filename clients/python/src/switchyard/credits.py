@@ -76,7 +76,8 @@ class Feed:
     async def _member_of(self, number: int) -> int:
         member = self._genesis.member_of(number)
         if member is None and (member := self._members.get(number)) is None:
-            account = await read_account(self._reads, self._standing, self._genesis, number, latest=False)
+            latest = self._standing.is_needed
+            account = await read_account(self._reads, self._standing, self._genesis, number, latest)
             member = self._members[number] = account.member
         return member
 

@@ -35,6 +35,10 @@ class Unanswered(Exception):
     """The time ran out. A submission may still settle: submit it again to find out."""
 
 
+class MaybePruned(Unanswered):
+    """More validators have pruned it than can lie, but one that gives no answer now may hold it."""
+
+
 class GivenUp(Exception):
     """A recovery has given up blocks that were followed, or may have been.
 

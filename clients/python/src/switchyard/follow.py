@@ -1,4 +1,8 @@
-"""Follows whole blocks, each the child of the one before, so that no validator can hide a transfer."""
+"""Follows whole blocks, each the child of the one before, so that no validator can hide a transfer.
+
+A liar may send true blocks as slowly as it likes. So a validator that sends old blocks has only a turn, and
+the next is drawn by chance.
+"""
 
 import asyncio
 import random
@@ -19,7 +23,7 @@ from .link import Link
 from .race import Begun, Race, in_tasks
 from .receipt import Entry
 from .setback import SETBACKS, Word
-from .standing import Asking, Standing
+from .standing import Standing, is_since, now_us
 from .v1 import validator_pb2 as api
 from .validators import Validator, Validators
 
@@ -28,6 +32,12 @@ SILENCE_MAX_SECONDS = 1.0
 REOPEN_PAUSE_SECONDS = 0.05
 HEIGHT_MAX = 2**64 - 1
 BLOCK_UNSEEN_BYTES = 32 << 10
+TURN_MAX_SECONDS = 30.0
+# A turn ends sooner once a stream has kept the follower waiting this long, beyond what a slow line explains.
+IDLING_MAX_SECONDS = 2.0
+# A line that is full brings bytes this often.
+BUSY_LINE_GAP_MAX_SECONDS = 0.1
+SLOW_LINE_BYTES_PER_SECOND = 16_000
 
 
 @dataclass(frozen=True)
@@ -62,7 +72,9 @@ class Follower:
     def __init__(self, reads: Validators, standing: Standing, height: int, last: Bookmark | None) -> None:
         self._reads, self._standing, self._proved = reads, standing, reads.home.proved
         self._height, self._last_block = max(height, 1), last.block if last else None
-        self._has_begun, self._began = False, Asking.now(self._proved)
+        self._has_begun = False
+        self._waited = self._idled = 0.0
+        """For the stream's blocks since it last sent a new one."""
         self._passed = last.recoveries if last else ()
         """The recoveries that are known to lie before the blocks followed."""
 
@@ -80,8 +92,8 @@ class Follower:
                 with suppress(*SETBACKS, TimeoutError):
                     async with asyncio.timeout(SILENCE_MAX_SECONDS):
                         await call.open(api.Span(from_height=self._height, until_height=until))
-                    server = source
-                    while server is source and self._height <= until:
+                    server, self._waited, self._idled = source, 0.0, 0.0
+                    while server is source and self._height <= until and self._has_turn():
                         server, block = await self._receive(source, call)
                         if block is None:
                             break
@@ -90,7 +102,11 @@ class Follower:
                 call.close()
             if self._height <= until:
                 await asyncio.sleep(REOPEN_PAUSE_SECONDS)
-                first = random.choice([other for other in self._reads.all if not other.is_suspect] or [first])
+                # Suspects too, since nothing else would ask them again, and only a liar might be left.
+                first = random.choice(self._reads.all)
+
+    def _has_turn(self) -> bool:
+        return self._idled < IDLING_MAX_SECONDS and self._waited < TURN_MAX_SECONDS
 
     def _advance(self, block: Block) -> Block:
         header = block.header
@@ -99,22 +115,51 @@ class Follower:
         return block
 
     async def _receive(self, source: Validator, call: Call[api.BlockReply]) -> Served:
+        asked_at, is_busy = monotonic(), True
+
         async def checked() -> Served:
-            return source, await self._check(source, await call.receive(), signed=False)
+            reply = await call.receive()
+            waited, block = monotonic() - asked_at, await self._check(source, reply, signed=False)
+            explained = is_busy * (len(reply.block) + len(reply.finality)) / SLOW_LINE_BYTES_PER_SECOND
+            self._waited += waited
+            self._idled += max(0.0, waited - explained)
+            if is_since(now_us(), block.header.time_us):
+                self._waited = self._idled = 0.0
+            return source, block
 
         receiving = asyncio.create_task(checked())
         try:
-            if (await asyncio.wait([receiving], timeout=SILENCE_MAX_SECONDS))[0]:
+            if not (await asyncio.wait([receiving], timeout=BUSY_LINE_GAP_MAX_SECONDS))[0]:
+                is_busy = source.channel.heard_at > asked_at
+                await asyncio.wait([receiving], timeout=SILENCE_MAX_SECONDS - BUSY_LINE_GAP_MAX_SECONDS)
+            if receiving.done():
                 return receiving.result()
             if not source.channel.arriving:
                 raise TimeoutError
             # A race waits while the bytes keep coming, and is not held up for long by a liar's trickle.
-            return await self._fetch(source, (receiving, monotonic() - SILENCE_MAX_SECONDS))
+            return await self._fetch(source, (receiving, asked_at))
         finally:
             receiving.cancel()
 
     async def _fetch(self, first: Validator, begun: Begun[Served] | None = None) -> Served:
-        race = Race(self._reads, in_tasks(self._attempt), unseen_bytes=BLOCK_UNSEEN_BYTES)
+        pruners: set[Validator] = set()
+        idlers: set[Validator] = set()
+
+        async def attempt(validator: Validator, signed: bool) -> Served:
+            """Once one has called the block pruned, another's word that there is none is not enough."""
+            try:
+                _, block = await self._attempt(validator, signed)
+            except Word as word:
+                if word.cause == "pruned":
+                    pruners.add(validator)
+                raise
+            if block is None:
+                idlers.add(validator)
+                if pruners and len(idlers) < self._reads.witnesses:
+                    raise Word("behind", f"it has no block {self._height}", is_signed=False)
+            return validator, block
+
+        race = Race(self._reads, in_tasks(attempt), unseen_bytes=BLOCK_UNSEEN_BYTES)
         return (await race.run(first, begun=begun))[-1]
 
     async def _attempt(self, validator: Validator, signed: bool) -> Served:
@@ -139,10 +184,7 @@ class Follower:
 
     async def _check(self, link: Link, reply: api.BlockReply, signed: bool) -> Block:
         height = self._height
-        asking = self._began._replace(recovery_round=self._proved.recovery_round)
-        header = await _final_header(link, reply, height, signed)
-        if not await self._standing.holds(height, header.time_us, asking):
-            return await self._check(link, reply, signed)
+        header = await self._standing.checked(lambda: _final_header(link, reply, height, signed), _place)
         block = decode(reply.block, Block.read)
         require(block.header == header and block.is_whole(), f"block {height} differs from what is certified")
         if header.next_epoch and not header.entries:
@@ -165,19 +207,26 @@ class Follower:
         if set(standing) <= set(self._passed):
             return
         if (parting := min(set(standing) ^ set(self._passed))).height <= self._height:
-            kept = standing.get(parting) or await block_hash(self._reads, parting.height - 1)
+            kept = standing.get(parting) or await block_hash(self._reads, self._standing, parting.height - 1)
             passed = tuple(own for own in self._passed if own.height < parting.height)
             raise GivenUp(parting.height - 1, Bookmark(kept, passed).encode())
 
 
-async def block_hash(reads: Validators, height: int) -> bytes:
+async def block_hash(reads: Validators, standing: Standing, height: int) -> bytes:
     request = api.BlockRequest(height=height)
 
-    async def attempt(link: Link, signed: bool) -> bytes:
+    async def attempt(link: Link, signed: bool) -> Header:
         reply = await link.ask("GetBlock", request, api.BlockReply, signed)
-        return (await _final_header(link, reply, height, signed)).hash
+        return await _final_header(link, reply, height, signed)
 
-    return (await Race(reads, in_tasks(attempt), unseen_bytes=BLOCK_UNSEEN_BYTES).run())[-1]
+    async def find() -> Header:
+        return (await Race(reads, in_tasks(attempt), unseen_bytes=BLOCK_UNSEEN_BYTES).run())[-1]
+
+    return (await standing.checked(find, _place)).hash
+
+
+def _place(header: Header) -> tuple[int, int]:
+    return header.height, header.time_us
 
 
 async def _final_header(link: Link, reply: api.BlockReply, height: int, signed: bool) -> Header:

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from .crypto import digest
 from .epochs import Epochs
-from .errors import Refused, Unanswered
+from .errors import MaybePruned, Refused, Unanswered
 from .genesis import Genesis
 from .race import Race, in_tasks
 from .receipt import Confirmation
@@ -46,7 +46,7 @@ async def receipt_of_old_name(sieve: Sieve, content: Content) -> Confirmation | 
 
     try:
         first, is_old = await name_use(reads, payer, name.label, 0, name.job)
-    except Refused as doubt:
+    except (Refused, MaybePruned) as doubt:
         # Too few have a record, but a receipt needs only one.
         with suppress(Refused, Unanswered):
             return await find(api.ReceiptRequest(name=name.label))
@@ -55,6 +55,6 @@ async def receipt_of_old_name(sieve: Sieve, content: Content) -> Confirmation | 
     if first is None or first.id is None or not is_old:
         return None
     if first.job_mark == digest("job memo", name.job)[:8]:
-        with suppress(Refused):
+        with suppress(Refused, MaybePruned):
             return await find(api.ReceiptRequest(id=first.id.bytes))
     raise await rerun_without_receipt(reads, payer, name, content.id)

@@ -7,9 +7,10 @@
    waits on suspects only: an overloaded network is slow everywhere, and must get no copies.
 5. A validator that a later attempt overtakes by a clear margin becomes a suspect.
 6. A suspected home gets an occasional copy that nobody waits for. A prompt answer clears it.
-7. A refusal stands only when more validators sign it than can lie.
-8. While an attempt's bytes keep coming, the request does not time out. Nor is the attempt joined by another
-   before half the timeout has passed, which is all that a liar gains by sending slowly.
+7. A refusal stands only when more validators sign it than can lie, and `pruned` only once all have answered.
+   One whose refusal the answer belies becomes a suspect.
+8. While an attempt's bytes keep coming, the request does not time out, unless more validators than can lie
+   have said `behind`. Nor is the attempt joined by another before half the timeout has passed.
 
 It runs on callbacks, because an outage puts thousands of submissions into races at once.
 """
@@ -165,6 +166,11 @@ class Race(Generic[T]):
             self._widen(max(needed, self._tallied().record(validator.validator, None, now)))
             return
         self._ended.set_result(answers)
+        if self._tally:
+            refusers = self._tally.refusers()
+            for other in self._validators.all:
+                if other.validator in refusers:
+                    self._validators.suspect(other)
         # Rule 5.
         for attempt, (other, its_start) in list(self._running.items()) if self._running else ():
             if its_start < started and not other.is_suspect:
@@ -216,7 +222,9 @@ class Race(Generic[T]):
             self._hedge(now)
             times = [self._retry_at if self._owed else 0.0, self._hedge_at if self._running else 0.0]
             wake_at = min([wake_at, *(time for time in times if time > now)])
-        elif (wake_at := min(self._delivering_until(GAP_MAX_SECONDS), wake_at + OVERTIME_MAX_SECONDS)) <= now:
+        elif self._tallied().is_too_early() or (
+            (wake_at := min(self._delivering_until(GAP_MAX_SECONDS), wake_at + OVERTIME_MAX_SECONDS)) <= now
+        ):
             silent = next((validator.validator for validator, _ in self._running.values()), None)
             self._ended.set_exception(self._tallied().give_up(self._validators.timeout_seconds, silent))
             return

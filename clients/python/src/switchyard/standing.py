@@ -2,21 +2,27 @@
 
 A chain that a recovery gave up has true certificates, so a liar could show its receipts and blocks to a
 client that has not heard of that recovery.
+
+So nothing is shown unless more validators than can lie have said, within the last second, which recoveries
+there are. No block's time spares a read that question, since this machine's clock may be off by any amount.
 """
 
 import asyncio
 import time
-from typing import NamedTuple, Self
+from collections.abc import Awaitable, Callable
+from math import inf
+from typing import TypeVar
 
 from .encoding import require
 from .errors import Unanswered
 from .link import Link
-from .proved import Proved
 from .race import Race, in_tasks
 from .results import ALL_EPOCHS
 from .setback import Word
 from .v1 import validator_pb2 as api
 from .validators import Validators
+
+T = TypeVar("T")
 
 # No recovery is decided and carried out in less.
 RECOVERY_MIN_US = 1_000_000
@@ -24,19 +30,13 @@ RECOVERY_MIN_US = 1_000_000
 TURN_WAIT_SHARE = 0.9
 
 
-class Asking(NamedTuple):
-    """What a client knew when it asked for a proof."""
+def now_us() -> int:
+    return time.time_ns() // 1000
 
-    at_us: int
-    recovery_round: int
 
-    @classmethod
-    def now(cls, proved: Proved) -> Self:
-        return cls(time.time_ns() // 1000, proved.recovery_round)
-
-    def is_met_by(self, time_us: int) -> bool:
-        """Whether no recovery can have come between that time and the asking."""
-        return time_us + RECOVERY_MIN_US >= self.at_us
+def is_since(start_us: int, time_us: int) -> bool:
+    """Whether that time lies between `start_us` and now, give or take what no recovery fits in."""
+    return start_us - RECOVERY_MIN_US <= time_us <= now_us() + RECOVERY_MIN_US
 
 
 class Standing:
@@ -44,17 +44,29 @@ class Standing:
 
     def __init__(self, reads: Validators, cross_check: bool) -> None:
         self._reads, self._proved = reads, reads.home.proved
-        self._is_needed = cross_check and reads.witnesses > 1
+        self.is_needed = cross_check and reads.witnesses > 1
         self._turn = asyncio.Lock()
-        self._heard_at_us = self._height = 0
+        self._heard_at, self._height = -inf, 0
 
-    async def holds(self, height: int, made_us: int, asking: Asking) -> bool:
-        """Whether a proved block stood when it was asked for. If not, there is news, so ask again."""
-        if not self._is_needed or asking.is_met_by(made_us):
+    async def checked(self, ask: Callable[[], Awaitable[T]], place: Callable[[T], tuple[int, int]]) -> T:
+        """Repeats `ask` until its answer stands. `place` gives the height and time of the answer's block."""
+        while True:
+            recovery, answer = self._proved.recovery_round, await ask()
+            if await self.holds(*place(answer), recovery):
+                return answer
+
+    async def holds(self, height: int, made_us: int, recovery: int) -> bool:
+        """Whether a block stands that was proved after `recovery`. If not, there is news, so ask again."""
+        if not self.is_needed or height == 0:
             return True
+        began, is_new = time.monotonic(), is_since(now_us(), made_us)
+
+        def is_covered() -> bool:
+            """A new block may be beyond the height that the witnesses had a moment ago."""
+            return self._heard_at + RECOVERY_MIN_US / 1e6 >= began and (is_new or height <= self._height)
 
         def has_news() -> bool:
-            return self._proved.recovery_round != asking.recovery_round
+            return self._proved.recovery_round != recovery
 
         async def attempt(link: Link, _: bool) -> int:
             reply = await self._learn_from(link)
@@ -65,18 +77,19 @@ class Standing:
         def judge(heights: list[int], witnesses: int) -> int:
             return 0 if has_news() else witnesses - len(heights)
 
-        began = time.monotonic()
+        if is_covered():
+            return not has_news()
         try:
             async with asyncio.timeout(self._reads.timeout_seconds * TURN_WAIT_SHARE):
                 await self._turn.acquire()
         except TimeoutError:
             raise Unanswered(f"too few validators say that no recovery has undone block {height}") from None
         try:
-            if not has_news() and not (asking.is_met_by(self._heard_at_us) and height <= self._height):
-                asked_at_us, race = time.time_ns() // 1000, Race(self._reads, in_tasks(attempt), judge)
+            if not has_news() and not is_covered():
+                asked_at, race = time.monotonic(), Race(self._reads, in_tasks(attempt), judge)
                 heights = await race.run(width=self._reads.witnesses, began=began)
                 if not has_news():
-                    self._heard_at_us, self._height = asked_at_us, min(heights)
+                    self._heard_at, self._height = asked_at, min(heights)
         finally:
             self._turn.release()
         return not has_news()

@@ -21,6 +21,8 @@ from .v1 import validator_pb2 as api
 REQUEST_BYTES_AMPLE = 16 << 10
 FINALITIES_KEPT = 256
 SWEEP_ENTRIES_MIN = 1024
+# An honest validator sends no more than one message without answers in 25 ms.
+IDLE_MESSAGES_PER_SECOND_MAX = 200
 
 
 class Ticket:
@@ -38,13 +40,14 @@ class Ticket:
 
 
 class Stream:
-    """Once it breaks, falls silent or brings a false certificate, it fails all that waited on it."""
+    """Once it breaks, falls silent or lies, it fails all that waited on it."""
 
     def __init__(self, link: Link, lookout: Lookout) -> None:
         self._link, self._lookout = link, lookout
         self._loop = asyncio.get_running_loop()
         self._queued: deque[Ticket] = deque()
         self._sent: dict[int, Ticket] = {}
+        self._next_number = 0
         self._sweep_at_entries = SWEEP_ENTRIES_MIN
         self._has_queued = asyncio.Event()
         self._debt_since = 0.0
@@ -97,7 +100,6 @@ class Stream:
 
     async def _write(self, call: Call[api.Answers]) -> None:
         """Takes all that is queued, so requests grow with the load and nothing waits for a timer."""
-        number = 0
         while await self._has_queued.wait():
             submissions: list[bytes] = []
             room = REQUEST_BYTES_AMPLE
@@ -106,8 +108,8 @@ class Stream:
                 if not ticket.answer.done():
                     submissions.append(ticket.encoded)
                     room -= len(ticket.encoded)
-                    self._sent[number] = ticket
-                    number += 1
+                    self._sent[self._next_number] = ticket
+                    self._next_number += 1
             if not self._queued:
                 self._has_queued.clear()
             if submissions:
@@ -124,8 +126,16 @@ class Stream:
         return max(self._debt_since, self._link.channel.heard_at) if self._queued or self._sent else inf
 
     async def _read(self, call: Call[api.Answers], tasks: asyncio.TaskGroup) -> None:
+        answered, idle_until = 0, 0.0
         while True:
             reply = await call.receive()
+            answered += len(reply.answers)
+            is_owed = answered <= self._next_number and len(reply.finalities) <= len(reply.answers)
+            require(is_owed, "it answers what was not sent")
+            if not reply.answers:
+                # Those of many seconds may arrive at once.
+                idle_until = max(idle_until, monotonic() - 10) + 1 / IDLE_MESSAGES_PER_SECOND_MAX
+                require(idle_until < monotonic(), "it floods its stream")
             if reply.pulse:
                 if self._round_trip == inf:
                     tasks.create_task(self._watch())

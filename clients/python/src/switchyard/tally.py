@@ -2,7 +2,7 @@
 
 from math import inf
 
-from .errors import Refused, Unanswered
+from .errors import MaybePruned, Refused, Unanswered
 from .setback import LACKING_CAUSES, Word
 
 # Once a name is known to be final, this is how long the other validators have to bring its receipt.
@@ -17,12 +17,15 @@ class Tally:
         self.last_words: dict[int, Word | None] = {}
         """Signed refusals that asking again would not change. None stands for a good answer."""
         self.ends_at = inf
+        self._laggards: set[int] = set()
         self._last_setback: str | None = None
 
     def record(self, validator: int, setback: Exception | None, now: float) -> int:
         """Raises `Refused` once a refusal stands, and otherwise says how many validators to be asking."""
         if setback is not None:
             self._last_setback = f"validator {validator}: {str(setback)!r}"
+        if isinstance(setback, Word) and setback.cause == "behind":
+            self._laggards.add(validator)
         word = setback if isinstance(setback, Word) and setback.is_signed and setback.is_last else None
         if word is None and setback is not None:
             return 1
@@ -40,8 +43,20 @@ class Tally:
         # The first refusal may be a lone liar's.
         return 1 if agreeing <= 1 else self._witnesses - agreeing
 
+    def is_too_early(self) -> bool:
+        """Whether an honest validator has said that it cannot answer yet."""
+        return len(self._laggards) >= self._witnesses
+
+    def refusers(self) -> list[int]:
+        """Those whose refusal no honest validator gives if another has the answer."""
+        words = self.last_words.items()
+        return [validator for validator, word in words if word and word.cause not in self._outranked]
+
     def give_up(self, timeout_seconds: float, silent: int | None) -> Exception:
         if lacking := self._lacking():
+            if lacking.cause == "pruned":
+                other = min(set(range(self._validators)) - set(self.last_words))
+                return MaybePruned(f"{lacking}. Validator {other} may still hold it, and cannot say now")
             return Refused(lacking.cause, f"{lacking.detail}; no validator that answers has more")
         otherwise = "the validators' answers differ" if silent is None else f"validator {silent} is silent"
         return Unanswered(f"no answer within {timeout_seconds} s; {self._last_setback or otherwise}")

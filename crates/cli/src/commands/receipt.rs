@@ -45,7 +45,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let lookup = args.id.map(Lookup::Id).or(by_name).expect("the group is required");
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     let confirmation = match (client.receipt(scope, &lookup).await, &lookup) {
-        (Err(pruned @ Error::Pruned { .. }), Lookup::Name { label, part }) => {
+        (Err(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Name { label, part }) => {
             let first = client.first_uses(label, &[(scope, *part)]).await?.uses.remove(0).ok_or(pruned)?;
             return Ok(Summary::recalled(label, first, None)?.saved(&client, destination));
         }

@@ -38,17 +38,22 @@ async fn block_that_ended(client: &Client, number: u64) -> Result<Option<Block>,
     if newest.motions <= number {
         return Ok(None);
     }
-    let (mut before, mut after, mut is_proved) = (0, newest.height.0, true);
+    let (mut before, mut after, mut unread) = (0, newest.height.0, None);
     while before + 1 < after {
         let middle = before.midpoint(after);
         match client.block(Height(middle)).await {
             Ok(found) if found.block.header.motions > number => after = middle,
-            Ok(_) => (before, is_proved) = (middle, true),
-            Err(Error::Pruned { .. }) => (before, is_proved) = (middle, false),
+            Ok(_) => (before, unread) = (middle, None),
+            Err(error @ (Error::Pruned { .. } | Error::MaybePruned { .. })) => {
+                (before, unread) = (middle, Some(error))
+            }
             Err(error) => return Err(error.into()),
         }
     }
-    if !is_proved {
+    if let Some(doubt @ Error::MaybePruned { .. }) = unread {
+        return Err(doubt.into());
+    }
+    if unread.is_some() {
         let message = "it is too late for this motion, and the blocks that would show whether it was carried are \
                        pruned: `switchyard status` shows what is in force";
         return Err(Failure::refused("pruned", message));

@@ -11,11 +11,12 @@
 //!    than can lie answer later ones.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
 //! 7. A refusal stands only when more validators sign it than can lie. A receipt outranks `used`, so
-//!    that stands only once the others have been asked too.
+//!    that stands only once the others have been asked too. `pruned` stands only once all have answered.
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
-//!    timeout unless it is a single payment. A short message is cheap to ask for again, so a liar cannot delay it.
+//!    timeout unless it is a single payment, or more validators than can lie have said `behind`. A short message is
+//!    cheap to ask for again, so a liar cannot delay it.
 
 mod attempt;
 mod last_call;
@@ -348,7 +349,7 @@ where
 
     /// Rule 9. Attempts that start after the timeout do not count, or they could take turns for ever.
     fn arriving_until(&self) -> Instant {
-        let may_wait = self.kind == Kind::Read || self.client.is_bulk;
+        let may_wait = (self.kind == Kind::Read || self.client.is_bulk) && !self.tally.is_too_early();
         let in_time = |attempt: &Attempt| may_wait && attempt.started < self.began + self.client.timeout;
         let excuses =
             self.running.iter().filter(in_time).map(|one| self.excuse(one, self.client.transfer_max()));
@@ -361,6 +362,7 @@ where
 
     fn only_the_silent_remain(&self, now: Instant) -> bool {
         self.client.only.is_none()
+            && !self.tally.has_heard_pruned()
             && self.arriving_until() <= now
             && self.running.len() <= self.client.network().committee().liars_max()
     }

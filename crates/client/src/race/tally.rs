@@ -10,6 +10,7 @@ use crate::setback::Setback;
 pub(super) struct Tally {
     /// One more than can lie.
     witnesses: usize,
+    committee: Committee,
     /// The user has chosen the one validator to ask.
     sole_source: bool,
     /// Each validator's latest, the newest last.
@@ -42,6 +43,7 @@ impl Tally {
     pub fn new(committee: Committee, sole_source: bool) -> Self {
         Self {
             witnesses: committee.liars_max() + 1,
+            committee,
             sole_source,
             setbacks: Vec::new(),
             sent: false,
@@ -102,6 +104,27 @@ impl Tally {
         )
     }
 
+    /// Whether the verdict turns on those that have yet to answer, since any one may hold what the others lack.
+    pub fn has_heard_pruned(&self) -> bool {
+        self.saying(Cause::Pruned).next().is_some()
+    }
+
+    /// Whether an honest validator has said that it cannot answer yet.
+    pub fn is_too_early(&self) -> bool {
+        self.saying(Cause::Behind).count() >= self.witnesses
+    }
+
+    fn pruned(&self, detail: String) -> Error {
+        let pruners = self.saying(Cause::Pruned).map(|(validator, _)| *validator);
+        let heard: ValidatorSet = pruners.chain(self.answered.iter()).collect();
+        match self.committee.validators().find(|one| !self.sole_source && !heard.contains(*one)) {
+            None => Error::Pruned { detail: detail + &self.holders() },
+            Some(other) => Error::MaybePruned {
+                detail: format!("{detail}. Validator {other} may still hold it, and cannot say now"),
+            },
+        }
+    }
+
     /// `silent` is a validator whose answer is still outstanding.
     pub fn give_up(&self, kind: Kind, silent: Option<ValidatorId>) -> Error {
         let describe =
@@ -123,14 +146,12 @@ impl Tally {
             let left = self.sent || silent.is_some();
             return if left { Error::Unknown { last, detail } } else { Error::Unavailable { detail } };
         }
-        let (behind, pruned) = (self.saying(Cause::Behind), self.saying(Cause::Pruned));
-        let (behind, pruned): (Vec<_>, Vec<_>) = (behind.collect(), pruned.collect());
-        match (behind.first(), pruned.first(), spoken) {
-            (_, Some(first), _) if pruned.len() > behind.len() => {
-                Error::Pruned { detail: describe(first) + &self.holders() }
-            }
-            (Some(first), ..) => Error::Behind { detail: describe(first) },
-            (.., Some((_, Setback::Lie { .. }))) => Error::Wrong { detail },
+        let believed = if self.sole_source { 1 } else { self.witnesses };
+        let lies = self.setbacks.iter().filter(|(_, setback)| matches!(setback, Setback::Lie { .. }));
+        match (self.saying(Cause::Pruned).nth(believed - 1), self.saying(Cause::Behind).next()) {
+            (Some(pruner), _) => self.pruned(describe(pruner)),
+            (_, Some(laggard)) => Error::Behind { detail: describe(laggard) },
+            _ if lies.count() >= believed => Error::Wrong { detail },
             _ => Error::Unavailable { detail },
         }
     }

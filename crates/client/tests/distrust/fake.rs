@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use switchyard_api::validator_server::{Validator, ValidatorServer};
@@ -41,6 +42,16 @@ pub enum Conduct {
     Impostor,
     /// Sits before the validator, and changes its signed answers to `expired`.
     Tampers,
+    /// Serves its chain, and cannot say that no recovery has given that up.
+    Unsure,
+    /// Takes a second over each read.
+    Slow,
+    /// Streams a true block every 0.4 s.
+    Drips,
+    /// Has pruned this block, and holds the others.
+    Lacks(u64),
+    /// Answers a submission many times over.
+    Floods,
 }
 
 pub struct Fake {
@@ -125,9 +136,7 @@ impl Fake {
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays => Ok(chain.receipt(Height(1))),
             Conduct::Invents => Ok(chain.invent(submission)),
-            Conduct::Honest | Conduct::Alters | Conduct::Omits => {
-                chain.order(submission).map(|height| chain.receipt(height))
-            }
+            _ => chain.order(submission).map(|height| chain.receipt(height)),
         };
         let (finalities, result) = match proof {
             Ok((finality, mut inclusion)) => {
@@ -138,7 +147,9 @@ impl Fake {
             }
             Err(cause) => (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, "so I say"))),
         };
-        Some(Ok(Answers { finalities, answers: vec![Answer { number, result: Some(result) }], pulse: false }))
+        let copies = if conduct == Conduct::Floods { 1000 } else { 1 };
+        let answers = vec![Answer { number, result: Some(result) }; copies];
+        Some(Ok(Answers { finalities, answers, pulse: false }))
     }
 
     async fn admit_read(&self) -> Result<Conduct, Status> {
@@ -148,6 +159,7 @@ impl Fake {
             Conduct::Frozen => std::future::pending().await,
             Conduct::Down => Err(Status::unavailable("down")),
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
+            Conduct::Slow => tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(conduct)).await,
             _ => Ok(conduct),
         }
     }
@@ -234,7 +246,11 @@ impl Validator for Service {
     }
 
     async fn get_block(&self, request: Request<BlockRequest>) -> Reply<BlockReply> {
-        let block = self.0.block(request.get_ref().height, self.0.admit_read().await?);
+        let (height, conduct) = (request.get_ref().height, self.0.admit_read().await?);
+        if conduct == Conduct::Lacks(height) {
+            return Err(Refusal::new(Cause::Pruned, height + 1, "there is a gap").into());
+        }
+        let block = self.0.block(height, conduct);
         Ok(Response::new(block.ok_or_else(|| Refusal::new(Cause::Behind, 0, "not yet"))?))
     }
 
@@ -243,7 +259,9 @@ impl Validator for Service {
         let skipped = u64::from(conduct == Conduct::Replays);
         let heights = request.get_ref().from_height + skipped..;
         let blocks: Vec<_> = heights.map_while(|height| self.0.block(height, conduct)).map(Ok).collect();
-        Ok(Response::new(stream::iter(blocks).chain(stream::pending()).boxed()))
+        let pause = Duration::from_millis(400) * u32::from(conduct == Conduct::Drips);
+        let blocks = stream::iter(blocks).then(move |block| tokio::time::sleep(pause).map(|()| block));
+        Ok(Response::new(blocks.chain(stream::pending()).boxed()))
     }
 
     /// Finds block 1, whatever is asked.
@@ -310,13 +328,18 @@ impl Validator for Service {
     }
 
     async fn get_handoffs(&self, _: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
-        self.0.admit_read().await?;
+        // One that has pruned a receipt still knows its chain.
+        let has_pruned = *self.0.conduct.lock() == Conduct::Refuses(Cause::Used);
+        let unconfirmed = !has_pruned && self.0.admit_read().await? == Conduct::Unsure;
         let height = self.0.chain.lock().blocks.len() as u64;
-        Ok(Response::new(HandoffsReply { epoch: 1, height, ..HandoffsReply::default() }))
+        Ok(Response::new(HandoffsReply { epoch: 1, height, unconfirmed, ..HandoffsReply::default() }))
     }
 
-    async fn get_height_at(&self, _: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
-        not_served()
+    async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {
+        self.0.admit_read().await?;
+        let is_before = |(_, block): &(_, Block)| block.header.time.0 < request.get_ref().time_us;
+        let height = self.0.chain.lock().blocks.partition_point(is_before) as u64;
+        Ok(Response::new(HeightAtReply { height, closed: true }))
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Reply<StatusReply> {
@@ -333,8 +356,13 @@ impl Validator for Service {
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {
         let mut digest = MovementsDigest::default();
-        let heights = self.0.movement_heights(request.into_inner(), self.0.admit_read().await?);
-        heights.for_each(|height| digest.add(height, 0));
+        let conduct = self.0.admit_read().await?;
+        for height in self.0.movement_heights(request.into_inner(), conduct) {
+            if conduct == Conduct::Lacks(height) {
+                return Err(Refusal::new(Cause::Pruned, height + 1, "there is a gap").into());
+            }
+            digest.add(height, 0);
+        }
         Ok(Response::new(digest))
     }
 

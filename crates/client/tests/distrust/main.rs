@@ -3,5 +3,6 @@
 mod fake;
 mod ledger;
 mod reads;
+mod standing;
 mod submissions;
 mod witnesses;

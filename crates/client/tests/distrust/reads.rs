@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use switchyard_client::{Cause, Client, Error, Holder, Movement, Options, Proofs};
 use switchyard_types::*;
 
@@ -8,7 +10,7 @@ use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
 const PAYER: AccountId = AccountId(0);
 
 /// Three blocks, each of which takes 10 from the payer. The client has seen none of them.
-fn three_blocks(conducts: &[Conduct]) -> Fakes {
+pub fn three_blocks(conducts: &[Conduct]) -> Fakes {
     let net = Fakes::start(conducts);
     for _ in 0..3 {
         let payment = net.payment(10, None);
@@ -51,14 +53,15 @@ async fn an_altered_answer_is_reported_as_wrong() {
 
 #[tokio::test]
 async fn behind_pruned_and_not_found_differ() {
-    let read = async |cause| {
+    let read = async |cause, first| {
         let mut conducts = [Refuses(cause); VALIDATORS];
-        conducts[0] = Frozen;
+        conducts[0] = first;
         three_blocks(&conducts).client.account(PAYER, None).await.unwrap_err()
     };
-    assert!(matches!(read(Cause::Behind).await, Error::Behind { .. }));
-    assert!(matches!(read(Cause::Pruned).await, Error::Pruned { .. }));
-    assert!(read(Cause::NotFound).await.is_refusal(Cause::NotFound));
+    assert!(matches!(read(Cause::Behind, Frozen).await, Error::Behind { .. }));
+    assert!(matches!(read(Cause::Pruned, Refuses(Cause::Pruned)).await, Error::Pruned { .. }));
+    assert!(matches!(read(Cause::Pruned, Down).await, Error::MaybePruned { .. }));
+    assert!(read(Cause::NotFound, Frozen).await.is_refusal(Cause::NotFound));
 }
 
 #[tokio::test]
@@ -104,4 +107,60 @@ async fn what_too_few_validators_still_hold_is_reported_with_their_numbers() {
         assert!(detail.contains("Only validator 4 holds it"), "{detail}");
     }
     assert!(read(&client.only(ValidatorId(4))).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn liars_cannot_give_a_new_client_a_stale_balance() {
+    for accounts in [&[PAYER][..], &[PAYER; 20]] {
+        let client = three_blocks(&[Replays; LIARS_MAX]).client;
+        let read = client.accounts(accounts, None, Proofs::Checked).await.unwrap();
+        assert_eq!((read.height, read.accounts[0].balance), (Height(3), TEST.opening_balance - 30));
+    }
+}
+
+#[tokio::test]
+async fn a_slow_archive_is_waited_for_and_a_silent_one_leaves_the_matter_open() {
+    let mut conducts = [Refuses(Cause::Pruned); VALIDATORS];
+    conducts[4] = Slow;
+    let net = three_blocks(&conducts);
+    // These have pruned the block, and still know that it stands.
+    [5, 6].into_iter().for_each(|other| net.set(other, Lacks(1)));
+    net.client.block(Height(1)).await.unwrap();
+    net.set(4, Frozen);
+    let error = net.client.with_timeout(Duration::from_secs(3)).block(Height(1)).await.unwrap_err();
+    assert!(matches!(error, Error::MaybePruned { .. }), "{error:?}");
+}
+
+#[tokio::test]
+async fn liars_that_answer_alone_give_no_final_error() {
+    for conduct in [Refuses(Cause::Pruned), Alters] {
+        let mut conducts = [Down; VALIDATORS];
+        conducts[..LIARS_MAX].fill(conduct);
+        let client = three_blocks(&conducts).hasty();
+        let ends = [client.block(Height(1)).await.map(drop), client.account(PAYER, None).await.map(drop)];
+        assert!(ends.iter().all(|end| matches!(end, Err(Error::Unavailable { .. }))), "{ends:?}");
+    }
+}
+
+#[tokio::test]
+async fn movements_are_read_although_no_witnesses_hold_all_their_blocks() {
+    let client = three_blocks(&[1, 2, 3, 1, 2, 3, 1].map(Lacks)).client;
+    let mut heights = Vec::new();
+    let enter = |movement: Movement| heights.push(movement.header.height.0);
+    client.movements(Holder::Account(PAYER), Height(1)..=Height(3), enter).await.unwrap();
+    assert_eq!(heights, [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn a_follower_leaves_a_validator_that_drips_true_blocks() {
+    const BLOCKS: u64 = 300;
+    let net = Fakes::start(&[Drips]);
+    for _ in 0..BLOCKS {
+        let payment = net.payment(1, None);
+        net.chain.lock().order(payment).unwrap();
+    }
+    // The first validator alone would take two minutes.
+    let read = net.client.blocks(Height(1)..=Height(BLOCKS), ValidatorId(0));
+    let blocks = tokio::time::timeout(Duration::from_secs(60), read).await.unwrap().unwrap();
+    assert_eq!(blocks.len() as u64, BLOCKS);
 }

@@ -259,3 +259,9 @@ async fn one_validators_receipt_outranks_all_the_others_word_that_it_is_pruned()
         assert!(net.client.submit(&net.payment(5, name(0)), None).await.unwrap_err().is_refusal(Cause::Used));
     }
 }
+
+#[tokio::test]
+async fn a_stream_that_answers_more_than_was_sent_is_left() {
+    let net = Fakes::start(&[Floods]);
+    assert_ne!(net.client.submit(&net.payment(5, None), None).await.unwrap().validator, ValidatorId(0));
+}

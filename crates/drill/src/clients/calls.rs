@@ -126,7 +126,7 @@ pub fn refused(refusal: &Refusal) -> Answer {
 fn client_failure(error: Error) -> Answer {
     match error {
         Error::Refused { cause, .. } => Answer::Refused(cause.name()),
-        Error::Pruned { .. } => Answer::Refused("pruned".into()),
+        Error::Pruned { .. } | Error::MaybePruned { .. } => Answer::Refused("pruned".into()),
         Error::Behind { .. } => Answer::Refused("behind".into()),
         Error::Unavailable { .. } => Answer::Refused("unavailable".into()),
         _ => Answer::None,

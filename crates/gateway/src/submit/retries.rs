@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use switchyard_api::{Cause, Refusal};
+use switchyard_ledger::NameRecord;
 use switchyard_replica::Search;
 use switchyard_types::*;
 
@@ -35,7 +36,7 @@ struct Job {
     _held: Charge,
 }
 
-type Resolve = fn(&mut Finder, &Content, Height) -> Result<Proof, Refusal>;
+type Resolve = fn(&mut Finder, &Submission, Height) -> Result<Proof, Refusal>;
 
 impl Retries {
     pub fn start(context: &Arc<Context>) -> io::Result<Self> {
@@ -91,7 +92,7 @@ impl Finder {
             for Job { ticket, height, _held } in jobs.into_iter().filter(|job| !job.ticket.is_abandoned()) {
                 self.await_history(height, deadline);
                 let start = Instant::now();
-                let result = resolve(&mut self, &ticket.decode().content, height);
+                let result = resolve(&mut self, &ticket.decode(), height);
                 ticket.answer(result);
                 worked += start.elapsed();
                 if worked >= RETRY_SHIFT {
@@ -109,7 +110,8 @@ impl Finder {
     }
 
     /// The ledger tells a retry from a conflict by a short hash, so the contents are compared again here.
-    fn duplicate(&mut self, content: &Content, first: Height) -> Result<Proof, Refusal> {
+    fn duplicate(&mut self, submission: &Submission, first: Height) -> Result<Proof, Refusal> {
+        let content = &submission.content;
         if !self.context.is_confirmed() {
             return Err(self.context.refusal(Cause::OutcomeUnknown, UNCONFIRMED));
         }
@@ -122,17 +124,32 @@ impl Finder {
         if is_same { Ok(stored.prove(position)) } else { Err(conflict(first)) }
     }
 
-    fn late(&mut self, content: &Content, certified: Height) -> Result<Proof, Refusal> {
+    fn late(&mut self, submission: &Submission, certified: Height) -> Result<Proof, Refusal> {
         let refusal = |cause, detail| Refusal::new(cause, certified.0, detail);
-        match self.context.sources.reader.history().find(content.scope(), content.id) {
-            Ok(Search::Found(first)) => self.duplicate(content, first),
-            Ok(Search::Absent) => {
-                Err(refusal(Cause::Expired, "its window has passed, and no block holds it"))
-            }
-            Ok(Search::Unsure) | Err(_) => Err(refusal(
+        let content = &submission.content;
+        let found = match self.context.sources.reader.history().find(content.scope(), content.id) {
+            Ok(Search::Unsure) | Err(_) => self.find_by_name(submission),
+            Ok(found) => found,
+        };
+        match found {
+            Search::Found(first) => self.duplicate(submission, first),
+            Search::Absent => Err(refusal(Cause::Expired, "its window has passed, and no block holds it")),
+            Search::Unsure => Err(refusal(
                 Cause::OutcomeUnknown,
                 "its window has passed, and this validator lacks some of the window's blocks",
             )),
+        }
+    }
+
+    /// Names are never pruned, so a named submission is in a block only if its name has these contents.
+    fn find_by_name(&self, submission: &Submission) -> Search {
+        let Some(Name { label, part, .. }) = &submission.content.name else { return Search::Unsure };
+        let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
+        match self.context.sources.reader.name_record(submission.content.scope(), label, *part, is_repeated) {
+            Ok(used) => {
+                used.filter(is_repeated).map_or(Search::Absent, |used| Search::Found(used.first.height))
+            }
+            Err(_) => Search::Unsure,
         }
     }
 

@@ -50,6 +50,14 @@ async fn a_late_submission_whose_window_is_partly_pruned_is_unknown_and_not_expi
 }
 
 #[tokio::test]
+async fn a_late_submission_whose_name_is_free_has_expired_although_its_window_is_pruned() {
+    let (mut validator, _, unsent) = pruned();
+    let name = Some(Name::of_job("invoice", &unsent.content.action));
+    let named = validator.chain.sign(&account_key(1), Content { name, ..unsent.content });
+    assert_eq!(cause(validator.submit(&named).await), Cause::Expired);
+}
+
+#[tokio::test]
 async fn pruned_receipts_blocks_and_balances_are_pruned_and_not_missing() {
     let (mut validator, settled, unsent) = pruned();
     let mut api = validator.api();

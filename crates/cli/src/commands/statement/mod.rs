@@ -50,6 +50,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
         }
         error => error.into(),
     })?;
+    let recovery = client.epochs().newest_recovery();
     let (first, last) =
         (client.height_before(args.since, &newest).await?, client.height_before(args.until, &newest).await?);
     let accounts = accounts_of(&client, holder, last).await?;
@@ -58,6 +59,9 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
         position(&client, &accounts, args.since, first, account_count(&client, first).await?).await?;
     let mut books = Books::open(&accounts, &opening);
     enter_movements(&client, holder, first.next()..=last, &mut books, &mut sink).await?;
+    if client.epochs().newest_recovery() != recovery {
+        return Err(Failure::not_now("unavailable", "there was a recovery meanwhile: run it again"));
+    }
     let (rows, totals) = books.close(&opening, &closing)?;
     sink.push(&rows)?;
     sink.finish(totals)

@@ -1,0 +1,112 @@
+"""One of four live validators lies, with true proofs or none. The client starts at it."""
+
+import asyncio
+import time
+from contextlib import aclosing
+from itertools import repeat
+
+import grpc
+import pytest
+from fronts import Hooks, Messages, fronted, refusing
+from networks import OPENING_BALANCE, pay
+
+from switchyard import AsyncClient, Client, Network, Transfer, Unanswered
+from switchyard.v1 import validator_pb2 as api
+
+LIAR, HONEST = 0, (1, 2, 3)
+PATIENCE_SECONDS = 60
+
+
+def test_a_liar_cannot_have_the_opening_state_taken_for_the_latest(network: Network, client: Client) -> None:
+    assert client.submit(pay(client, network, Transfer(1, 2, 5)))
+    opening = api.AccountsReply(height=0, accounts=[api.AccountState()]).SerializeToString()
+    with (
+        fronted(network, {LIAR: {"GetAccounts": lambda *_: iter([opening])}}) as misled,
+        Client(misled, LIAR) as reader,
+    ):
+        assert reader.account(2).balance == OPENING_BALANCE + 5
+
+
+def test_no_block_is_shown_that_only_the_liar_says_stands(network: Network, client: Client) -> None:
+    hooks: dict[int, Hooks] = {validator: {} for validator in HONEST}
+    with fronted(network, hooks) as misled, Client(misled, LIAR, timeout_seconds=3) as reader:
+        heights = [client.submit(pay(client, network, Transfer(3, 4, 1))).height]
+        feed = reader.credits(1, account=4)
+        assert next(feed).height == heights[0]
+        heights.append(client.submit(pay(client, network, Transfer(3, 4, 1))).height)
+        for its_hooks in hooks.values():
+            its_hooks["Witness"] = refusing(api.CAUSE_BEHIND)
+        time.sleep(1.1)
+        with pytest.raises(Unanswered):
+            next(feed)
+        with pytest.raises(Unanswered):
+            reader.block_hash(heights[0])
+
+
+def test_a_follower_leaves_a_validator_that_drips_true_blocks(network: Network, client: Client) -> None:
+    heights = [client.submit(pay(client, network, Transfer(5, 6, 1))).height for _ in range(200)]
+
+    def drip(blocks: Messages, _: grpc.ServicerContext) -> Messages:
+        for block in blocks:
+            yield block
+            time.sleep(0.6)
+
+    async def follow(misled: Network) -> list[int]:
+        # The liar alone would take two minutes.
+        async with asyncio.timeout(PATIENCE_SECONDS), AsyncClient(misled, LIAR) as reader:
+            return [credit.height async for credit in reader.credits(heights[0], heights[-1], account=6)]
+
+    with fronted(network, {LIAR: {"FollowBlocks": drip}}) as misled:
+        assert asyncio.run(follow(misled)) == heights
+
+
+def test_a_follower_asks_those_again_that_have_failed_once(network: Network, client: Client) -> None:
+    height = client.submit(pay(client, network, Transfer(7, 8, 1))).height
+    no_block: Hooks = {
+        "GetBlock": refusing(api.CAUSE_BEHIND),
+        "GetAccounts": lambda *_: iter([b""]),
+        "FollowBlocks": lambda *_: iter(()),
+    }
+
+    async def follow(misled: Network) -> int:
+        async with asyncio.timeout(PATIENCE_SECONDS), AsyncClient(misled, LIAR) as reader:
+            reads = reader._reader()
+            for validator in reads.all:
+                if validator.validator != LIAR:
+                    reads.suspect(validator)
+            async with aclosing(reader.credits(height, account=8)) as feed:
+                return (await anext(feed)).height
+
+    with fronted(network, {LIAR: no_block}) as misled:
+        assert asyncio.run(follow(misled)) == height
+
+
+@pytest.mark.parametrize("answers", [0, 1000])
+def test_a_stream_that_floods_is_ended(network: Network, answers: int) -> None:
+    ended: list[bool] = []
+
+    def flood(_: Messages, context: grpc.ServicerContext) -> Messages:
+        context.add_callback(lambda: ended.append(True))
+        return repeat(api.Answers(answers=[api.Answer(number=2**40)] * answers).SerializeToString())
+
+    with fronted(network, {LIAR: {"SubmitStream": flood}}) as misled, Client(misled, LIAR) as payer:
+        assert payer.submit(pay(payer, network, Transfer(9, 9, 1)))
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not ended:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+
+
+def test_empty_messages_do_not_hold_a_submission_past_its_timeout(network: Network) -> None:
+    def trickle(_: Messages, context: grpc.ServicerContext) -> Messages:
+        while context.is_active():
+            yield b""
+            time.sleep(0.2)
+
+    async def submit(misled: Network) -> None:
+        async with asyncio.timeout(PATIENCE_SECONDS), AsyncClient(misled, LIAR, timeout_seconds=1) as payer:
+            await payer.submit(pay(payer, network, Transfer(9, 9, 1)))
+
+    hooks = {validator: {"SubmitStream": refusing(api.CAUSE_BUSY)} for validator in HONEST}
+    with fronted(network, {**hooks, LIAR: {"SubmitStream": trickle}}) as misled, pytest.raises(Unanswered):
+        asyncio.run(submit(misled))

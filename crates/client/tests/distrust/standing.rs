@@ -1,0 +1,63 @@
+//! Only the liars say that the chain stands, so nothing of it may be shown, however new its blocks look.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use switchyard_client::{Error, Holder};
+use switchyard_types::*;
+
+use crate::fake::Conduct::*;
+use crate::fake::Fakes;
+use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
+use crate::reads::three_blocks;
+
+fn cast_doubt(net: &Fakes) {
+    (LIARS_MAX..VALIDATORS).for_each(|honest| net.set(honest, Unsure));
+}
+
+#[tokio::test]
+async fn no_read_shows_a_block_that_only_liars_say_stands() {
+    let net = three_blocks(&[]);
+    cast_doubt(&net);
+    let (client, payer) = (net.hasty(), AccountId(0));
+    let (_, Block { header, entries }) = net.chain.lock().blocks[0].clone();
+    let (lookup, mut follower) = (Lookup::Id(entries[0].submission.content.id), client.follow(Height(1)));
+    let ends = join_all([
+        client.block(Height(1)).map(|end| end.map(drop)).boxed_local(),
+        client.receipt(Scope::Account(payer), &lookup).map(|end| end.map(drop)).boxed_local(),
+        client.account(payer, Some(Height(1))).map(|end| end.map(drop)).boxed_local(),
+        client.height_before(header.time, &header).map(|end| end.map(drop)).boxed_local(),
+        follower.next().map(|end| end.map(drop)).boxed_local(),
+        client.movements(Holder::Account(payer), Height(1)..=Height(3), |_| panic!("shown")).boxed_local(),
+    ])
+    .await;
+    assert!(ends.iter().all(|end| matches!(end, Err(Error::Unavailable { .. }))), "{ends:?}");
+}
+
+#[tokio::test]
+async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
+    let net = Fakes::start(&[]);
+    let mut follower = net.client.with_timeout(Duration::from_secs(3)).follow(Height(1));
+    for _ in 0..2 {
+        let payment = net.payment(1, None);
+        net.chain.lock().order(payment).unwrap();
+    }
+    follower.next().await.unwrap();
+    cast_doubt(&net);
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    assert!(matches!(follower.next().await, Err(Error::Unavailable { .. })));
+}
+
+/// To a client whose clock is slow, a block that was given up looks new.
+#[tokio::test]
+async fn the_receipt_of_an_earlier_run_needs_the_witnesses_although_its_block_looks_new() {
+    let net = Fakes::start(&[]);
+    let name = || Some(Name { label: "rent".into(), part: 0, job: [7; 16] });
+    let first = net.payment(5, name());
+    net.chain.lock().order(first).unwrap();
+    cast_doubt(&net);
+    let end = net.hasty().submit(&net.payment(5, name()), None).await;
+    assert!(matches!(end, Err(Error::Unknown { .. })), "{end:?}");
+    assert_eq!(net.chain.lock().balance(0), TEST.opening_balance - 5);
+}

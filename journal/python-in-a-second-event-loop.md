@@ -1,0 +1,11 @@
+# Python's client hung in a second event loop
+
+**Found by** a model that tested the clients in plain use.
+
+**How it showed.** In a second `asyncio.run`, `submit` paid, and then hung or raised `RuntimeError`.
+
+**Cause.** The client kept the connections and timers of the first loop.
+
+**Fix.** It drops them when it finds itself in another loop. What it has proved is kept.
+
+**Test.** `test_a_client_serves_one_event_loop_after_another`. The fix costs nothing.
