@@ -54,11 +54,16 @@ impl NodeError {
     pub fn may_pass(&self) -> bool {
         use ErrorKind::*;
         match self {
+            // A start makes up for a file that was removed under the running validator.
+            Self::Storage(ReplicaError::Store(StoreError::Io { cause, .. })) if cause.kind() == NotFound => {
+                true
+            }
+            // A file system that fails turns read-only.
             Self::File { cause, .. }
             | Self::Listen { cause, .. }
             | Self::Storage(ReplicaError::Store(StoreError::Io { cause, .. })) => !matches!(
                 cause.kind(),
-                NotFound | PermissionDenied | ReadOnlyFilesystem | IsADirectory | NotADirectory | InvalidData
+                NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidData
             ),
             Self::Storage(ReplicaError::Store(
                 StoreError::OtherNetwork { .. } | StoreError::UnknownVersion { .. },

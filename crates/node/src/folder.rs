@@ -38,6 +38,8 @@ fn open_disks(data: &Path, mark_folder: &Path) -> Result<Disks, NodeError> {
 /// This process's sole use of a key and a data folder. The locks end with the process, however it ends.
 pub(crate) struct Tenancy {
     pub disks: Disks,
+    /// On a full disk there is none until pruning has made room.
+    pub has_pid_file: bool,
     pid_file: PathBuf,
     _key_lock: File,
 }
@@ -46,9 +48,18 @@ impl Tenancy {
     pub fn claim(config: &Config) -> Result<Self, NodeError> {
         let _key_lock = lock(&config.key)?;
         let disks = open_disks(&config.data, &config.mark_folder)?;
-        fs::write(&config.pid, format!("{}\n", std::process::id()))
-            .map_err(NodeError::file("write the pid file", &config.pid))?;
-        Ok(Self { disks, pid_file: config.pid.clone(), _key_lock })
+        let mut this = Self { disks, has_pid_file: false, pid_file: config.pid.clone(), _key_lock };
+        this.write_pid_file().ok();
+        Ok(this)
+    }
+
+    pub fn write_pid_file(&mut self) -> Result<(), NodeError> {
+        if !self.has_pid_file {
+            fs::write(&self.pid_file, format!("{}\n", std::process::id()))
+                .map_err(NodeError::file("write the pid file", &self.pid_file))?;
+            self.has_pid_file = true;
+        }
+        Ok(())
     }
 }
 

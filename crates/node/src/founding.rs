@@ -77,6 +77,10 @@ impl Founding {
         }
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.unkept.is_none()
+    }
+
     /// Checks the accounts and puts them in the data folder, unless an earlier start has.
     pub fn settle(self, path: &Path, disks: &Disks) -> Result<(), NodeError> {
         let Some(Unkept { stamp, genesis, is_checked }) = self.unkept else { return Ok(()) };

@@ -20,7 +20,6 @@ pub struct Executor {
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) archive: Arc<Archive>,
     pub(crate) trigger: Trigger,
-    /// It has left a proposal unexecuted.
     is_stopped: bool,
     /// Since the last state root that a replay has computed.
     skimmed_transfers: u32,
@@ -29,6 +28,11 @@ pub struct Executor {
 impl Executor {
     pub(crate) fn new(ledger: Arc<RwLock<Ledger>>, archive: Arc<Archive>, trigger: Trigger) -> Self {
         Self { ledger, archive, trigger, is_stopped: false, skimmed_transfers: 0 }
+    }
+
+    /// From now on it executes nothing.
+    pub(crate) fn stop(&mut self) {
+        self.is_stopped = true;
     }
 
     /// Returns the answer to an `Execute`. If the names that it needs are damaged there is none, to it or to any

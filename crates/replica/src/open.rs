@@ -1,10 +1,16 @@
 //! A start: the ledger is rebuilt from a snapshot or the genesis, and the log.
+//!
+//! If that meets a hole, nothing is given up for it. The validator stands still, and serves its peers from all that
+//! it holds, until its chores have fetched what is missing and ask for a new start.
 
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use switchyard_ledger::{Ledger, Unreadable};
-use switchyard_store::{Disks, ReadError, Store, StoreError, has_room, prune_before_start};
+use switchyard_store::{
+    Base, Disks, History, Point, ReadError, Scan, Store, StoreError, follows, has_room, prune_before_start,
+    tip_after,
+};
 use switchyard_types::*;
 
 use crate::archive::{Keeper, OldNames, PAGES_FILE, Repair};
@@ -13,6 +19,9 @@ use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
 use crate::{Activity, Chores, Executor, FoundingFile, Reader, Settings, Writer};
+
+/// A replay that meets damaged names drops them and is tried again, and each try may meet more.
+const REPLAYS_MAX: usize = 16;
 
 pub struct Replica {
     pub recovered: Recovered,
@@ -26,8 +35,6 @@ pub struct Replica {
 pub enum ReplicaError {
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("cannot replay the log: {0}")]
-    Replay(#[from] ReadError),
     #[error("cannot replay the log: {0}. The next start does without them")]
     Names(#[from] Unreadable),
     #[error("replaying the log after block {after} gives other blocks than those certified")]
@@ -39,58 +46,68 @@ pub enum ReplicaError {
 pub fn open<Accounts: Iterator<Item = Account>>(
     disks: &Disks,
     genesis: &Genesis,
-    accounts: impl FnOnce() -> Accounts,
+    accounts: impl Fn() -> Accounts,
     protocols: &[(&str, FaultModel)],
     settings: Settings,
 ) -> Result<Replica, ReplicaError> {
-    let mut accounts = Some(accounts);
-    match start(disks, genesis, &mut accounts, protocols, settings) {
-        Err(ReplicaError::Names(_)) if accounts.is_some() => {
-            start(disks, genesis, &mut accounts, protocols, settings)
+    for _ in 1..REPLAYS_MAX {
+        match start(disks, genesis, &accounts, protocols, settings) {
+            Err(ReplicaError::Names(_)) => {}
+            result => return result,
         }
-        result => result,
     }
+    start(disks, genesis, &accounts, protocols, settings)
+}
+
+/// Refuses the files of another network or of a later version, and then prunes. It writes nothing, so that turning
+/// pruning on is enough to start from a full disk. [`open`] does the same, and this is for whatever must write first.
+pub fn make_room(disks: &Disks, genesis: &Genesis, settings: &Settings) -> Result<(), StoreError> {
+    prepare(&Origins { disks, genesis, network: genesis.id(), protocols: &[] }, settings).map(drop)
+}
+
+fn prepare(origins: &Origins, settings: &Settings) -> Result<(Scan, Vec<Listed>), StoreError> {
+    let (scan, mut listed) = (Scan::new(origins.disks, origins.genesis)?, origins.list()?);
+    remove_drafts(origins.disks)?;
+    prune(origins, &mut listed, settings)?;
+    Ok((scan, listed))
 }
 
 /// If the replay meets damaged names, it leaves the disk so that the next start does without them.
 fn start<Accounts: Iterator<Item = Account>>(
     disks: &Disks,
     genesis: &Genesis,
-    accounts: &mut Option<impl FnOnce() -> Accounts>,
+    accounts: impl Fn() -> Accounts,
     protocols: &[(&str, FaultModel)],
     settings: Settings,
 ) -> Result<Replica, ReplicaError> {
     let origins = Origins { disks, genesis, network: genesis.id(), protocols };
-    let mut listed = origins.list()?;
-    prune(disks, &mut listed, &settings)?;
-    remove_drafts(disks)?;
+    let (scan, mut listed) = prepare(&origins, &settings)?;
     let mut keeper = Keeper::open(disks, PAGES_FILE, origins.network, settings.name_pages_per_run)?;
     let archive = keeper.archive.clone();
-    let Origin { scan, snapshot } = origins.choose(&listed, &archive)?;
-    let Store { recovered, log, history, upkeep } = scan.open(settings.segment_bytes)?;
+    let Origin { mut base, snapshot, lacks_names } = origins.choose(&listed, &archive)?;
+    let Store { mut recovered, log, history, upkeep } =
+        scan.open(settings.me, base.clone(), settings.segment_bytes)?;
     let (start, handoffs, ledger) = match snapshot {
         Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
-        None => {
-            let accounts = accounts.take().expect("only one start asks for the accounts");
-            (Listed::genesis(genesis), Handoffs::default(), Ledger::new(genesis, accounts(), protocols))
-        }
+        None => (Listed::genesis(genesis), Handoffs::default(), Ledger::new(genesis, accounts(), protocols)),
     };
     listed.retain(|snapshot| snapshot.height <= start.height);
-    remove_unlisted(disks, &listed)?;
 
     keeper.doubt_beyond(&ledger);
     let ledger = Arc::new(RwLock::new(ledger.with_shelf(archive.clone())));
     let trigger = Trigger::new(settings, handoffs, start.time, start.transfers);
     let mut executor = Executor::new(ledger.clone(), archive.clone(), trigger);
-    for commit in history.commits_after(start.point) {
-        if let Err(error) = executor.replay(commit?, recovered.tip.header.height) {
-            archive.let_go_of_damaged()?;
-            return Err(error);
-        }
-        keeper.confirm(&ledger)?;
+    let standstill = replay(&history, &mut base, &mut executor, &mut keeper)?;
+    tracing::info!(from = %start.height, to = %base.tip.header.height, "replayed the log");
+    let blocked = standstill.is_some().then(|| base.tip.clone());
+    let Base { epochs, tip } = base;
+    if standstill.is_some() {
+        executor.stop();
+        recovered =
+            Recovered { epochs, tip, checkpoint: None, uncertified: Vec::new(), standstill, ..recovered };
+    } else {
+        keeper.drop_doubted()?;
     }
-    keeper.drop_doubted()?;
-    tracing::info!(from = %start.height, to = %recovered.tip.header.height, "replayed the log");
 
     let old_names = OldNames::open(disks, genesis, history.clone(), &ledger, &settings)?;
     let listed = Arc::new(Mutex::new(listed));
@@ -114,9 +131,11 @@ fn start<Accounts: Iterator<Item = Account>>(
         catalog: catalog.clone(),
     };
     let download = Download::new(&reader, recovered.epochs.clone());
-    let mender = Mender::new(history.clone(), recovered.epochs.clone(), &settings);
+    let repair =
+        Repair::new(archive, settings.me, genesis.committee(), lacks_names.filter(|_| blocked.is_some()));
+    let writer = Writer::new(log, blocked.is_some());
+    let mender = Mender::new(history.clone(), recovered.epochs.clone(), &settings, blocked);
     let scrub = Scrub::new(history.clone());
-    let repair = Repair::new(archive, settings.me, genesis.committee());
     let chores = Chores {
         settings,
         history,
@@ -132,22 +151,54 @@ fn start<Accounts: Iterator<Item = Account>>(
         scrub,
         mark_due: Time(0),
     };
-    Ok(Replica { recovered, executor, writer: Writer::new(log), reader, chores })
+    Ok(Replica { recovered, executor, writer, reader, chores })
 }
 
-/// Comes before any write, so that turning pruning on is enough to start from a full disk.
-fn prune(disks: &Disks, listed: &mut Vec<Listed>, settings: &Settings) -> Result<(), StoreError> {
+/// Executes the history from `base`, which follows it. Returns why that falls short of the log's end, if it does.
+fn replay(
+    history: &History,
+    Base { epochs, tip }: &mut Base,
+    executor: &mut Executor,
+    keeper: &mut Keeper,
+) -> Result<Option<String>, ReplicaError> {
+    let end = history.tip().height;
+    for commit in history.commits_after(Point::of(tip)) {
+        let commit = match commit {
+            Err(ReadError::Store(error)) if !error.is_damage() => return Err(error.into()),
+            Err(hole) => {
+                return Ok(Some(format!("it must fetch what follows block {}: {hole}", tip.header.height)));
+            }
+            Ok(commit) if follows(tip, &commit) => commit,
+            Ok(_) => return Err(ReplicaError::Diverged { after: tip.header.height }),
+        };
+        commit.handoff().iter().try_for_each(|handoff| epochs.extend(handoff)).map_err(StoreError::from)?;
+        *tip = tip_after(tip.clone(), &commit);
+        if let Err(error) = executor.replay(commit, end) {
+            keeper.archive.let_go_of_damaged()?;
+            return Err(error);
+        }
+        keeper.confirm(&executor.ledger)?;
+    }
+    let is_whole = Point::of(tip) == history.end();
+    if is_whole { Ok(None) } else { Err(ReplicaError::Diverged { after: tip.header.height }) }
+}
+
+fn prune(
+    &Origins { disks, ref network, .. }: &Origins,
+    listed: &mut Vec<Listed>,
+    settings: &Settings,
+) -> Result<(), StoreError> {
     let (expired, oldest) = take_expired(listed, settings);
     expired.iter().try_for_each(|old| disks.data.remove(&SnapshotFile::name(old.height)))?;
     if let Some(oldest) = oldest {
-        prune_before_start(disks, |reach| reach.point < oldest.point)?;
+        prune_before_start(disks, network, |reach| reach.point < oldest.point)?;
     }
     // Blocks that have had their time are usually kept back to a snapshot, from which old balances are read.
     if let (Some(retain), [.., newest]) = (settings.retain, &listed[..])
         && !has_room(disks, settings.segment_bytes)
     {
         let base = listed[listed.len().saturating_sub(2)].point;
-        prune_before_start(disks, |reach| reach.point < base && newest.time - reach.time >= retain)?;
+        prune_before_start(disks, network, |reach| reach.point < base && newest.time - reach.time >= retain)?;
     }
     Ok(())
 }
@@ -155,12 +206,4 @@ fn prune(disks: &Disks, listed: &mut Vec<Listed>, settings: &Settings) -> Result
 fn remove_drafts(disks: &Disks) -> Result<(), StoreError> {
     let mut drafts = disks.data.list()?.into_iter().filter(|name| name.ends_with(".draft"));
     drafts.try_for_each(|name| disks.data.remove(&name))
-}
-
-/// Removes the snapshots that are damaged or beyond the log.
-fn remove_unlisted(disks: &Disks, listed: &[Listed]) -> Result<(), StoreError> {
-    let is_listed = |height: &Height| listed.binary_search_by_key(height, |snapshot| snapshot.height).is_ok();
-    let unlisted = SnapshotFile::list(&*disks.data)?.into_iter().filter(|height| !is_listed(height));
-    unlisted.map(SnapshotFile::name).try_for_each(|name| disks.data.remove(&name))?;
-    disks.data.sync()
 }

@@ -1,16 +1,29 @@
-//! Chooses what a start replays from: the newest sound snapshot that the log runs through, or the genesis.
+//! Chooses what a start replays from: the newest sound snapshot, or the genesis.
 
 use switchyard_ledger::{Ledger, Restorer};
-use switchyard_store::{Base, Disks, Scan, StoreError};
+use switchyard_store::{Base, Disks, StoreError};
 use switchyard_types::*;
 
 use crate::archive::Archive;
 use crate::snapshot::{Listed, Manifest, SnapshotFile};
 
 pub(crate) struct Origin {
-    pub scan: Scan,
+    pub base: Base,
     /// None for the genesis.
     pub snapshot: Option<(Manifest, Ledger)>,
+    /// A newer snapshot lacks nothing but names: so many pages, of which the last has this digest.
+    pub lacks_names: Option<(u64, Digest)>,
+}
+
+/// Why a snapshot is passed over. It holds no vote, so that costs only time.
+#[derive(Debug, thiserror::Error)]
+enum Flaw {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Unproved(#[from] ProofError),
+    #[error("some of its names are lost")]
+    LacksNames(Option<(u64, Digest)>),
 }
 
 pub(crate) struct Origins<'a> {
@@ -25,69 +38,62 @@ impl Origins<'_> {
     pub fn list(&self) -> Result<Vec<Listed>, StoreError> {
         let mut listed = Vec::new();
         for height in SnapshotFile::list(&*self.disks.data)? {
-            listed.extend(unless_damaged(self.open(height))?.map(|(_, manifest)| Listed::of(&manifest)));
+            match self.open(height) {
+                Ok((_, manifest)) => listed.push(Listed::of(&manifest)),
+                Err(error) => pass_over(height, error.into())?,
+            }
         }
         Ok(listed)
     }
 
-    /// A log that ends short of a snapshot is caught up from its own end where it can be, which leaves no gap
-    /// in the history.
     pub fn choose(&self, listed: &[Listed], archive: &Archive) -> Result<Origin, StoreError> {
-        for (age, snapshot) in listed.iter().rev().enumerate() {
-            let is_fit = |scan: &Scan| scan.holds_base() || (age == 0 && snapshot.downloaded);
-            if let Some(origin) = unless_damaged(self.at(snapshot.height, archive, is_fit))? {
-                return Ok(origin);
+        let mut lacks_names = None;
+        for &Listed { height, .. } in listed.iter().rev() {
+            match self.load(height, archive) {
+                Ok((base, manifest, ledger)) => {
+                    return Ok(Origin { base, snapshot: Some((manifest, ledger)), lacks_names });
+                }
+                Err(flaw) => {
+                    if let Flaw::LacksNames(pages) = flaw {
+                        lacks_names = lacks_names.or(pages);
+                    }
+                    pass_over(height, flaw)?;
+                }
             }
         }
-        let scan = Scan::new(self.disks, Base::genesis(self.genesis))?;
-        for snapshot in listed.iter().rev().filter(|_| !scan.holds_base()) {
-            if let Some(origin) = unless_damaged(self.at(snapshot.height, archive, |_| true))? {
-                return Ok(origin);
-            }
-        }
-        Ok(Origin { scan, snapshot: None })
+        Ok(Origin { base: Base::genesis(self.genesis), snapshot: None, lacks_names })
     }
 
-    fn open(&self, height: Height) -> Result<Option<(SnapshotFile, Manifest)>, StoreError> {
-        let Some(file) = SnapshotFile::open(&*self.disks.data, &self.network, height)? else {
-            return Ok(None);
-        };
+    fn open(&self, height: Height) -> Result<(SnapshotFile, Manifest), StoreError> {
+        let damaged = || StoreError::Damaged { file: SnapshotFile::name(height), offset: 0 };
+        let file = SnapshotFile::open(&*self.disks.data, &self.network, height)?.ok_or_else(damaged)?;
         let manifest = file.manifest()?;
-        Ok((manifest.proof.header.height == height).then_some((file, manifest)))
+        if manifest.proof.header.height == height { Ok((file, manifest)) } else { Err(damaged()) }
     }
 
-    fn at(
-        &self,
-        height: Height,
-        archive: &Archive,
-        is_fit: impl Fn(&Scan) -> bool,
-    ) -> Result<Option<Origin>, StoreError> {
-        let Some((file, manifest)) = self.open(height)? else { return Ok(None) };
-        let scan = Scan::new(self.disks, manifest.base(self.genesis)?)?;
-        if !is_fit(&scan) {
-            return Ok(None);
+    fn load(&self, height: Height, archive: &Archive) -> Result<(Base, Manifest, Ledger), Flaw> {
+        let (file, manifest) = self.open(height)?;
+        let (base, proof) = (manifest.base(self.genesis)?, &manifest.proof);
+        if base.epochs.current().config.number != proof.point().epoch {
+            return Err(ProofError::UnknownEpoch { epoch: proof.point().epoch }.into());
         }
-        let mut restorer = Restorer::new(self.genesis, &manifest.proof.tip(), self.protocols);
+        let mut restorer = Restorer::new(self.genesis, &base.tip, self.protocols);
         while !restorer.is_complete() {
             let number = restorer.next_piece();
             restorer.push(&file.piece(number)?).map_err(|_| file.bad_piece(number))?;
         }
         if !restorer.name_pages().map_or(Ok(false), |(pages, digest)| archive.holds(pages, digest))? {
-            tracing::warn!(%height, "passing over a snapshot, because some of its names are lost");
-            return Ok(None);
+            return Err(Flaw::LacksNames(restorer.name_pages()));
         }
-        let ledger = restorer.finish().expect("every piece is there");
-        Ok(Some(Origin { scan, snapshot: Some((manifest, ledger)) }))
+        Ok((base, manifest, restorer.finish().expect("every piece is there")))
     }
 }
 
-/// A snapshot holds no vote, so losing one costs only time.
-fn unless_damaged<T>(result: Result<Option<T>, StoreError>) -> Result<Option<T>, StoreError> {
-    match result {
-        Err(error @ StoreError::Damaged { .. }) => {
-            tracing::warn!(%error, "passing over a snapshot");
-            Ok(None)
-        }
-        other => other,
+/// An error that says nothing against the snapshot ends the start instead.
+fn pass_over(height: Height, flaw: Flaw) -> Result<(), StoreError> {
+    match flaw {
+        Flaw::Store(error) if !error.is_damage() => return Err(error),
+        flaw => tracing::warn!(%height, %flaw, "passing over a snapshot"),
     }
+    Ok(())
 }

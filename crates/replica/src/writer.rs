@@ -6,16 +6,20 @@ use switchyard_types::Record;
 pub struct Writer {
     log: Log,
     ticket: Option<u64>,
+    /// The engine stands still, short of the log's end. It signs nothing, and only its evidence is of any use.
+    stands_still: bool,
 }
 
 impl Writer {
-    pub(crate) fn new(log: Log) -> Self {
-        Self { log, ticket: None }
+    pub(crate) fn new(log: Log, stands_still: bool) -> Self {
+        Self { log, ticket: None, stands_still }
     }
 
     pub fn append(&mut self, records: &[Record], ticket: Option<u64>) -> Result<(), StoreError> {
         self.ticket = ticket.or(self.ticket);
-        self.log.append(records)
+        let mut kept =
+            records.iter().filter(|record| !self.stands_still || matches!(record, Record::Evidence(_)));
+        kept.try_for_each(|record| self.log.append(std::slice::from_ref(record)))
     }
 
     /// Writes all that has been appended. If any of it had a ticket, syncs and returns the newest.

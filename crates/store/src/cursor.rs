@@ -1,7 +1,10 @@
 //! Walks the certified chain in order, through the log and the patches that stand in for parts of it.
 
+use std::ops::Range;
+
 use crate::format::*;
 use crate::reader::Reader;
+use crate::segments::{Segment, damaged};
 use crate::{History, ReadError, StoreError};
 
 /// Holds the index of one file at a time. After an error, the next call goes on beyond what caused it.
@@ -15,6 +18,8 @@ pub(crate) struct Cursor {
     end: Reach,
     /// Steps up to here are not wanted.
     after: Point,
+    /// In place of a damaged index it makes one from the file's frames.
+    salvages: bool,
 }
 
 /// What comes after a cursor's entries.
@@ -28,21 +33,33 @@ enum Sequel {
 impl Cursor {
     /// Starts at the first commit after which the chain has `reached` something.
     pub fn seek(history: &History, reached: impl Fn(&Reach) -> bool) -> Result<Self, ReadError> {
-        let mut cursor = Self {
+        Self::new(history, Point::default(), true).at(reached)
+    }
+
+    pub fn after(history: &History, point: Point) -> Result<Self, ReadError> {
+        Self::new(history, point, true).at(|reach| reach.point > point)
+    }
+
+    /// The same, but a damaged index is an error.
+    pub fn after_by_index(history: &History, point: Point) -> Result<Self, ReadError> {
+        Self::new(history, point, false).at(|reach| reach.point > point)
+    }
+
+    fn new(history: &History, after: Point, salvages: bool) -> Self {
+        Self {
             history: history.clone(),
             reader: history.reader(),
             entries: Default::default(),
             sequel: Sequel::Tip,
             start: Reach::ORIGIN,
             end: Reach::ORIGIN,
-            after: Point::default(),
-        };
-        cursor.load(&reached)?;
-        Ok(cursor)
+            after,
+            salvages,
+        }
     }
 
-    pub fn after(history: &History, point: Point) -> Result<Self, ReadError> {
-        Ok(Self { after: point, ..Self::seek(history, |reach| reach.point > point)? })
+    fn at(mut self, reached: impl Fn(&Reach) -> bool) -> Result<Self, ReadError> {
+        self.load(&reached).map(|()| self)
     }
 
     fn load(&mut self, reached: &impl Fn(&Reach) -> bool) -> Result<(), ReadError> {
@@ -50,7 +67,9 @@ impl Cursor {
         let (from, mut index, sequel) = match around.covering {
             Some(patch) => match self.reader.index_at(patch.index) {
                 Ok(index) => (patch.from, index, Sequel::More),
-                Err(error) => (patch.from, Vec::new(), Sequel::Hole(patch.to, Some(error))),
+                Err(error) => {
+                    self.salvage(patch.number()..patch.number() + 1, patch.from..patch.to, error)?
+                }
             },
             None => self.index_in_log(reached)?,
         };
@@ -81,12 +100,35 @@ impl Cursor {
             return Ok((from, view.index[passed.saturating_sub(1)..].to_vec(), Sequel::Tip));
         }
         drop(view);
-        let next = self.history.segment_after(segment, &mut self.reader)?.summary;
-        Ok(match self.reader.index(segment.number) {
-            Ok(index) if next.follows_gap => (from, index, Sequel::Hole(next.reach, None)),
-            Ok(index) => (from, index, Sequel::More),
-            Err(error) => (from, Vec::new(), Sequel::Hole(next.reach, Some(error))),
-        })
+        let Segment { number, summary: next } = self.history.segment_after(segment, &mut self.reader)?;
+        match self.reader.index(segment.number) {
+            Ok(index) if next.follows_gap => Ok((from, index, Sequel::Hole(next.reach, None))),
+            Ok(index) => Ok((from, index, Sequel::More)),
+            Err(error) => self.salvage(segment.number..number, from..next.reach, error),
+        }
+    }
+
+    /// Stands in for the index of the files that `hold` a part of the chain, which has failed with `error`. That
+    /// is slow, so the part is noted as damaged, and fetched again.
+    fn salvage(
+        &mut self,
+        numbers: Range<u32>,
+        hold: Range<Reach>,
+        error: StoreError,
+    ) -> Result<(Reach, Vec<IndexEntry>, Sequel), StoreError> {
+        if !(self.salvages && error.is_damage()) {
+            return Ok((hold.start, Vec::new(), Sequel::Hole(hold.end, Some(error))));
+        }
+        let shared = &self.history.0;
+        let known = shared.salvaged.lock().clone().filter(|(first, _)| *first == numbers.start);
+        let index = match known {
+            Some((_, index)) => index,
+            None => self.reader.salvage_index(numbers.clone(), hold.clone())?,
+        };
+        *shared.salvaged.lock() = Some((numbers.start, index.clone()));
+        shared.patches.lock().note_unindexed(hold.start, numbers.start);
+        let is_whole = index.last().map_or(hold.start, |last| last.reach).point == hold.end.point;
+        Ok((hold.start, index, if is_whole { Sequel::More } else { Sequel::Hole(hold.end, Some(error)) }))
     }
 
     /// Leaves all from `patch` on to the next load.
@@ -105,7 +147,7 @@ impl Cursor {
     pub fn next(&mut self) -> Result<Option<IndexEntry>, ReadError> {
         loop {
             self.start = self.end;
-            if let Some(entry) = self.entries.next() {
+            if let Some(entry) = self.entries.find(|entry| entry.reach.point > self.start.point) {
                 self.end = entry.reach;
                 return Ok(Some(entry));
             }
@@ -141,6 +183,9 @@ impl Cursor {
     /// The commit of the last entry taken, less the steps that the cursor has passed.
     pub fn stored(&mut self, entry: IndexEntry) -> Result<StoredCommit, ReadError> {
         let mut commit = self.read(|reader| reader.stored_commit(entry.span))?;
+        if commit.start() > self.start.point {
+            return Err(self.report(damaged(entry.span.start)));
+        }
         let (epoch, passed) = (commit.epoch, self.after.max(self.start.point));
         commit.steps.retain(|step| Point { epoch, sequence: step.sequence } > passed);
         Ok(commit)
@@ -159,7 +204,9 @@ impl Cursor {
         if self.start.point < self.history.0.view.lock().pruned_to {
             return self.history.pruned();
         }
-        self.history.0.patches.lock().note_damage(self.start);
+        if error.is_damage() {
+            self.history.0.patches.lock().note_damage(self.start);
+        }
         error.into()
     }
 }

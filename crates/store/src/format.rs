@@ -37,7 +37,7 @@ impl Reach {
         time: Timestamp(0),
     };
 
-    pub(crate) fn of(tip: &Tip) -> Self {
+    pub fn of(tip: &Tip) -> Self {
         Self { point: Point::of(tip), height: tip.header.height, time: tip.header.time }
     }
 }
@@ -113,6 +113,12 @@ pub(crate) struct Carried {
     pub evidence: Vec<Equivocation>,
 }
 
+impl Carried {
+    pub fn empty(tip: Tip) -> Self {
+        Self { tip, checkpoint: None, pending: Vec::new(), evidence: Vec::new() }
+    }
+}
+
 /// A logged proposal that no commit has settled.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Pending {
@@ -156,6 +162,14 @@ pub(crate) struct StoredCommit {
     pub keys: KeyRange,
     /// One for the id of each included submission, and one for its name if it has one.
     pub fingerprints: Vec<u32>,
+}
+
+impl StoredCommit {
+    /// Where the chain was before it.
+    pub fn start(&self) -> Point {
+        let first = self.steps.first().map(|step| step.sequence).unwrap_or_default();
+        Point { epoch: self.epoch, sequence: Sequence(first.0.saturating_sub(1)) }
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

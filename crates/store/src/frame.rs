@@ -73,7 +73,8 @@ impl Span {
 /// What a frame says of the log before it, by which damage is told from a torn tail.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Witness {
-    /// The mark file's secret, so that a frame forged inside a client's submission is no witness.
+    /// The mark file's secret. It ties the log to that mark, and a frame forged inside a client's submission
+    /// lacks it.
     pub token: u64,
     /// All before this was durable when the frame was written.
     pub synced: Place,
@@ -120,13 +121,8 @@ impl<'a> Frame<'a> {
         sound.then_some(Self { span: Span { start, bytes: length }, witness, payload })
     }
 
-    /// Whether any frame with `token` in these bytes of a segment shows that `end` was already durable.
-    pub fn any_synced_past(segment: &[u8], number: u32, token: u64, end: Place) -> bool {
-        let from = if end.segment == number { end.offset as usize } else { 0 };
-        let witnesses = segment.get(from + size_of::<u32>()..).unwrap_or_default().array_windows();
-        let starts = (from..).zip(witnesses).filter(|(_, bytes)| u64::from_le_bytes(**bytes) == token);
-        starts
-            .filter_map(|(at, _)| Frame::read(&segment[at..], Place { segment: number, offset: at as u32 }))
-            .any(|frame| frame.witness.synced > end)
+    /// The token of a frame at the front of `bytes`, sound or not.
+    pub fn token(bytes: &[u8]) -> Option<u64> {
+        bytes.get(size_of::<u32>()..)?.first_chunk().copied().map(u64::from_le_bytes)
     }
 }

@@ -4,9 +4,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_types::encode;
 
-use crate::Preamble;
 use crate::format::Item;
 use crate::frame::{Frame, Place, Witness};
+use crate::salvage::Contents;
+use crate::segments::segment_name;
+use crate::{Disk, MemoryDisk, Preamble};
 
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../replica/tests/samples/1/data");
 const START: Place = Place { segment: 3, offset: 0 };
@@ -71,7 +73,9 @@ fn a_frame_is_sound_only_whole_unchanged_and_in_its_place() {
 
 #[test]
 fn a_frame_without_the_token_is_no_witness_of_damage() {
-    let bytes = frame(Witness { token: 7, synced: START.plus(1) });
-    assert!(Frame::any_synced_past(&bytes, START.segment, 7, START));
-    assert!(!Frame::any_synced_past(&bytes, START.segment, 8, START));
+    let (disk, mut bytes) = (MemoryDisk::new(), vec![1; 100]);
+    Frame::write(&mut bytes, START.plus(100), Witness { token: 7, synced: START.plus(100) }, |_| {});
+    disk.create(&segment_name(START.segment)).unwrap().write(0, &bytes).unwrap();
+    let contents = Contents::read(&disk, START.segment).unwrap();
+    assert_eq!([7, 8].map(|token| contents.frames(&[token]).count()), [1, 0]);
 }

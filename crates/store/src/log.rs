@@ -1,5 +1,6 @@
 //! The writer. Records gather in memory, so one write and one sync carry a whole group.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
@@ -16,6 +17,8 @@ use crate::{File, Preamble, StoreError};
 pub const SEGMENT_BYTES_DEFAULT: u32 = 16 << 20;
 /// A group that grows past this is written in parts.
 const BUFFER_BYTES_MAX: usize = 1 << 20;
+/// A checkpoint that would save less than this is written whole, and then outlasts damage to those before it.
+const KEPT_BYTES_MIN: usize = 32;
 
 /// After one failure every call fails: a sync that is retried can report success for data that is gone.
 pub struct Log {
@@ -129,6 +132,10 @@ impl Log {
         Self { shared, network, note, state, tail, failed: false }
     }
 
+    pub(crate) fn carried(&self) -> &Carried {
+        &self.state.carried
+    }
+
     pub fn append(&mut self, records: &[Record]) -> Result<(), StoreError> {
         self.guarded(|log| records.iter().try_for_each(|record| log.append_one(record)))
     }
@@ -190,6 +197,7 @@ impl Log {
             .zip(self.state.saved().iter().rev())
             .take_while(|(new, old)| new == old)
             .count();
+        let kept = if kept < KEPT_BYTES_MIN { 0 } else { kept };
         let checkpoint = Checkpoint { mark: *mark, state: state[..state.len() - kept].to_vec() };
         self.put(Item::Amendment {
             start: StoredCheckpoint { lapses: self.note.marked.lapses, checkpoint },
@@ -227,9 +235,7 @@ impl Log {
 
     fn put_commit(&mut self, commit: &Commit) {
         let before = self.state.carried.tip.clone();
-        let point = Point::of(&before);
-        let follows = (commit.epoch, commit.steps[0].proposal.parent) == (point.epoch, before.anchor.id);
-        assert!(follows, "a commit must follow the log's tip, {point:?}");
+        assert!(follows(&before, commit), "a commit must follow the log's tip, {:?}", Point::of(&before));
         let steps = commit.steps.iter().map(|step| self.put_step(commit.epoch, step)).collect();
         let mut keys = Keys::default();
         commit.steps.iter().for_each(|step| keys.add(step));
@@ -277,13 +283,22 @@ impl Log {
     fn new_file(&self, number: u32) -> Result<Box<dyn File>, StoreError> {
         let (disk, name) = (&self.shared.disk, segment_name(number));
         if self.shared.view.lock().spare_ready {
-            disk.rename(SPARE_FILE, &name)?;
+            match disk.rename(SPARE_FILE, &name) {
+                // An operator who needs room may remove it.
+                Err(StoreError::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => {}
+                renamed => renamed?,
+            }
             self.shared.view.lock().spare_ready = false;
         }
         let file = disk.open(&name)?.map_or_else(|| disk.create(&name), Ok)?;
         disk.sync()?;
         Ok(file)
     }
+}
+
+pub fn follows(tip: &Tip, commit: &Commit) -> bool {
+    let is_child = |step: &Step| step.proposal.parent == tip.anchor.id;
+    commit.epoch == Point::of(tip).epoch && commit.steps.first().is_some_and(is_child)
 }
 
 /// The end of the chain once `commit` has followed `before`.

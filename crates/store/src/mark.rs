@@ -7,7 +7,7 @@
 //! a third slot, without waiting for the disk. That note outlasts the process, though not a loss of power.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_types::{Mark, NetworkId, encode};
+use switchyard_types::{Mark, NetworkId, ValidatorId, encode};
 
 use crate::{Disk, File, Preamble, StoreError};
 
@@ -24,9 +24,20 @@ pub(crate) struct Marked {
     pub token: u64,
 }
 
+/// What a start finds in the file.
+#[derive(Clone, Copy)]
+pub(crate) struct Found {
+    pub marked: Marked,
+    /// The validator that last started with it. A file that is new, or from before release 0.6.0, names none.
+    pub owner: Option<ValidatorId>,
+    /// Which of the first two slots is the newer sound one.
+    newest: usize,
+}
+
 pub(crate) struct MarkFile {
     file: Box<dyn File>,
     network: NetworkId,
+    owner: Option<ValidatorId>,
     marked: Marked,
     /// The slot that is safe to overwrite.
     spare: usize,
@@ -39,38 +50,49 @@ pub(crate) struct MarkNote {
     pub marked: Marked,
 }
 
-/// What the file says, and which of the first two slots is the newer sound one.
-pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<(Marked, usize)>, StoreError> {
+pub(crate) fn read(disk: &dyn Disk, network: &NetworkId) -> Result<Option<Found>, StoreError> {
     let Some(file) = disk.open(MARK_FILE)? else { return Ok(None) };
-    let of = |slot| read_slot(&*file, network, slot).map(|found| found.map(|marked| (marked, slot)));
-    let Some((marked, newest)) = of(0)?.max(of(1)?) else { return Ok(None) };
+    let of = |slot| read_slot(&*file, network, slot).map(|found| found.map(|found| (found, slot)));
+    let Some(((marked, owner), newest)) = of(0)?.max(of(1)?) else { return Ok(None) };
     // A note from before the last lapse, or from before the file was made anew, says nothing.
-    let noted = read_slot(&*file, network, NOTE_SLOT)?;
+    let noted = read_slot(&*file, network, NOTE_SLOT)?.map(|(noted, _)| noted);
     let noted = noted.filter(|noted| (noted.lapses, noted.token) == (marked.lapses, marked.token));
-    Ok(Some((noted.map_or(marked, |noted| noted.max(marked)), newest)))
+    Ok(Some(Found { marked: noted.map_or(marked, |noted| noted.max(marked)), owner, newest }))
 }
 
 fn open_or_create(disk: &dyn Disk) -> Result<Box<dyn File>, StoreError> {
     disk.open(MARK_FILE)?.map_or_else(|| disk.create(MARK_FILE), Ok)
 }
 
-fn read_slot(file: &dyn File, network: &NetworkId, slot: usize) -> Result<Option<Marked>, StoreError> {
+/// A mark and its owner.
+type Slot = (Marked, Option<ValidatorId>);
+
+fn read_slot(file: &dyn File, network: &NetworkId, slot: usize) -> Result<Option<Slot>, StoreError> {
     let bytes = match file.read((slot * SLOT_BYTES) as u64, SLOT_BYTES) {
         Err(StoreError::Damaged { .. }) => return Ok(None),
         bytes => bytes?,
     };
-    if Preamble::check(&bytes, network, MARK_FILE)?
-        && let Ok((marked, checksum)) = <(Marked, u32)>::deserialize(&mut &bytes[Preamble::BYTES..])
-        && checksum == crc32fast::hash(&encode(&marked))
-    {
-        return Ok(Some(marked));
-    }
-    Ok(None)
+    let is_known = Preamble::check(&bytes, network, MARK_FILE)?;
+    let rest = &mut bytes.get(Preamble::BYTES..).filter(|_| is_known).unwrap_or_default();
+    Ok(take_checked(rest).map(|marked| (marked, take_checked(rest).flatten())))
 }
 
-fn write_slot(file: &dyn File, network: &NetworkId, slot: usize, marked: Marked) -> Result<(), StoreError> {
-    let mut bytes = Preamble::encode(network);
-    bytes.extend(encode(&(marked, crc32fast::hash(&encode(&marked)))));
+fn take_checked<T: BorshSerialize + BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
+    let (value, checksum) = <(T, u32)>::deserialize(bytes).ok()?;
+    (checksum == crc32fast::hash(&encode(&value))).then_some(value)
+}
+
+fn checked(value: impl BorshSerialize) -> Vec<u8> {
+    encode(&(&value, crc32fast::hash(&encode(&value))))
+}
+
+fn write_slot(
+    file: &dyn File,
+    network: &NetworkId,
+    slot: usize,
+    (marked, owner): Slot,
+) -> Result<(), StoreError> {
+    let bytes = [Preamble::encode(network), checked(marked), checked(owner)].concat();
     file.write((slot * SLOT_BYTES) as u64, &bytes)
 }
 
@@ -81,18 +103,23 @@ impl MarkNote {
             return Ok(());
         }
         self.marked.mark = mark;
-        write_slot(&*self.file, &self.network, NOTE_SLOT, self.marked)
+        write_slot(&*self.file, &self.network, NOTE_SLOT, (self.marked, None))
     }
 }
 
 impl MarkFile {
     /// Makes the file say `marked`, durably, whatever it held.
-    pub fn open(disk: &dyn Disk, network: &NetworkId, marked: Marked) -> Result<Self, StoreError> {
-        let spare = read(disk, network)?.map_or(0, |(_, newest)| 1 - newest);
+    pub fn open(
+        disk: &dyn Disk,
+        network: &NetworkId,
+        marked: Marked,
+        owner: Option<ValidatorId>,
+    ) -> Result<Self, StoreError> {
+        let spare = read(disk, network)?.map_or(0, |found| 1 - found.newest);
         let file = open_or_create(disk)?;
         // A killed process may have left the newest slot unsynced.
         file.sync()?;
-        let mut this = Self { file, network: *network, marked, spare };
+        let mut this = Self { file, network: *network, owner, marked, spare };
         this.write()?;
         disk.sync()?;
         Ok(this)
@@ -111,9 +138,9 @@ impl MarkFile {
     }
 
     fn write(&mut self) -> Result<(), StoreError> {
-        write_slot(&*self.file, &self.network, self.spare, self.marked)?;
+        write_slot(&*self.file, &self.network, self.spare, (self.marked, self.owner))?;
         self.file.sync()?;
         self.spare = 1 - self.spare;
-        write_slot(&*self.file, &self.network, self.spare, self.marked)
+        write_slot(&*self.file, &self.network, self.spare, (self.marked, self.owner))
     }
 }

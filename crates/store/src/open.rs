@@ -1,5 +1,5 @@
-//! The first set-up, and the second half of a start: records what was lost, then cuts the log back to its
-//! sound part and begins a new segment. Nothing is ever written after a torn frame.
+//! The first set-up, and the second half of a start: records what was lost, cuts off a torn end and begins a
+//! new segment. Nothing that was synced is ever cut off, however damaged.
 
 use std::sync::Arc;
 
@@ -7,17 +7,16 @@ use parking_lot::Mutex;
 use switchyard_types::*;
 
 use crate::format::*;
-use crate::frame::{Place, Witness};
+use crate::frame::{Place, Span, Witness};
 use crate::log::Tail;
 use crate::mark::{MARK_FILE, MarkFile, Marked};
 use crate::reader::Reader;
-use crate::scan::Prefix;
 use crate::segments::*;
 use crate::state::State;
 use crate::{Base, Disks, History, Log, Scan, StoreError, Upkeep};
 
 pub struct Store {
-    /// All of it is durable.
+    /// All of it is durable. Its epochs are whole only if the history since the base can be read.
     pub recovered: Recovered,
     pub log: Log,
     pub history: History,
@@ -34,12 +33,8 @@ pub fn set_up(disks: &Disks, genesis: &Genesis) -> Result<(), StoreError> {
     let marked = Marked { lapses: 0, mark: Mark::default(), token: disks.fresh_token };
     let summary = Summary { reach: Reach::of(&tip), needs: 1, ..Summary::default() };
     let witness = Witness { token: marked.token, synced: Place::default() };
-    begin(disks, epochs.network(), Segment { number: 1, summary }, &empty(tip), witness)?;
-    MarkFile::open(&*disks.mark, epochs.network(), marked).map(drop)
-}
-
-fn empty(tip: Tip) -> Carried {
-    Carried { tip, checkpoint: None, pending: Vec::new(), evidence: Vec::new() }
+    begin(disks, epochs.network(), Segment { number: 1, summary }, &Carried::empty(tip), witness)?;
+    MarkFile::open(&*disks.mark, epochs.network(), marked, None).map(drop)
 }
 
 fn begin(
@@ -57,131 +52,116 @@ fn begin(
 }
 
 impl Scan {
-    pub fn open(mut self, segment_bytes: u32) -> Result<Store, StoreError> {
-        let (network, amnesia) = (*self.base.epochs.network(), self.amnesia());
-        let (follows_gap, is_stranded) = (!self.holds_base(), self.is_stranded());
-        let mut state = State::new(empty(self.base.tip.clone()));
-        if let Some(prefix) = &mut self.prefix {
-            std::mem::swap(&mut state, &mut prefix.state);
-        }
-        if is_stranded {
-            self.prefix = None;
-            state = State::new(Carried { pending: Vec::new(), ..state.carried });
-        }
+    /// Opens the log of validator `me`. If it ends short of `base`, it goes on from there after a gap.
+    pub fn open(mut self, me: ValidatorId, base: Base, segment_bytes: u32) -> Result<Store, StoreError> {
+        let (Base { mut epochs, tip }, disk) = (base, self.disks.data.clone());
+        let (network, amnesia, logged) =
+            (*epochs.network(), self.amnesia(me), Reach::of(&self.state.carried.tip));
+        let follows_gap = Point::of(&tip) > logged.point;
         if follows_gap {
-            state.advance(self.base.tip.clone());
+            self.state.advance(tip);
         }
-        state.handoffs.drain(..).try_for_each(|handoff| self.base.epochs.extend(&handoff))?;
-        let (uncertified, unreadable) = self.read_pending(&mut state)?;
+        let (mut uncertified, unreadable) = self.read_pending()?;
         let amnesia = amnesia.or(unreadable);
 
         // On a full disk, this makes room for the few writes of a start.
-        self.disks.data.remove(SPARE_FILE)?;
+        disk.remove(SPARE_FILE)?;
         // The lapse is durable before its signs are cleared away, so a second crash cannot hide it.
-        let found = Marked { lapses: 0, mark: Mark::default(), token: self.disks.fresh_token };
-        let found = self.marked.unwrap_or(found);
-        let lapses = found.lapses.max(state.lapses()) + u64::from(amnesia.is_some());
-        let mark = MarkFile::open(&*self.disks.mark, &network, Marked { lapses, ..found })?;
-        let (current, witness) = self.cut(&mut state, follows_gap, found.token)?;
+        let marked = self.next_mark(amnesia.is_some());
+        let mark = MarkFile::open(&*self.disks.mark, &network, marked, Some(me))?;
+        let (index, witness) = self.close(logged, marked.token)?;
+        if let Some(garbled) =
+            self.state.carried.checkpoint.as_mut().filter(|_| self.losses.garbled.is_some())
+        {
+            garbled.checkpoint.state.clear();
+        }
+        let numbers = list_segments(&*disk)?;
+        let (mut state, reach) = (State::new(self.state.carried.clone()), Reach::of(&self.state.carried.tip));
+        let unbroken_after = if follows_gap { reach.height } else { self.last.summary.unbroken_after };
+        let needs = state.next_segment(self.end().segment.max(1));
+        let summary = Summary { reach, needs, follows_gap, unbroken_after, index };
+        let current = Segment { number: numbers.last().map_or(1, |last| last + 1), summary };
         let tail = begin(&self.disks, &network, current, &state.carried, witness)?;
 
-        let first = self.prefix.and_then(|prefix| prefix.first);
-        let Carried { tip, checkpoint, evidence, .. } = state.carried.clone();
-        let view = View::new(first.unwrap_or(current), current, &state, self.base.epochs.handoffs());
-        let (disk, view, patches) = (self.disks.data, Mutex::new(view), Mutex::default());
-        let (recent_indexes, recent_commits) = Default::default();
-        let history = History(
-            Arc::new(Shared { disk, segment_bytes, view, patches, recent_indexes, recent_commits }),
-            None,
-        );
-        history.find_patches(&self.base.epochs)?;
+        let first = first_segment(&mut Reader::new(&disk), &numbers)?.unwrap_or(current);
+        let view = Mutex::new(View::new(first, current, &state));
+        let (patches, salvaged, recent_indexes, recent_commits) = Default::default();
+        let shared = Shared { disk, segment_bytes, view, patches, salvaged, recent_indexes, recent_commits };
+        let history = History(Arc::new(shared), None);
+        let mut log = Log::new(history.0.clone(), network, mark.note(&*self.disks.mark)?, state, tail);
+        history.take_stock(&mut epochs, &mut log)?;
+
+        let Carried { tip, checkpoint, evidence, .. } = log.carried().clone();
+        uncertified
+            .retain(|(proposal, _)| Point { sequence: proposal.sequence, ..reach.point } > Point::of(&tip));
         let checkpoint = checkpoint.map(|stored| stored.checkpoint);
-        Ok(Store {
-            recovered: Recovered {
-                epochs: self.base.epochs,
-                tip,
-                checkpoint,
-                uncertified,
-                evidence,
-                amnesia,
-            },
-            log: Log::new(history.0.clone(), network, mark.note(&*self.disks.mark)?, state, tail),
-            upkeep: Upkeep::new(history.clone(), mark),
-            history,
-        })
+        let recovered =
+            Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill: None };
+        Ok(Store { recovered, log, upkeep: Upkeep::new(history.clone(), mark), history })
     }
 
-    fn amnesia(&self) -> Option<String> {
-        let (Some(Prefix { state, .. }), None) = (&self.prefix, &self.damage) else {
-            return Some(
-                self.damage.as_ref().map_or("the data folder holds no log".into(), ToString::to_string),
-            );
-        };
-        let Some(marked) = self.marked else { return Some("the mark file is missing or damaged".into()) };
-        let (reached, due) = (state.mark(), marked.mark);
-        if reached < due {
-            Some(format!(
-                "the log is older than the mark: it ends at checkpoint {} of epoch {}, short of {} of epoch {}",
-                reached.serial, reached.epoch, due.serial, due.epoch
-            ))
-        } else if state.lapses() < marked.lapses {
-            Some("an earlier start found that data had been lost".into())
-        } else if self.is_stranded() {
-            Some("the log is pruned, and no sound snapshot reaches it".into())
-        } else {
-            None
-        }
+    /// Each lapse takes a new token, so that no log from before it can ever pass for the current one.
+    fn next_mark(&self, has_lapsed: bool) -> Marked {
+        let unmarked = Marked { lapses: 0, mark: Mark::default(), token: 0 };
+        let found = self.mark.map_or(unmarked, |found| found.marked);
+        let lapses = found.lapses.max(self.state.lapses()) + u64::from(has_lapsed);
+        let token = if has_lapsed { self.disks.fresh_token.wrapping_add(lapses) } else { found.token };
+        Marked { lapses, token, ..found }
     }
 
-    /// The current epoch's proposals, parents first. If one is damaged, all are dropped and the damage named.
-    fn read_pending(&self, state: &mut State) -> Result<(Uncertified, Option<String>), StoreError> {
-        let (mut reader, epoch) = (Reader::new(&self.disks.data), Point::of(&state.carried.tip).epoch);
-        let current = state.carried.pending.iter().filter(|pending| pending.stored.epoch == epoch);
-        let read = |Pending { stored, span, execution }: &Pending| {
-            execution.map(|span| reader.execution(span)).transpose()?;
-            Ok((reader.proposal(*span)?.proposal, reader.batches(stored.bodies())?))
-        };
-        match current.map(read).collect::<Result<Uncertified, _>>() {
-            Ok(mut uncertified) => {
-                uncertified.sort_by_key(|(proposal, _)| proposal.sequence);
-                Ok((uncertified, None))
+    /// The current epoch's proposals, parents first. A damaged one is dropped, and the damage named. A damaged
+    /// execution is simply made again.
+    fn read_pending(&mut self) -> Result<(Uncertified, Option<String>), StoreError> {
+        let (mut reader, carried) = (Reader::new(&self.disks.data), &mut self.state.carried);
+        let (epoch, mut uncertified, mut damage) = (Point::of(&carried.tip).epoch, Vec::new(), None);
+        for mut pending in std::mem::take(&mut carried.pending) {
+            match pending.execution.map(|span| reader.execution(span)).transpose() {
+                Err(error) if error.is_damage() => pending.execution = None,
+                read => drop(read?),
             }
-            Err(damage @ StoreError::Damaged { .. }) => {
-                state.carried.pending.clear();
-                state.bodies.clear();
-                Ok((Vec::new(), Some(damage.to_string())))
+            let batches = reader.proposal(pending.span).and_then(|stored| reader.batches(stored.bodies()));
+            match batches {
+                Err(error) if error.is_damage() => damage = Some(error.to_string()),
+                batches => {
+                    let whole = (pending.stored.proposal.clone(), batches?);
+                    uncertified.extend((pending.stored.epoch == epoch).then_some(whole));
+                    carried.pending.push(pending);
+                }
             }
-            Err(error) => Err(error),
         }
+        uncertified.sort_by_key(|(proposal, _)| proposal.sequence);
+        Ok((uncertified, damage))
     }
 
-    /// Removes all after the prefix and closes its last segment. Returns how the next one starts.
-    fn cut(
-        &self,
-        state: &mut State,
-        follows_gap: bool,
-        token: u64,
-    ) -> Result<(Segment, Witness), StoreError> {
-        let disk = &*self.disks.data;
-        let last = self.prefix.as_ref().map(|prefix| prefix.last).unwrap_or_default();
-        remove_segments(disk, |number| self.prefix.is_none() || number > last.number)?;
-        let (mut index, mut witness) = (None, Witness { token, synced: Place::default() });
-        if let Some(Prefix { synced, end, .. }) = self.prefix {
-            let file = disk.open(&segment_name(last.number))?.ok_or_else(|| damaged(end))?;
-            // After a failed sync the system's cache may show bytes that it will never write unasked.
-            let from = if synced.segment == end.segment { synced.offset } else { 0 };
-            file.write(from.into(), &file.read(from.into(), end.offset.saturating_sub(from) as usize)?)?;
-            // The cut is durable first, or a crash could join the index to frames that lay past the tear.
-            file.truncate(end.offset.into())?;
-            file.sync()?;
-            let (span, next) = Tail::new(file, end, Witness { token, synced: end }).close(&state.index)?;
-            (index, witness) = (Some(span), next);
+    /// Removes the torn end, and closes the last segment, whose commits `reach` so far. Returns the place of its
+    /// index, and the witness for the next segment. What cannot be read now is left alone.
+    fn close(&self, reach: Reach, token: u64) -> Result<(Option<Span>, Witness), StoreError> {
+        let (disk, end) = (&self.disks.data, self.end());
+        let is_readable = |number| self.unreadable.iter().all(|place| place.segment != number);
+        remove_segments(&**disk, |number| number > end.segment && is_readable(number))?;
+        let witness = Witness { token, synced: end };
+        if self.end.is_none() || self.ends_unreadable() {
+            return Ok((None, witness));
         }
-        let (reach, needs) = (Reach::of(&state.carried.tip), state.next_segment(last.number.max(1)));
-        let unbroken_after = if follows_gap { reach.height } else { last.summary.unbroken_after };
-        let summary = Summary { reach, needs, follows_gap, unbroken_after, index };
-        Ok((Segment { number: last.number + 1, summary }, witness))
+        let file = disk.open(&segment_name(end.segment))?.ok_or_else(|| damaged(end))?;
+        // After a failed sync the system's cache may show bytes that it will never write unasked.
+        let from = if self.synced.segment == end.segment { self.synced.offset } else { 0 };
+        file.write(from.into(), &file.read(from.into(), (end.offset - from) as usize)?)?;
+        // The cut is durable first, or a crash could join the index to frames that lay past the tear.
+        file.truncate(end.offset.into())?;
+        file.sync()?;
+        let salvage =
+            || Reader::new(disk).salvage_index(end.segment..end.segment + 1, self.last.summary.reach..reach);
+        let index = if self.has_skipped { &salvage()? } else { &self.state.index };
+        Tail::new(file, end, witness).close(index).map(|(span, next)| (Some(span), next))
     }
+}
+
+/// The oldest segment that refers to none that has been pruned. A later one that is missing is damage.
+fn first_segment(reader: &mut Reader, numbers: &[u32]) -> Result<Option<Segment>, StoreError> {
+    let is_whole =
+        |segment: &Result<Segment, _>| segment.as_ref().map_or(true, |its| its.summary.needs >= numbers[0]);
+    reader.segments(numbers.iter().copied()).find(is_whole).transpose()
 }
 
 type Uncertified = Vec<(Proposal, Vec<Batch>)>;

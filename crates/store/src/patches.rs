@@ -3,12 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use switchyard_types::*;
-
-use crate::format::{Extent, Point, Reach, StoredCommit};
-use crate::reader::Reader;
-use crate::segments::{FIRST_PATCH, list_patches, segment_name};
-use crate::{History, ReadError, StoreError};
+use crate::cursor::Cursor;
+use crate::format::{Extent, Point, Reach};
+use crate::segments::{FIRST_PATCH, segment_name};
+use crate::{History, ReadError};
 
 /// More damage than this is noted when it is next met.
 const DAMAGE_NOTED_MAX: usize = 1024;
@@ -18,7 +16,9 @@ pub(crate) struct Patches {
     /// By where they begin.
     list: Vec<Extent>,
     /// What the log skipped by way of peers' snapshots, and a little before each.
-    gaps: Vec<Range<Reach>>,
+    pub gaps: Vec<Range<Reach>>,
+    /// The highest that any file has, listed or not.
+    last_number: Option<u32>,
     /// Where reads have failed.
     damage: VecDeque<Reach>,
 }
@@ -45,10 +45,19 @@ impl Patches {
     }
 
     pub fn next_number(&self) -> u32 {
-        self.list.iter().map(|patch| patch.number() + 1).max().unwrap_or(FIRST_PATCH)
+        self.last_number.map_or(FIRST_PATCH, |last| last + 1)
+    }
+
+    pub fn pass_number(&mut self, number: u32) {
+        self.last_number = self.last_number.max(Some(number));
+    }
+
+    pub fn retain(&mut self, is_kept: impl FnMut(&Extent) -> bool) {
+        self.list.retain(is_kept);
     }
 
     pub fn add(&mut self, patch: Extent) {
+        self.pass_number(patch.number());
         self.list.insert(self.list.partition_point(|other| other.from.point <= patch.from.point), patch);
     }
 
@@ -65,61 +74,26 @@ impl Patches {
         }
     }
 
-    /// How far patches lead from `reach` without a break.
-    fn bridged(&self, reach: Reach) -> Reach {
+    /// The file with this `number`, whose commits follow `from`, has lost its index.
+    pub fn note_unindexed(&mut self, from: Reach, number: u32) {
+        self.note_damage(self.bridged(from, number));
+    }
+
+    /// How far the patches that are newer than file `number` lead from `reach` without a break.
+    fn bridged(&self, reach: Reach, number: u32) -> Reach {
         let extend = |reach: Reach, patch: &Extent| {
             if (patch.from.point..patch.to.point).contains(&reach.point) { patch.to } else { reach }
         };
-        self.list.iter().fold(reach, extend)
+        self.list.iter().filter(|patch| patch.number() > number).fold(reach, extend)
     }
-}
-
-/// Chains part only where an era ends. A block that was given up either lies past that end and in its epoch, or
-/// is certified in an era that this chain does not have.
-fn is_of_chain(patch: &Extent, epochs: &EpochChain, reader: &mut Reader) -> Result<bool, StoreError> {
-    let mut ends =
-        epochs.handoffs().iter().filter(|handoff| handoff.begins_era()).map(|handoff| &handoff.header);
-    let Some(end) = ends.rfind(|end| end.height <= patch.to.height) else { return Ok(true) };
-    let Some(last) = reader.index_at(patch.index)?.pop() else { return Ok(false) };
-    let StoredCommit { epoch, certificate, tip, .. } = reader.stored_commit(last.span)?;
-    let is_certified = || {
-        epochs
-            .signers(epoch)
-            .is_ok_and(|signers| signers.check_certificate(&tip.header, &certificate).is_ok())
-    };
-    Ok(tip.header == *end || epoch > end.epoch && is_certified())
 }
 
 impl History {
-    /// Finds the gaps and the patches at a start. A patch that is damaged, passes the tip or comes from a chain that
-    /// was given up is removed.
-    pub(crate) fn find_patches(&self, epochs: &EpochChain) -> Result<(), StoreError> {
-        let (disk, mut reader, mut patches) = (&self.0.disk, Reader::new(&self.0.disk), Patches::default());
-        for number in list_patches(&**disk)? {
-            let checked = |patch| Ok((patch, is_of_chain(&patch, epochs, &mut reader)?));
-            match Reader::new(disk).extent(number, epochs.network()).and_then(checked) {
-                Ok((patch, true)) if patch.to.point <= self.end() => patches.add(patch),
-                Ok(_) | Err(StoreError::Damaged { .. }) => disk.remove(&segment_name(number))?,
-                Err(error) => return Err(error),
-            }
-        }
-        let view = self.0.view.lock();
-        let (first, mut end) = (view.first, view.current.summary.unbroken_after);
-        drop(view);
-        while end > first.summary.reach.height {
-            let before = self.last_short_of(first, &mut reader, |reach| reach.height >= end)?;
-            patches.gaps.push(before.summary.reach..self.segment_after(before, &mut reader)?.summary.reach);
-            end = before.summary.unbroken_after;
-        }
-        *self.0.patches.lock() = patches;
-        Ok(())
-    }
-
     /// What is not held, newest first: skipped, pruned or lost. Each may begin with blocks that are.
     pub fn gaps(&self) -> Vec<Range<Reach>> {
         let before_log = Reach::ORIGIN..self.0.view.lock().first.summary.reach;
         let patches = self.0.patches.lock();
-        let rest = |gap: &Range<Reach>| patches.bridged(gap.start)..gap.end;
+        let rest = |gap: &Range<Reach>| patches.bridged(gap.start, 0)..gap.end;
         patches
             .gaps
             .iter()
@@ -135,12 +109,13 @@ impl History {
         noted.find(|reach| self.is_damaged_after(reach.point))
     }
 
-    /// Like any read, it notes the damage that it meets.
+    /// A commit that is found only by making its file's index again counts too. Like any read, it notes the damage
+    /// that it meets.
     pub fn is_damaged_after(&self, point: Point) -> bool {
-        let mut commit = self.passages_after(point);
-        matches!(
-            commit.find(|read| !read.as_ref().is_ok_and(|its| its.end.is_none())),
-            Some(Err(ReadError::Store(_)))
-        )
+        let read = Cursor::after_by_index(self, point).and_then(|mut cursor| {
+            let steps = cursor.next_stored()?.map(|commit| commit.steps).unwrap_or_default();
+            steps.iter().try_for_each(|step| cursor.read(|reader| reader.step(step)).map(drop))
+        });
+        read.as_ref().is_err_and(ReadError::is_damage)
     }
 }

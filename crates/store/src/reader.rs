@@ -15,7 +15,7 @@ const OPENING_BYTES_MAX: usize = 128;
 
 /// Keeps the last file open, as reads mostly stay in one segment.
 pub(crate) struct Reader {
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     open: Option<(u32, Box<dyn File>)>,
     /// Present when it reads for a peer. Other reads always go to the disk, and so find its damage.
     pub recent: Option<Arc<Shared>>,
@@ -53,12 +53,20 @@ impl Reader {
         self.opening(segment, |item| if let Item::Summary(summary) = item { Some(summary) } else { None })
     }
 
+    /// It refuses the file of another network.
     pub fn extent(&mut self, patch: u32, network: &NetworkId) -> Result<Extent, StoreError> {
-        let start = Place { segment: patch, offset: 0 };
-        if !Preamble::check(&self.bytes(start, Preamble::BYTES)?, network, &segment_name(patch))? {
-            return Err(damaged(start));
-        }
+        let preamble = self.bytes(Place { segment: patch, offset: 0 }, Preamble::BYTES)?;
+        Preamble::check(&preamble, network, &segment_name(patch))?;
         self.opening(patch, |item| if let Item::Extent(extent) = item { Some(extent) } else { None })
+    }
+
+    /// That of a segment's first frame, if it has a sound one.
+    pub fn token(&mut self, segment: u32) -> Result<Option<u64>, StoreError> {
+        let start = Place { segment, offset: Preamble::BYTES as u32 };
+        match self.bytes(start, OPENING_BYTES_MAX) {
+            Err(error) if error.is_damage() => Ok(None),
+            bytes => Ok(Frame::read(&bytes?, start).map(|frame| frame.witness.token).filter(|its| *its != 0)),
+        }
     }
 
     /// Passes over the segments whose summary is damaged, so that they hide no others.

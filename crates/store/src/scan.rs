@@ -1,17 +1,19 @@
-//! The first half of a start: reads the log from a base onwards and judges it, changing nothing.
+//! The first half of a start: reads the end of the log and judges whether it knows every vote. It changes nothing.
+//!
+//! A segment opens with all that is undecided, so only the newest is read. Damage anywhere else is a matter of
+//! history, which is mended from peers.
+
+use std::ops::Range;
 
 use switchyard_types::*;
 
 use crate::format::*;
-use crate::frame::{Frame, Place};
-use crate::mark::{self, Marked};
-use crate::reader::Reader;
+use crate::frame::{FRAME_HEADER_BYTES, Frame, Place, Span, Witness};
+use crate::mark::{self, Found};
+use crate::salvage::Contents;
 use crate::segments::*;
 use crate::state::State;
 use crate::{Disks, Preamble, StoreError};
-
-/// A segment that cannot be read at once is read in parts of this size, as far as that goes.
-const SALVAGE_BYTES: usize = 512;
 
 /// A point of the chain whose ledger state the caller has: the genesis or a snapshot.
 #[derive(Clone)]
@@ -29,157 +31,172 @@ impl Base {
 
 pub struct Scan {
     pub(crate) disks: Disks,
-    pub(crate) base: Base,
-    pub(crate) marked: Option<Marked>,
-    pub(crate) prefix: Option<Prefix>,
-    pub(crate) damage: Option<StoreError>,
-}
-
-/// The log as far as it is sound.
-pub(crate) struct Prefix {
-    pub state: State,
-    /// The oldest segment whose commits can be read.
-    pub first: Option<Segment>,
-    pub last: Segment,
-    /// What lies between these two may never have been synced.
-    pub synced: Place,
-    pub end: Place,
-}
-
-/// The two frames that open a segment.
-struct Opening {
-    summary: Summary,
-    carried: Carried,
-    /// Where the segment before it ended.
-    follows: Place,
-    end: Place,
+    pub(crate) mark: Option<Found>,
+    pub(crate) state: State,
+    /// The newest segment whose summary is sound.
+    pub(crate) last: Segment,
+    /// The last frame that counts. Whatever follows it is torn.
+    pub(crate) end: Option<(Place, Witness)>,
+    /// All before this has been synced, or cannot be read.
+    pub(crate) synced: Place,
+    /// The ends of the parts that cannot be read, one for each segment that has any.
+    pub(crate) unreadable: Vec<Place>,
+    /// Some frames before the end are lost.
+    pub(crate) has_skipped: bool,
+    pub(crate) losses: Losses,
 }
 
 impl Scan {
-    pub fn new(disks: &Disks, base: Base) -> Result<Self, StoreError> {
-        let marked = mark::read(&*disks.mark, base.epochs.network())?.map(|(marked, _)| marked);
-        let mut scan = Self { disks: disks.clone(), base, marked, prefix: None, damage: None };
-        let numbers = list_segments(&*disks.data)?;
-        let start = scan.start(&numbers)?;
-        for &number in numbers.iter().filter(|number| **number >= start) {
-            let (bytes, is_readable) = scan.read(number)?;
-            let whole = scan.follow(number, &bytes)?;
-            let end = scan.prefix.as_ref().map_or(Place { segment: start, offset: 0 }, |prefix| prefix.end);
-            let token = marked.map_or(disks.fresh_token, |marked| marked.token);
-            if !whole || !is_readable || Frame::any_synced_past(&bytes, number, token, end) {
-                scan.damage = Some(damaged(end));
-                break;
+    /// It refuses the files of another network or of a later version.
+    pub fn new(disks: &Disks, genesis: &Genesis) -> Result<Self, StoreError> {
+        let Base { epochs, tip } = Base::genesis(genesis);
+        let mut scan = Self {
+            disks: disks.clone(),
+            mark: mark::read(&*disks.mark, epochs.network())?,
+            state: State::new(Carried::empty(tip)),
+            last: Segment::default(),
+            end: None,
+            synced: Place::default(),
+            unreadable: Vec::new(),
+            has_skipped: false,
+            losses: Losses::default(),
+        };
+        let frames = scan.read(epochs.network())?;
+        let witnessed = frames.iter().map(|(_, _, witness)| witness.synced);
+        scan.synced = witnessed.chain(scan.unreadable.iter().copied()).max().unwrap_or_default();
+        for (item, span, witness) in frames {
+            let end = scan.end();
+            let opens_segment =
+                matches!(item, Item::Summary(_)) && (witness.synced == end || scan.end.is_none());
+            if span.start != end && !opens_segment {
+                if end >= scan.synced {
+                    break;
+                }
+                scan.has_skipped = true;
+                scan.losses.skipped.push(end..span.start);
             }
-        }
-        if let Some(prefix) = &mut scan.prefix {
-            prefix.first = first_segment(&mut Reader::new(&disks.data), &numbers, prefix.last)?;
+            scan.follow(item, span);
+            scan.end = Some((span.end(), witness));
         }
         Ok(scan)
     }
 
-    /// Whether the log's history runs through the base. If not, opening goes on from the base.
-    pub fn holds_base(&self) -> bool {
-        let Some(Prefix { first: Some(first), state, .. }) = &self.prefix else { return false };
-        (first.summary.reach.point..=Point::of(&state.carried.tip)).contains(&Point::of(&self.base.tip))
-    }
-
-    /// Whether the log has passed the base, and no replay leads from the one to the other.
-    pub(crate) fn is_stranded(&self) -> bool {
-        let is_ahead = |prefix: &Prefix| Point::of(&prefix.state.carried.tip) > Point::of(&self.base.tip);
-        !self.holds_base() && self.prefix.as_ref().is_some_and(is_ahead)
-    }
-
-    /// The oldest segment that a replay from the base reads.
-    fn start(&self, numbers: &[u32]) -> Result<u32, StoreError> {
-        let (mut reader, base) = (Reader::new(&self.disks.data), Point::of(&self.base.tip));
-        let mut needed = None;
-        for segment in reader.segments(numbers.iter().rev().copied()) {
-            let Segment { number, summary } = segment?;
-            if summary.reach.point <= base {
-                needed.get_or_insert(summary.needs);
-            }
-            if needed.is_some_and(|needed| number <= needed)
-                && self.opening(number, &self.read(number)?.0)?.is_some()
-            {
-                return Ok(number);
+    /// The sound frames from the newest sound opening on.
+    fn read(&mut self, network: &NetworkId) -> Result<Vec<(Item, Span, Witness)>, StoreError> {
+        let mut segments = Vec::new();
+        for number in list_segments(&*self.disks.data)?.into_iter().rev() {
+            let contents = Contents::read(&*self.disks.data, number)?;
+            Preamble::check(&contents.bytes, network, &segment_name(number))?;
+            let opening: Vec<_> = contents.frames(&[]).take(2).map(|its| Item::decode(its.payload)).collect();
+            self.unreadable.extend(contents.unreadable);
+            segments.push(contents);
+            if matches!(opening[..], [Some(Item::Summary(_)), Some(Item::Carried(_))]) {
+                break;
             }
         }
-        Ok(numbers.first().copied().unwrap_or_default())
+        let marked = self.mark.map(|found| found.marked.token);
+        let mut tokens: Vec<_> = segments.iter().filter_map(Contents::token).chain(marked).collect();
+        tokens.dedup();
+        let decode = |frame: Frame| Some((Item::decode(frame.payload)?, frame.span, frame.witness));
+        Ok(segments.iter().rev().flat_map(|contents| contents.frames(&tokens)).filter_map(decode).collect())
     }
 
-    /// As much of the segment's start as can be read, and whether that is all of it. What cannot be read may
-    /// have been synced, so it must never pass for a torn end.
-    fn read(&self, number: u32) -> Result<(Vec<u8>, bool), StoreError> {
-        let mut bytes = Vec::new();
-        let mut read = || {
-            let Some(file) = self.disks.data.open(&segment_name(number))? else { return Ok(()) };
-            let size = file.size()?;
-            match file.read(0, size as usize) {
-                Err(StoreError::Damaged { .. }) => (0..size)
-                    .step_by(SALVAGE_BYTES)
-                    .try_for_each(|offset| file.read(offset, SALVAGE_BYTES).map(|part| bytes.extend(part))),
-                all => all.map(|all| bytes = all),
+    fn follow(&mut self, item: Item, span: Span) {
+        self.losses.follow(&item, span, self.state.mark());
+        match item {
+            Item::Summary(summary) => {
+                self.last = Segment { number: span.start.segment, summary };
+                self.state.index.clear();
             }
-        };
-        match read() {
-            Err(StoreError::Damaged { .. }) => Ok((bytes, false)),
-            result => result.map(|()| (bytes, true)),
+            Item::Carried(carried) => self.state = State::new(*carried),
+            item => self.state.apply(item, span),
         }
     }
 
-    fn opening(&self, number: u32, bytes: &[u8]) -> Result<Option<Opening>, StoreError> {
-        let known = Preamble::check(bytes, self.base.epochs.network(), &segment_name(number))?;
-        let mut frames = frames(bytes, Place { segment: number, offset: Preamble::BYTES as u32 });
-        let (true, Some(first), Some(second)) = (known, frames.next(), frames.next()) else {
-            return Ok(None);
+    pub(crate) fn end(&self) -> Place {
+        self.end.map(|(end, _)| end).unwrap_or_default()
+    }
+
+    /// What cannot be read may have been synced, so it never passes for a torn end.
+    pub(crate) fn ends_unreadable(&self) -> bool {
+        self.synced > self.end()
+    }
+
+    /// Why validator `me` may have signed something that this log does not know.
+    pub(crate) fn amnesia(&self, me: ValidatorId) -> Option<String> {
+        let Some((end, Witness { token, .. })) = self.end else {
+            return Some("the data folder holds no log".into());
         };
-        Ok(match (Item::decode(first.payload), Item::decode(second.payload)) {
-            (Some(Item::Summary(summary)), Some(Item::Carried(carried))) => Some(Opening {
-                summary,
-                carried: *carried,
-                follows: first.witness.synced,
-                end: second.span.end(),
+        if let Some(place) = self.losses.of_votes().or(self.ends_unreadable().then_some(end)) {
+            return Some(damaged(place).to_string());
+        }
+        let Some(Found { marked, owner, .. }) = self.mark else {
+            return Some("the mark file is missing or damaged".into());
+        };
+        let (reached, due) = (self.state.mark(), marked.mark);
+        if let Some(owner) = owner.filter(|owner| *owner != me) {
+            Some(format!("the mark file is that of validator {owner}"))
+        } else if token != marked.token {
+            Some("the log was written under another mark: it is an old copy, or another validator's".into())
+        } else if reached < due {
+            Some(format!(
+                "the log is older than the mark: it ends at checkpoint {} of epoch {}, short of {} of epoch {}",
+                reached.serial, reached.epoch, due.serial, due.epoch
+            ))
+        } else if self.state.lapses() < marked.lapses {
+            Some("an earlier start found that data had been lost".into())
+        } else {
+            None
+        }
+    }
+}
+
+/// The synced frames that are lost, as far as a vote may have been among them.
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// Less those that later frames have shown to hold only a part of a block.
+    skipped: Vec<Range<Place>>,
+    /// Where the newest checkpoint lies.
+    checkpoint: Place,
+    /// The newest checkpoint ends in bytes of one that was lost there.
+    pub garbled: Option<Place>,
+    /// Where the last proposal lies that a commit includes. One that was logged before it cannot extend it, and
+    /// so is either committed or given up.
+    settled: Place,
+}
+
+impl Losses {
+    /// `mark` is that of the newest checkpoint before `item`.
+    fn follow(&mut self, item: &Item, span: Span, mark: Mark) {
+        match item {
+            Item::Carried(_) => *self = Self { checkpoint: span.start, ..Self::default() },
+            Item::Checkpoint(_) | Item::Amendment { kept: 0, .. } => {
+                (self.checkpoint, self.garbled) = (span.start, None);
+            }
+            Item::Amendment { start, .. } => {
+                let is_next = start.checkpoint.mark.serial == mark.serial + 1;
+                let lost = self.skipped.last().filter(|lost| lost.start > self.checkpoint && !is_next);
+                (self.checkpoint, self.garbled) = (span.start, self.garbled.or(lost.map(|lost| lost.start)));
+            }
+            Item::Proposal(stored) => self.skipped.retain(|lost| {
+                let first_body = lost.start.plus(FRAME_HEADER_BYTES + size_of::<u8>());
+                lost.end != span.start || !stored.bodies.contains(&first_body)
             }),
-            _ => None,
-        })
-    }
-
-    /// Extends the prefix by the segment's sound frames. False if they cannot be the log's next frames.
-    fn follow(&mut self, number: u32, bytes: &[u8]) -> Result<bool, StoreError> {
-        let Some(Opening { summary, carried, follows, mut end }) = self.opening(number, bytes)? else {
-            return Ok(true);
-        };
-        let mut state = State::new(carried);
-        if let Some(before) = &mut self.prefix {
-            let unbridged = summary.follows_gap && summary.reach.point > Point::of(&self.base.tip);
-            if unbridged || (before.last.number + 1, before.end) != (number, follows) {
-                return Ok(false);
+            Item::Commit(commit) => {
+                for StoredStep { proposal, execution, .. } in &commit.steps {
+                    self.settled = self.settled.max(proposal.start);
+                    self.skipped.retain(|lost| {
+                        [proposal, execution].iter().all(|its| *lost != (its.start..its.end()))
+                    });
+                }
             }
-            state.handoffs = std::mem::take(&mut before.state.handoffs);
+            _ => {}
         }
-        let mut synced = follows;
-        let whole = frames(bytes, end).all(|frame| {
-            let Some(item) = Item::decode(frame.payload) else { return false };
-            state.apply(item, frame.span);
-            (synced, end) = (frame.witness.synced, frame.span.end());
-            true
-        });
-        self.prefix = Some(Prefix { state, first: None, last: Segment { number, summary }, synced, end });
-        Ok(whole)
     }
-}
 
-fn frames(segment: &[u8], mut place: Place) -> impl Iterator<Item = Frame<'_>> {
-    std::iter::from_fn(move || {
-        Frame::read(segment.get(place.offset as usize..)?, place).inspect(|frame| place = frame.span.end())
-    })
-}
-
-/// The oldest segment from which no file is missing that a commit refers to.
-fn first_segment(reader: &mut Reader, numbers: &[u32], last: Segment) -> Result<Option<Segment>, StoreError> {
-    let mut runs = numbers.chunk_by(|number, next| number + 1 == *next);
-    let lowest = runs.find(|run| run.contains(&last.number)).map_or(last.number, |run| run[0]);
-    let is_whole =
-        |segment: &Result<Segment, _>| segment.as_ref().map_or(true, |its| its.summary.needs >= lowest);
-    reader.segments(lowest..=last.number).find(is_whole).transpose()
+    /// Where the newest checkpoint may have been, or a proposal that is still undecided.
+    fn of_votes(&self) -> Option<Place> {
+        let open = self.skipped.iter().find(|lost| lost.end > self.settled.min(self.checkpoint));
+        self.garbled.or(open.map(|lost| lost.start))
+    }
 }

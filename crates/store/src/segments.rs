@@ -39,9 +39,10 @@ fn list(disk: &dyn Disk, suffix: &str) -> Result<Vec<u32>, StoreError> {
 
 pub(crate) fn remove_segments(disk: &dyn Disk, is_doomed: impl Fn(u32) -> bool) -> Result<(), StoreError> {
     for number in list_segments(disk)?.into_iter().filter(|number| is_doomed(*number)) {
-        disk.remove(&segment_name(number))?;
+        // One by one, so that a crash leaves no hole that would pass for damage.
+        disk.remove(&segment_name(number)).and_then(|()| disk.sync())?;
     }
-    disk.sync()
+    Ok(())
 }
 
 pub(crate) fn damaged(place: Place) -> StoreError {
@@ -57,9 +58,11 @@ pub(crate) struct Segment {
 pub(crate) struct Shared {
     pub disk: Arc<dyn Disk>,
     pub segment_bytes: u32,
-    /// Neither is held across I/O.
+    /// None is held across I/O.
     pub view: Mutex<View>,
     pub patches: Mutex<Patches>,
+    /// The index that was last made again, with the number of its first file.
+    pub salvaged: Mutex<Option<(u32, Vec<IndexEntry>)>>,
     pub recent_indexes: Recent<Vec<IndexEntry>>,
     pub recent_commits: Recent<StoredCommit>,
 }
@@ -85,14 +88,14 @@ pub(crate) struct View {
 
 impl View {
     /// At a start, when all of `state` is durable.
-    pub fn new(first: Segment, current: Segment, state: &State, handoffs: &Handoffs) -> Self {
+    pub fn new(first: Segment, current: Segment, state: &State) -> Self {
         Self {
             first,
             pruned_to: Point::default(),
             current,
             index: Vec::new(),
             tip: state.carried.tip.clone(),
-            handoffs: handoffs.clone(),
+            handoffs: Handoffs::default(),
             durable_point: Point::of(&state.carried.tip),
             durable_mark: state.mark(),
             written_bytes: 0,

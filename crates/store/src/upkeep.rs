@@ -1,16 +1,30 @@
 //! Work that must stay off the commit path: the mark, the next segment's file, and pruning.
 
+use switchyard_types::NetworkId;
+
 use crate::mark::MarkFile;
 use crate::reader::Reader;
-use crate::segments::{SPARE_FILE, list_segments, remove_segments};
+use crate::segments::{SPARE_FILE, list_patches, list_segments, remove_segments, segment_name};
 use crate::{Disks, File, History, Point, Reach, StoreError};
 
 /// The most zeros written in one step.
 const FILL_BYTES_MAX: u32 = 512 << 10;
 
 /// Prunes as [`Upkeep::prune`] does, but with the log closed and without a write, so that it works on a full disk.
-/// It keeps all from the last segment that begins at a place which `is_dispensable`.
-pub fn prune_before_start(disks: &Disks, is_dispensable: impl Fn(&Reach) -> bool) -> Result<(), StoreError> {
+/// It keeps all from the last segment that begins at a place which `is_dispensable`, and the patches that end
+/// at any other.
+pub fn prune_before_start(
+    disks: &Disks,
+    network: &NetworkId,
+    is_dispensable: impl Fn(&Reach) -> bool,
+) -> Result<(), StoreError> {
+    for number in list_patches(&*disks.data)? {
+        match Reader::new(&disks.data).extent(number, network) {
+            Ok(patch) if is_dispensable(&patch.to) => disks.data.remove(&segment_name(number))?,
+            Err(error) if !error.is_damage() => return Err(error),
+            _ => {}
+        }
+    }
     // The last segment is passed over, because its opening may not be durable.
     let closed = list_segments(&*disks.data)?.into_iter().rev().skip(1);
     for segment in Reader::new(&disks.data).segments(closed) {

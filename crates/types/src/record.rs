@@ -75,6 +75,9 @@ pub struct Recovered {
     pub evidence: Vec<Equivocation>,
     /// Why the disk may have forgotten a vote: empty, damaged, short of the mark, or without a mark.
     pub amnesia: Option<String>,
+    /// Why the ledger, and with it `tip`, falls short of the log's end. The validator then signs nothing, and is
+    /// started again once it has fetched what it lacks.
+    pub standstill: Option<String>,
 }
 
 /// Consecutive proposals of one epoch and the certificate of the last: the unit of catch-up.

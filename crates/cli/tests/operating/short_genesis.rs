@@ -130,3 +130,16 @@ fn a_validator_checks_the_accounts_again_only_if_its_copy_is_lost() {
         assert!(balances_at_0(&net.folder, Some(validator)).into_iter().eq(100..100 + 4 * ACCOUNTS_EACH));
     }
 }
+
+#[test]
+fn another_networks_data_is_left_as_it_was() {
+    let (own, other) = (found(), found());
+    let data = own.path("validator-0/data");
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(other.path("validator-0/data"), &data).unwrap();
+    let before = fs::read(data.join("founding")).unwrap();
+    let mut node = std::process::Command::new(&*BINARY);
+    let output = node.args(["node", "--config"]).arg(own.path("validator-0/config.toml")).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(fs::read(data.join("founding")).unwrap() == before);
+}

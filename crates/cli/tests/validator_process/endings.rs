@@ -142,9 +142,26 @@ fn it_ends_although_nobody_reads_what_it_writes() {
 }
 
 #[test]
-fn a_read_only_folder_is_not_tried_again() {
-    let cause = std::io::ErrorKind::ReadOnlyFilesystem.into();
-    assert!(!NodeError::File { action: "write", path: "data".into(), cause }.may_pass());
+fn a_failing_disk_may_pass_and_a_forbidden_one_does_not() {
+    use std::io::ErrorKind::*;
+    let may_pass = |cause: std::io::ErrorKind| {
+        NodeError::File { action: "write", path: "data".into(), cause: cause.into() }.may_pass()
+    };
+    assert_eq!([ReadOnlyFilesystem, PermissionDenied].map(may_pass), [true, false]);
+}
+
+/// The pid file stands in for any room that a start frees: it cannot be written until the drafts are gone.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_start_prunes_before_it_needs_room_for_its_pid_file() {
+    let validator = Validator::among(1);
+    let config = validator.home.join("config.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(config, text.replace("pid = \"pid\"", "pid = \"data/pid.draft\"")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", validator.home.join("data/pid.draft")).unwrap();
+    let _running = validator.start("");
+    validator.await_page("/readyz", "200 OK");
+    assert!(!validator.home.join("data/pid.draft").is_symlink());
 }
 
 #[test]

@@ -32,8 +32,11 @@ pub(super) fn laggard(height: Height) -> Core {
     let epochs = EpochChain::new(&genesis);
     let tip = Tip { header: genesis.header(), anchor: epochs.current().origin() };
     let (checkpoint, uncertified, evidence, amnesia) = Default::default();
-    let mut core =
-        Core::new(NOW, config, Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia });
+    let mut core = Core::new(
+        NOW,
+        config,
+        Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill: None },
+    );
     let own = core.chain.position();
     let heartbeat = Heartbeat { position: Position { height, ..own }, ..Heartbeat::default() };
     for peer in core.peers.others() {

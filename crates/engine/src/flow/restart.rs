@@ -37,7 +37,7 @@ pub fn high_water_of(checkpoint: &Checkpoint) -> Vec<Statement> {
 
 impl Core {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Self {
-        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia } = recovered;
+        let Recovered { epochs, tip, checkpoint, uncertified, evidence, amnesia, standstill } = recovered;
         let (me, committee) = (config.me, epochs.current().committee());
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
@@ -78,7 +78,10 @@ impl Core {
             chain: Chain::new(now, epochs, tip),
             config,
         };
-        if let Some(reason) = amnesia {
+        if let Some(reason) = standstill {
+            tracing::warn!(reason, "standing still until its peers have supplied what its disk has lost");
+            core.recovery.stand_still(reason);
+        } else if let Some(reason) = amnesia {
             core.follow(reason);
         }
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);

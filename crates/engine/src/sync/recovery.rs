@@ -11,6 +11,8 @@ enum State {
     Asking,
     /// It may have forgotten a vote, for this reason.
     Following(String),
+    /// Its ledger falls short of its log, for this reason. It is as one that follows, but asks for no rejoin.
+    StandingStill(String),
     Voting {
         since: Time,
     },
@@ -67,7 +69,7 @@ impl Recovery {
 
     pub fn amnesia(&self) -> Option<&str> {
         match &self.state {
-            State::Following(reason) => Some(reason),
+            State::Following(reason) | State::StandingStill(reason) => Some(reason),
             _ => None,
         }
     }
@@ -86,13 +88,21 @@ impl Recovery {
         self.state = State::Following(reason);
     }
 
+    pub fn stand_still(&mut self, reason: String) {
+        self.state = State::StandingStill(reason);
+    }
+
+    pub fn stands_still(&self) -> bool {
+        matches!(self.state, State::StandingStill(_))
+    }
+
     pub fn start_voting(&mut self, now: Time) {
         self.state = State::Voting { since: now };
     }
 
     /// Whether a validator that is `Following` should ask for a new epoch now. It asks again until it has one.
     pub fn take_turn_to_rejoin(&mut self, now: Time) -> bool {
-        let is_due = self.amnesia().is_some() && now >= self.next_rejoin;
+        let is_due = matches!(self.state, State::Following(_)) && now >= self.next_rejoin;
         if is_due {
             self.next_rejoin = now + REJOIN_REPEAT;
         }
@@ -160,7 +170,9 @@ impl Recovery {
                 reports_needed: self.reports_needed(now, epoch),
                 may_vouch: self.may_vouch(now, epoch, position),
             },
-            State::Following(reason) => Phase::Following { reason: reason.clone() },
+            State::Following(reason) | State::StandingStill(reason) => {
+                Phase::Following { reason: reason.clone() }
+            }
             State::Voting { .. } => Phase::Voting,
         }
     }

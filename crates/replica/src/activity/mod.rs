@@ -145,7 +145,9 @@ impl Activity {
             self.close()?;
         }
         let (run, marks) = &mut *self.open.write();
-        assert_eq!(block.header.height, run.end, "history is read without gaps");
+        if block.header.height != run.end {
+            return Err(StoreError::Damaged { file: run.name(), offset: 0 });
+        }
         marks.extend(block.entries.iter().flat_map(touched).map(|account| run.mark(account, run.end)));
         run.end = run.end.next();
         Ok(())

@@ -129,10 +129,14 @@ impl Archive {
         })
     }
 
-    /// A page for a peer, if it is held and sound.
+    /// A page for a peer, if it is sound. The peer knows its digest, so it need not be one that is held.
     pub fn serve(&self, number: u64, meter: &Meter) -> Option<NamePage> {
         meter.count(PAGE_SLOT_BYTES);
-        (number < self.pages()).then(|| self.page(number).ok())?
+        if number < self.pages() {
+            self.page(number).ok()
+        } else {
+            (number < u32::MAX.into()).then(|| self.stored(number))?
+        }
     }
 
     fn cached_page(&self, number: u64) -> Result<Arc<NamePage>, Unreadable> {

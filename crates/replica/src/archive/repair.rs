@@ -25,24 +25,46 @@ pub(crate) struct Repair {
     asked: Option<Time>,
     /// The next page to scrub, and not before when.
     scrub: (u64, Time),
+    /// A start waits for so many pages, of which the last has this digest.
+    owed: Option<(u64, Digest)>,
 }
 
 impl Repair {
-    pub fn new(archive: Arc<Archive>, me: ValidatorId, committee: Committee) -> Self {
+    pub fn new(
+        archive: Arc<Archive>,
+        me: ValidatorId,
+        committee: Committee,
+        owed: Option<(u64, Digest)>,
+    ) -> Self {
         let peers = committee.validators().filter(|peer| *peer != me).collect();
-        Self { archive, peers, asked: None, scrub: (0, Time(0)) }
+        Self { archive, peers, asked: None, scrub: (0, Time(0)), owed }
     }
 
     pub fn awaited(&self) -> Option<ValidatorId> {
         self.asked.and(self.peers.first().copied())
     }
 
-    pub fn step(&mut self, now: Time, requests: &mut Requests) {
+    pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         self.scrub(now);
         if self.asked.take_if(|asked| now - *asked >= PATIENCE).is_some() {
             self.peers.rotate_left(1);
         }
-        self.ask(now, requests);
+        self.ask(now, requests)
+    }
+
+    /// Passes over the owed pages that the file has, newest first, and asks for a new start once it has all.
+    fn count_owed(&mut self) -> Result<(), StoreError> {
+        while let Some((end, digest)) = self.owed {
+            if self.archive.holds(end, digest)? {
+                self.owed = None;
+                self.archive.restart_when_whole();
+            } else if let Some(page) = self.archive.stored(end - 1).filter(|page| page.digest() == digest) {
+                self.owed = Some((end - 1, page.before));
+            } else {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn scrub(&mut self, now: Time) {
@@ -54,7 +76,8 @@ impl Repair {
         }
     }
 
-    fn ask(&mut self, now: Time, requests: &mut Requests) {
+    fn ask(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
+        self.count_owed()?;
         if self.asked.is_none()
             && let Some((number, _)) = self.wanted()
             && let Some(&peer) = self.peers.first()
@@ -62,10 +85,14 @@ impl Repair {
             self.asked = Some(now);
             requests.push((peer, Request::Names { number }.frame()));
         }
+        Ok(())
     }
 
-    /// The newest damaged page and its digest, which the page after it gives.
+    /// The newest page that is owed or damaged, and its digest, which the page after it gives.
     fn wanted(&self) -> Option<(u64, Digest)> {
+        if let Some((end, digest)) = self.owed {
+            return Some((end - 1, digest));
+        }
         let number = *self.archive.damaged.lock().last()?;
         let last =
             Some(self.archive.index.read()).filter(|index| number + 1 == index.pages).map(|its| its.digest);
@@ -82,7 +109,7 @@ impl Repair {
             self.archive.sync()?;
             tracing::info!(number, "mended a page of names");
             self.asked = None;
-            self.ask(now, requests);
+            self.ask(now, requests)?;
         }
         Ok(())
     }

@@ -18,9 +18,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use landing::Landing;
+use parking_lot::RwLock;
 pub(crate) use serve::{newest_snapshot, snapshot_piece};
 use survey::{Survey, learn};
-use switchyard_ledger::PieceChecker;
+use switchyard_ledger::{Ledger, PieceChecker};
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 use transfer::Transfer;
@@ -60,6 +61,8 @@ pub(crate) struct Download {
     archive: Arc<Archive>,
     catalog: Arc<Catalog>,
     history: History,
+    /// In a standstill it falls short of the history.
+    ledger: Arc<RwLock<Ledger>>,
     epochs: EpochChain,
     peers: ValidatorSet,
     failures: u32,
@@ -78,6 +81,7 @@ impl Download {
             archive: reader.archive.clone(),
             catalog: reader.catalog.clone(),
             history: reader.history.clone(),
+            ledger: reader.ledger.clone(),
             epochs,
             peers: ValidatorSet::default(),
             failures: 0,
@@ -159,7 +163,7 @@ impl Download {
     }
 
     fn is_ahead(&self, proof: &TipProof) -> bool {
-        proof.header.height > self.history.tip().height
+        proof.header.height > self.ledger.read().certified().height
     }
 
     fn begin_transfer(

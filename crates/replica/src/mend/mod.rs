@@ -15,7 +15,7 @@ use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
 use sources::Sources;
 use switchyard_engine::wire::Request;
-use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError};
+use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError, tip_after};
 use switchyard_types::*;
 
 use crate::Settings;
@@ -48,6 +48,8 @@ pub(crate) struct Mender {
     /// Until then it asks for no further commit.
     rests_until: Time,
     job: Option<Job>,
+    /// If the start's replay has met a hole: how far the history can be read from there. Nothing else is fetched then.
+    readable: Option<Tip>,
 }
 
 struct Job {
@@ -86,9 +88,10 @@ impl Turn {
 }
 
 impl Mender {
-    pub fn new(history: History, epochs: EpochChain, settings: &Settings) -> Self {
+    pub fn new(history: History, epochs: EpochChain, settings: &Settings, readable: Option<Tip>) -> Self {
         let sources = Sources::new(settings.me, epochs.current().committee());
-        let (fills_gaps, paid_until) = (settings.retain.is_none(), Time(0) + QUIET_START);
+        let fills_gaps = settings.retain.is_none();
+        let paid_until = if readable.is_some() { Time(0) } else { Time(0) + QUIET_START };
         Self {
             history,
             epochs,
@@ -98,12 +101,24 @@ impl Mender {
             paid_until,
             rests_until: Time(0),
             job: None,
+            readable,
         }
+    }
+
+    pub fn stands_still(&self) -> bool {
+        self.readable.is_some()
+    }
+
+    /// Whether the next start's replay will reach the end of the log.
+    pub fn has_cleared_the_way(&self) -> bool {
+        self.readable.as_ref().is_some_and(|tip| Point::of(tip) >= self.history.end())
     }
 
     /// Leaves the processor and the peers' turns to catching up.
     pub fn rest(&mut self, now: Time) {
-        self.rests_until = now + QUIET_START;
+        if !self.stands_still() {
+            self.rests_until = now + QUIET_START;
+        }
     }
 
     pub fn awaited(&self) -> Option<ValidatorId> {
@@ -123,7 +138,7 @@ impl Mender {
         if rests || now + STEP_INTERVAL < self.paid_until {
             return Ok(());
         }
-        if self.job.is_none() {
+        if self.job.is_none() && !self.has_cleared_the_way() {
             self.job = self.begin(now)?;
         }
         if let Some(Job { turn, .. }) = self.job.as_mut().filter(|job| !job.turn.is_asked) {
@@ -142,6 +157,9 @@ impl Mender {
     }
 
     fn is_hole_after(&self, point: Point) -> bool {
+        if self.stands_still() {
+            return self.history.commits_after(point).next().is_some_and(|commit| commit.is_err());
+        }
         self.gaps().iter().any(|gap| (gap.start.point..gap.end.point).contains(&point))
             || self.history.is_damaged_after(point)
     }
@@ -149,7 +167,10 @@ impl Mender {
     fn begin(&mut self, now: Time) -> Result<Option<Job>, StoreError> {
         let Some(peer) = self.sources.next(now) else { return Ok(None) };
         let gaps = self.gaps().into_iter().map(|gap| gap.start);
-        let holes: Vec<_> = self.history.next_damage().into_iter().chain(gaps).collect();
+        let holes: Vec<_> = match &self.readable {
+            Some(tip) => vec![Reach::of(tip)],
+            None => self.history.next_damage().into_iter().chain(gaps).collect(),
+        };
         let Some(turn) = self.patches_begun.checked_rem(holes.len()) else { return Ok(None) };
         self.patches_begun += 1;
         let patch = Patch::begin(&self.history, self.epochs.network(), holes[turn])?;
@@ -178,15 +199,18 @@ impl Mender {
         Ok(())
     }
 
-    fn add(&self, Job { patch, turn, .. }: &mut Job, page: Page) -> Result<(), Flaw> {
+    fn add(&mut self, Job { patch, turn, .. }: &mut Job, page: Page) -> Result<(), Flaw> {
         for Passage { step, end } in page.join(&mut turn.page)? {
             turn.proof.take_step(self.epochs.network(), &step)?;
             patch.push(&step)?;
             let Some((certificate, header)) = end else { continue };
             turn.proof.check_end(&self.epochs, &certificate, &header)?;
-            // History must not run ahead of the ledger.
-            if self.history.end() < turn.proof.point() {
+            // History must not run ahead of the ledger. A new start takes in all that a patch adds.
+            if self.history.end() < turn.proof.point() && !self.stands_still() {
                 return Err(Flaw::Missing);
+            }
+            if header.next_epoch.is_some() && header.epoch == self.epochs.current().config.number {
+                self.epochs.extend(&Handoff { header: header.clone(), certificate: certificate.clone() })?;
             }
             patch.commit(certificate, header);
             turn.proof = Proof::after(patch.reach());
@@ -225,9 +249,13 @@ impl Mender {
         Ok(())
     }
 
-    fn finish(&self, Job { patch, from, .. }: Job) -> Result<(), StoreError> {
+    fn finish(&mut self, Job { patch, from, .. }: Job) -> Result<(), StoreError> {
         let Reach { point, height, .. } = patch.reach();
         patch.finish()?;
+        if let Some(tip) = &mut self.readable {
+            let commits = self.history.commits_after(Point::of(tip)).map_while(Result::ok);
+            *tip = commits.fold(tip.clone(), |tip, commit| tip_after(tip, &commit));
+        }
         // If the damage goes on, this notes where the next patch must begin.
         let more_damage = self.history.is_damaged_after(point);
         if height > from {

@@ -44,7 +44,7 @@ impl Scrub {
                 |Passage { end, .. }: &Passage| end.as_ref().is_some_and(|end| end.1.height > *until);
             let bytes = match passages.next() {
                 Some(Ok(passage)) if !is_new(&passage) => passage.step.proposal.batch_bytes(),
-                Some(Err(ReadError::Store(error))) => {
+                Some(Err(error)) if error.is_damage() => {
                     tracing::warn!(%error, "found damaged history, and will fetch it from peers");
                     0
                 }

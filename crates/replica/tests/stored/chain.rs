@@ -1,12 +1,13 @@
 //! A seeded certified chain, as the turns in which an engine would hand it to a replica. It has fillers,
 //! abandoned forks, repeated batches, commits of several proposals, and many epochs.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_ledger::Ledger;
+use switchyard_replica::Reader;
 use switchyard_store::{Base, tip_after};
 use switchyard_types::*;
 
@@ -34,6 +35,8 @@ pub struct Chain {
     pub states: Vec<Vec<Option<Account>>>,
     pub epochs: EpochChain,
     pub tip: Tip,
+    /// A peer that holds all of it, made when one is first needed.
+    pub holder: OnceLock<Reader>,
     test: TestNetwork,
     ledger: Ledger,
     random: ChaCha8Rng,
@@ -77,6 +80,7 @@ impl Chain {
             states,
             epochs,
             tip,
+            holder: OnceLock::new(),
             test,
             ledger,
             random,

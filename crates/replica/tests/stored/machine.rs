@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use switchyard_engine::LedgerJob;
+use switchyard_engine::wire::Message;
 use switchyard_replica::*;
 use switchyard_store::{Disk, Point};
 use switchyard_types::*;
@@ -29,6 +30,8 @@ pub struct Machine<'a> {
     pub settings: Settings,
     /// The newest turn that a sync has confirmed.
     pub confirmed: Option<usize>,
+    /// Stands for the chance that goes into a new mark.
+    pub luck: u64,
 }
 
 /// The forms that damage takes.
@@ -46,8 +49,14 @@ pub struct Process<'a> {
 
 impl<'a> Machine<'a> {
     pub fn new(chain: &'a Chain, settings: Settings) -> Self {
-        let machine =
-            Self { chain, data: MemoryDisk::new(), mark: MemoryDisk::new(), settings, confirmed: None };
+        let machine = Self {
+            chain,
+            data: MemoryDisk::new(),
+            mark: MemoryDisk::new(),
+            settings,
+            confirmed: None,
+            luck: 0,
+        };
         set_up(&machine.disks(), &chain.genesis).unwrap();
         machine
     }
@@ -60,7 +69,8 @@ impl<'a> Machine<'a> {
     }
 
     pub fn disks(&self) -> Disks {
-        Disks::memory(&self.data, &self.mark)
+        let disks = Disks::memory(&self.data, &self.mark);
+        Disks { fresh_token: disks.fresh_token ^ self.luck << 32, ..disks }
     }
 
     pub fn backup(&self) -> Self {
@@ -94,7 +104,19 @@ impl<'a> Machine<'a> {
         copy.sync().and_then(|()| self.data.sync()).unwrap();
     }
 
+    /// If it stands still, a sound peer supplies what it asks for, and it starts again as a node would.
     pub fn start(&self) -> Result<Process<'a>, ReplicaError> {
+        let mut process = self.start_alone()?;
+        while process.replica.recovered.standstill.is_some() {
+            let holder = || Machine::at_tip(self.chain, NO_SNAPSHOTS).1.replica.reader;
+            process.ask(&[self.chain.holder.get_or_init(holder)], 60)?;
+            assert!(process.replica.chores.must_reopen(), "{:?}", process.replica.recovered.standstill);
+            process = self.start_alone()?;
+        }
+        Ok(process)
+    }
+
+    pub fn start_alone(&self) -> Result<Process<'a>, ReplicaError> {
         Process::start(&self.disks(), self.chain, self.settings)
     }
 
@@ -147,7 +169,10 @@ impl<'a> Process<'a> {
         let mut begun = chain.commits.iter().filter_map(|commit| Epoch::after(&commit.handoff()?.header));
         let expected = begun.find(|epoch| epoch.config.number == Point::of(tip).epoch);
         assert_eq!(*epochs.current(), expected.or(Epoch::after(&chain.genesis.header())).unwrap());
-        assert_eq!(replica.reader.history().handoffs(), *epochs.handoffs());
+        assert!(
+            replica.recovered.standstill.is_some()
+                || replica.reader.history().handoffs() == *epochs.handoffs()
+        );
         let height = tip.header.height;
         let process = Self { replica, chain, next_turn, now: Time(0) };
         process.check_accounts(height).unwrap();
@@ -183,6 +208,22 @@ impl<'a> Process<'a> {
         }
         self.next_turn += 1;
         Ok(writer.finish()?.map(|ticket| ticket as usize))
+    }
+
+    /// Runs the chores for so many simulated seconds, or until they want a new start. `peers` are validators 1 and up.
+    pub fn ask(&mut self, peers: &[&Reader], seconds: u64) -> Result<(), StoreError> {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end && !self.replica.chores.must_reopen() {
+            self.do_chores()?;
+            for (peer, frame) in self.replica.chores.take_frames() {
+                let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
+                for frame in peers[(peer.index() + peers.len() - 1) % peers.len()].serve(&request).frames {
+                    let Ok(Message::Stored(bytes)) = Message::decode(&frame) else { continue };
+                    self.replica.chores.download(self.now, DownloadInput::Reply { peer, bytes })?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn do_chores(&mut self) -> Result<(), StoreError> {

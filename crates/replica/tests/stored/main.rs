@@ -2,6 +2,7 @@
 
 mod activity;
 mod chain;
+mod damage;
 mod download;
 mod faults;
 mod formats;
@@ -10,5 +11,6 @@ mod machine;
 mod mending;
 mod names;
 mod old_names;
+mod owners;
 mod restarts;
 mod snapshots;

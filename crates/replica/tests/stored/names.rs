@@ -209,11 +209,38 @@ fn lost_names_are_made_again_from_a_whole_log_and_fetched_after_a_pruned_one() {
     for (harm, settings) in harms.into_iter().flat_map(|harm| [(harm, KEEPING), (harm, FORGETTING)]) {
         let (mut machine, _) = Machine::at_tip(&CHAIN, settings);
         harm(&machine);
-        let mut process = machine.start().unwrap();
-        assert_eq!(process.replica.recovered.amnesia.is_some(), settings.retain.is_some());
-        download(&mut process, |_, _| {});
+        let mut process = machine.start_alone().unwrap();
+        assert_eq!(process.replica.recovered.amnesia, None);
+        assert_eq!(process.replica.recovered.standstill.is_some(), settings.retain.is_some());
+        talk(&mut process, 20, |peer, reply| first_peer_forges(peer, reply));
+        assert_whole(&machine.start_alone().unwrap(), 7);
         assert_whole(&machine.run_to(usize::MAX), 7);
     }
+}
+
+#[test]
+fn validators_that_prune_and_have_each_lost_another_page_mend_each_other() {
+    let (whole, _) = Machine::at_tip(&CHAIN, FORGETTING);
+    whole.files(".names-index").iter().for_each(|name| whole.data.remove(name).unwrap());
+    let machines = [1, 2].map(|slot| (whole.backup(), slot));
+    machines.iter().for_each(|(machine, slot)| machine.spoil("names", slot * PAGE_BYTES + 900));
+    let mut processes = machines.each_ref().map(|(machine, _)| machine.start_alone().unwrap());
+    let readers = processes.each_ref().map(|process| process.replica.reader.clone());
+    for (me, (machine, _)) in machines.iter().enumerate() {
+        processes[me].ask(&[&readers[1 - me]], 10).unwrap();
+        assert!(processes[me].replica.chores.must_reopen());
+        assert_whole(&machine.start_alone().unwrap(), 7);
+    }
+}
+
+#[test]
+fn a_start_makes_every_damaged_index_again() {
+    let (machine, _) = Machine::at_tip(&CHAIN, Settings { snapshot_every_transfers: u64::MAX, ..KEEPING });
+    for index in machine.files(".names-index") {
+        let slots = machine.data.open(&index).unwrap().unwrap().size().unwrap() / 4096;
+        (2..slots * 3 / 4).for_each(|slot| machine.spoil(&index, slot * 4096 + 20));
+    }
+    assert_whole(&machine.start_alone().unwrap(), 7);
 }
 
 /// The files of names are from a chain that has gone another way after the same first half.

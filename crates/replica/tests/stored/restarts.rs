@@ -45,7 +45,8 @@ fn a_long_replay_from_other_accounts_is_refused() {
     let (machine, _) = Machine::at_tip(&chain, NO_SNAPSHOTS);
     let mut accounts = chain.accounts.clone();
     accounts.last_mut().unwrap().balance += 1;
-    let started = open(&machine.disks(), &chain.genesis, || accounts.into_iter(), PROTOCOLS, NO_SNAPSHOTS);
+    let started =
+        open(&machine.disks(), &chain.genesis, || accounts.iter().copied(), PROTOCOLS, NO_SNAPSHOTS);
     assert!(matches!(started, Err(ReplicaError::Diverged { .. })));
 }
 
@@ -117,10 +118,16 @@ fn damage_past_the_mark_is_told_from_a_torn_tail() {
     let torn = machine.backup();
     torn.spoil(&file, size - 1);
     assert_eq!(torn.recover().amnesia, None);
-    machine.spoil(&file, size / 2);
-    let recovered = machine.recover();
-    assert!(recovered.amnesia.unwrap().contains(&format!("{file} is damaged")));
-    assert!(recovered.tip.header.height > Height(0), "the sound part is kept");
+    assert_eq!(torn.start_alone().unwrap().replica.recovered.standstill, None);
+    let bytes = machine.data.open(&file).unwrap().unwrap().read(0, size as usize).unwrap();
+    let mut batches =
+        chain.commits[5..].iter().flat_map(|commit| &commit.steps).flat_map(|step| &step.batches);
+    let batch = batches.next().unwrap().bytes();
+    machine.spoil(&file, bytes.windows(batch.len()).position(|bytes| bytes == batch).unwrap() as u64);
+    let process = machine.start_alone().unwrap();
+    assert!(process.replica.recovered.standstill.as_ref().unwrap().contains(&format!("{file} is damaged")));
+    assert!(process.replica.recovered.tip.header.height > Height(0), "the sound part is replayed");
+    assert_eq!(process.history().tip(), chain.tip.header, "and what follows the damage is kept");
 }
 
 #[test]

@@ -39,11 +39,12 @@ fn damaged_snapshots_cost_only_a_longer_replay() {
     let chain = Chain::new(4, 60);
     for (harm, offset) in HARMS.into_iter().flat_map(|harm| [(harm, 100), (harm, 5000)]) {
         let (machine, _) = Machine::at_tip(&chain, SETTINGS);
-        while let Some(newest) = machine.files(".snapshot").pop() {
-            harm(&machine, &newest, offset);
-            let recovered = machine.recover();
+        let snapshots = machine.files(".snapshot");
+        for newest in snapshots.iter().rev() {
+            harm(&machine, newest, offset);
+            let recovered = machine.start_alone().unwrap().replica.recovered;
             assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
-            assert!(!machine.files(".snapshot").contains(&newest));
+            assert_eq!(machine.files(".snapshot"), snapshots);
         }
     }
 }
@@ -119,14 +120,32 @@ fn pruning_levels_the_disk_and_keeps_handoffs_evidence_and_the_checkpoint() {
 }
 
 #[test]
-fn a_pruned_log_without_its_snapshots_starts_afresh_as_a_follower() {
+fn a_snapshot_that_was_passed_over_goes_once_there_is_a_newer_one() {
+    let chain = Chain::new(4, 60);
+    let mut machine = Machine::new(&chain, SETTINGS);
+    machine.run_to(chain.turns.len() / 2);
+    let damaged = format!("{:020}.snapshot", 1);
+    machine.data.create(&damaged).unwrap();
+    machine.run_to(usize::MAX);
+    assert!(!machine.files(".snapshot").contains(&damaged));
+}
+
+#[test]
+fn a_pruned_log_without_its_snapshots_is_kept_and_goes_on_from_a_peers() {
     let chain = Chain::new(4, 100);
-    let (mut machine, _) = Machine::at_tip(&chain, PRUNING);
+    let [(machine, _), (_, peer)] = [(); 2].map(|()| Machine::at_tip(&chain, PRUNING));
     machine.files(".snapshot").iter().for_each(|name| machine.data.remove(name).unwrap());
-    let recovered = machine.recover();
-    assert!(recovered.amnesia.unwrap().contains("no sound snapshot"));
-    assert_eq!(recovered.tip.header.height, Height(0));
-    assert_eq!(machine.run_to(usize::MAX).history().tip(), chain.tip.header);
+    let mut process = machine.start_alone().unwrap();
+    assert!(process.replica.recovered.standstill.is_some());
+    assert_eq!(process.replica.recovered.tip.header.height, Height(0));
+    process
+        .replica
+        .chores
+        .download(process.now, DownloadInput::Wanted { peers: vec![ValidatorId(1)] })
+        .unwrap();
+    process.ask(&[&peer.replica.reader], 10).unwrap();
+    let recovered = machine.start_alone().unwrap().replica.recovered;
+    assert!(recovered.amnesia.is_none() && machine.is_whole(&recovered));
 }
 
 #[test]

@@ -158,6 +158,20 @@ impl Cluster {
         self.machines[machine].damaged = true;
     }
 
+    /// Flips the byte that `choose` picks from the newest segment of the log.
+    pub fn flip_chosen_byte(&mut self, machine: MachineId, choose: impl Fn(&[u8]) -> usize) {
+        self.harm(machine, "newest segment has a byte flipped").damaged = true;
+        let disk = self.disks(machine).data;
+        let flip = || {
+            let newest = disk.list()?.into_iter().rfind(|name| name.ends_with(".log")).expect("it has a log");
+            let file = disk.open(&newest)?.expect("it is listed");
+            let bytes = file.read(0, file.size()? as usize)?;
+            let offset = choose(&bytes);
+            file.write(offset as u64, &[!bytes[offset]]).and_then(|()| file.sync())
+        };
+        flip().expect("the disk works");
+    }
+
     pub fn flip_mark_byte(&mut self, machine: MachineId) {
         let place = self.dice.number();
         self.harm(machine, "mark has a byte flipped").mark_disk.flip(place);

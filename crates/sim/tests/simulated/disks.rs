@@ -59,7 +59,47 @@ fn a_validator_with_a_flipped_byte_says_why_it_follows_and_recovers_from_its_pee
             cluster.restart(2);
         }
         cluster.heal_network();
+        cluster.expect_voting(&[2], seconds(15));
+        cluster.settle(2, &cluster.honest(), SOON);
+    });
+}
+
+/// Where the last checkpoint of a segment lies, by the format in `docs/storage.md`.
+fn last_checkpoint(segment: &[u8]) -> usize {
+    let length = |frame: usize| Some(u32::from_le_bytes(*segment.get(frame + 20..)?.first_chunk()?) as usize);
+    let frames = std::iter::successors(Some(48), |&frame| Some(frame + length(frame).filter(|it| *it > 0)?));
+    frames.filter(|frame| segment.get(frame + 24) == Some(&11)).last().unwrap() + 30
+}
+
+#[test]
+fn a_validator_with_a_flipped_byte_in_its_votes_waits_for_a_new_epoch() {
+    on_every_protocol(4, |cluster| {
+        all_settle(cluster, &[0, 1, 2, 3]);
+        cluster.run_for(seconds(1));
+        cluster.isolate(&[2]);
+        cluster.flip_chosen_byte(2, last_checkpoint);
+        cluster.restart(2);
+        assert!(is_following(cluster, 2));
+        cluster.heal_network();
         expect_readmitted(cluster, 2);
+    });
+}
+
+#[test]
+fn validators_that_all_restart_with_another_block_damaged_lose_nothing_and_need_no_new_epoch() {
+    on_every_protocol(4, |cluster| {
+        let payments = [0, 1, 2, 3].map(|machine| encode(&cluster.settle(machine, &[0, 1, 2, 3], SOON)));
+        cluster.run_for(seconds(1));
+        let (epoch, height) = (cluster.epoch().config.number, cluster.newest().height);
+        for (machine, payment) in payments.iter().enumerate() {
+            let place = |segment: &[u8]| segment.windows(payment.len()).position(|bytes| bytes == payment);
+            cluster.flip_chosen_byte(machine, |segment| place(segment).unwrap());
+        }
+        (0..4).for_each(|machine| cluster.restart(machine));
+        cluster.expect_voting(&[0, 1, 2, 3], SOON);
+        assert!((0..4).all(|machine| cluster.holds_all_history(machine)));
+        all_settle(cluster, &[0, 1, 2, 3]);
+        assert!(cluster.epoch().config.number == epoch && cluster.newest().height > height);
     });
 }
 
