@@ -2,7 +2,7 @@
 //! evenly between them, so a liar fills only its own share.
 
 use switchyard_types::limits::BATCH_BYTES_MAX;
-use switchyard_types::link::{HELD_BYTES_MAX, Lane, handshake_bytes_max};
+use switchyard_types::link::{Lane, handshake_bytes_max, held_bytes_max};
 use switchyard_types::{Committee, Signature, ValidatorId};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
@@ -60,7 +60,6 @@ const SHARED_BYTES: usize = PINNED_OR_UNWRITTEN_BYTES_MAX
     + PIECES_BYTES_MAX
     + PIECES_EARLY_BYTES_MAX
     + SERVING_BYTES_MAX
-    + HELD_BYTES_MAX
     + CLIENT_BYTES_MAX;
 const ELASTIC_BYTES_PER_PEER_MAX: usize = 16 << 20;
 
@@ -87,6 +86,7 @@ fn fixed_bytes(committee: Committee) -> usize {
         + QUORUMS_MAX * SIGNATURE_BYTES;
     SHARED_BYTES
         + handshake_bytes_max(committee)
+        + held_bytes_max(committee)
         + staggered_bytes_max(committee)
         + manifests_bytes_max(committee)
         + committee.size() * per_peer

@@ -19,6 +19,9 @@ const SAVINGS_MAX: Duration = Duration::from_millis(10);
 /// Lasts through the largest honest burst.
 const RESERVE_SAVINGS_MAX: Duration = Duration::from_millis(100);
 
+/// A long turn may be charged for so much of the thread's earlier work.
+const READING_AGE_MAX: Duration = Duration::from_millis(1);
+
 /// Processor time that accrues at a fixed rate.
 pub(crate) struct Allowance {
     /// The allowance is one part in this many of a core.
@@ -57,24 +60,37 @@ impl Allowance {
     }
 }
 
-/// Times one turn.
-pub(crate) enum Stopwatch {
-    /// Nearly free, but counts the time for which other threads had the core.
-    Clock(Instant),
-    /// Exact, for two system calls.
-    Processor(Duration),
+/// Times turns. The clock is nearly free, but counts the time for which other threads had the core. The thread's own
+/// time is exact, and takes a system call.
+#[derive(Default)]
+pub(crate) struct Stopwatch {
+    /// When the thread's time was last read, and what it was.
+    reading: Option<(Instant, Duration)>,
+}
+
+/// A turn that has begun.
+pub(crate) struct Lap {
+    start: Instant,
+    /// As of at most [`READING_AGE_MAX`] before the start.
+    thread_time: Duration,
+    is_exact: bool,
 }
 
 impl Stopwatch {
     /// Only a peer with nearly all its savings is timed by the clock, so a busy machine cannot exhaust them.
-    pub fn start(now: Instant, allowance: &Allowance) -> Self {
-        if allowance.is_ample(now) { Self::Clock(now) } else { Self::Processor(thread_time()) }
+    pub fn start(&mut self, now: Instant, allowance: &Allowance) -> Lap {
+        let is_exact = !allowance.is_ample(now);
+        self.reading.take_if(|(read, _)| is_exact || now > *read + READING_AGE_MAX);
+        let &mut (_, thread_time) = self.reading.get_or_insert_with(|| (now, thread_time()));
+        Lap { start: now, thread_time, is_exact }
     }
+}
 
+impl Lap {
     pub fn stop(self) -> Duration {
-        match self {
-            Self::Clock(start) => start.elapsed().min(SAVINGS_MAX / 4),
-            Self::Processor(start) => thread_time().saturating_sub(start),
+        match self.start.elapsed() {
+            elapsed if elapsed <= SAVINGS_MAX / 4 && !self.is_exact => elapsed,
+            elapsed => elapsed.min(thread_time().saturating_sub(self.thread_time)),
         }
     }
 }
@@ -113,6 +129,24 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn charge_for(turn: impl FnOnce()) -> Duration {
+        let now = Instant::now();
+        let lap = Stopwatch::default().start(now, &Allowance::of_peer(now, Committee::new(4)));
+        turn();
+        lap.stop()
+    }
+
+    #[test]
+    fn a_long_turn_is_charged_for_all_its_work_and_not_for_waiting() {
+        let (before, work) = (thread_time(), 2 * SAVINGS_MAX);
+        assert!(charge_for(|| std::thread::sleep(work)) <= thread_time() - before);
+        let spin = || {
+            let end = thread_time() + work;
+            while thread_time() < end {}
+        };
+        assert!(charge_for(spin) > SAVINGS_MAX);
+    }
 
     #[test]
     fn a_flood_gets_its_savings_and_then_only_its_share() {

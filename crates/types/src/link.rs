@@ -11,8 +11,17 @@ pub fn handshake_bytes_max(committee: Committee) -> usize {
     (committee.size() * (24 << 10)).max(2 << 20)
 }
 
-/// What datagrams have brought of frames that are incomplete or out of turn, for all peers together.
-pub const HELD_BYTES_MAX: usize = 16 << 20;
+/// What one peer's datagrams have brought of frames that are incomplete or out of turn. It holds a largest frame and
+/// its parity.
+pub fn held_bytes_per_peer(committee: Committee) -> usize {
+    let least = (256 << 10).max(2 * Lane::Votes.frame_bytes_among(committee));
+    least.max((16 << 20) / (committee.liars_max() + 2))
+}
+
+/// The same for all peers together. All who can lie leave room for two who do not.
+pub fn held_bytes_max(committee: Committee) -> usize {
+    held_bytes_per_peer(committee) * (committee.liars_max() + 2)
+}
 
 /// The largest frame of [`Lane::Pieces`]. One fits a packet of 1,500 bytes.
 pub const PIECE_FRAME_BYTES: usize = 1_400;

@@ -69,8 +69,8 @@ pub struct Hand {
     newest: u64,
     later: Later,
     wants: BTreeMap<u64, Want>,
-    /// For the parcels that have not led to a commit.
-    idle: Debt,
+    /// For the parcels that have not led to a commit. It passes to the same author's next hand.
+    pub idle: Debt,
 }
 
 fn price(bytes: usize) -> Duration {
@@ -119,8 +119,8 @@ impl Held {
 }
 
 impl Hand {
-    pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan) -> Self {
-        let (plans, parcels, wants, idle) = Default::default();
+    pub fn new(me: ValidatorId, author: ValidatorId, plan: Plan, idle: Debt) -> Self {
+        let (plans, parcels, wants) = Default::default();
         let (floor, newest) = (plan.dealt, plan.dealt);
         let mut hand = Self {
             me,

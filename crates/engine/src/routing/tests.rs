@@ -382,6 +382,39 @@ fn half_built_parcels_stay_within_their_room() {
     }
 }
 
+#[test]
+fn a_leader_that_says_it_has_restarted_gets_no_new_ration_for_parcels_that_commit_nothing() {
+    let mut network = Network::new();
+    network.deal(1);
+    let (plan, mut taken) = (Plan::clone(network.routers[0].plan().unwrap()), 0);
+    for start in 2..30 {
+        network.routers[0].take_plan(LEADER, Plan { start, ..plan.clone() });
+        network.routers[0].follow(LEADER, plan.epoch);
+        let label = Label { author: LEADER, start, epoch: plan.epoch, plan: plan.number, serial: 9 };
+        let pieces = Piece::cut(network.epochs.network(), &network.key, label, vec![0; 2 << 20]);
+        assert_eq!(network.offer(&pieces[0]), Ok(None));
+        taken += usize::from(network.routers[0].bytes() > 0);
+    }
+    assert_eq!(taken, 12, "two full pipelines");
+}
+
+#[test]
+fn a_flood_of_pieces_with_no_plan_pushes_out_only_its_senders() {
+    let mut network = Network::new();
+    network.deal(1);
+    let plan = Plan { number: 99, ..Plan::clone(network.routers[0].plan().unwrap()) };
+    let label = Label { author: LEADER, start: plan.start, epoch: plan.epoch, plan: plan.number, serial: 9 };
+    let frame = Piece::cut(network.epochs.network(), &network.key, label, vec![0; 1_000]).remove(0);
+    let Ok(Message::Piece(piece)) = Message::decode(&frame) else { panic!("not a piece") };
+    let (router, flooder) = (&mut network.routers[0], ValidatorId(3));
+    for from in std::iter::once(LEADER).chain([flooder; 2_000]) {
+        router.take_piece(Time(0), (from, &piece, &frame), &network.epochs, &mut Outbox::default()).unwrap();
+    }
+    router.take_plan(LEADER, plan);
+    let kept = router.follow(LEADER, label.epoch);
+    assert!(kept[0].0 == LEADER && kept.len() * frame.len() <= crate::budget::PIECES_EARLY_BYTES_MAX);
+}
+
 /// Otherwise liars could use up a quiet author's allowance at a validator that has restarted.
 #[test]
 fn pieces_that_were_dealt_before_a_validator_listened_cost_their_author_nothing() {

@@ -73,7 +73,10 @@ impl Inflow {
     }
 
     pub fn take_parity(&mut self, group: Group, index: u8, shard: &[u8]) {
-        if members(group).any(|number| self.wants(number)) {
+        let wanted = members(group).start.max(self.next)..members(group).end.min(self.next + LEAD_MAX);
+        if !wanted.is_empty()
+            && (self.segments.range(wanted.clone()).count() as u64) < wanted.end - wanted.start
+        {
             self.bytes += shard.len() + 4 * ENTRY_BYTES;
             self.parity.entry(group).or_default().push((index.into(), shard.to_vec()));
         }

@@ -10,11 +10,10 @@ use bytes::Bytes;
 use super::ENTRY_BYTES;
 use super::pace::Pace;
 use super::packet::{self, Group, Head, ITEM_OVERHEAD_BYTES, Packet, Reliable};
-use super::parity::{self, SHARD_OVERHEAD_BYTES};
+use super::parity::{self, GROUP_SEGMENTS_MAX, SHARD_OVERHEAD_BYTES};
 
 /// After so many resends of one segment, or so many in a row with no answer, the lane is left to TCP.
 const RESENDS_MAX: u8 = 4;
-const GROUP_SEGMENTS_MAX: usize = 32;
 const GROUP_BYTES_MAX: usize = 44 << 10;
 
 struct Segment {

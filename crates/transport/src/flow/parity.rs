@@ -1,5 +1,6 @@
 //! Reed-Solomon parity for a group of segments, and how much of it a rate of loss calls for.
 
+use super::DATAGRAM_BYTES_MAX;
 use super::packet::Group;
 
 /// A shard is a `u16`, a segment's bytes, and zeros up to an even length. The `u16` holds the segment's length,
@@ -10,6 +11,9 @@ const LAST: u16 = 1 << 15;
 const UNMENDED_SHARE: f64 = 1e-4;
 /// More loss than this is likely to come of congestion, which more parity would feed.
 const LOSS_MAX: f64 = 0.06;
+pub(super) const GROUP_SEGMENTS_MAX: usize = 32;
+/// What the largest group needs at the highest loss.
+const SPARES_MAX: u8 = 9;
 
 /// A segment's bytes, and whether it ends a frame.
 pub(super) type Original<'a> = (&'a [u8], bool);
@@ -28,6 +32,14 @@ pub(super) fn spares(count: usize, loss: f64) -> usize {
         loss * (1.0 - fewer)
     };
     (0..).find(|&spares| unmended(spares) <= UNMENDED_SHARE).expect("each spare helps")
+}
+
+/// Whether an honest sender could have made this shard. Looking at its group and decoding it are then cheap.
+pub(super) fn is_sound(group: Group, index: u8, shard: &[u8]) -> bool {
+    usize::from(group.count) <= GROUP_SEGMENTS_MAX
+        && group.spares <= SPARES_MAX
+        && index < group.spares
+        && shard.len() <= DATAGRAM_BYTES_MAX
 }
 
 pub(super) fn encode<'a>(

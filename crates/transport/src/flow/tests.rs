@@ -41,6 +41,26 @@ fn items_keep_their_layout() {
 }
 
 #[test]
+fn parity_beyond_what_an_honest_sender_makes_ends_the_link() {
+    let takes = |count, spares, index, shard_bytes| {
+        let (now, mut packet) = (Instant::now(), Packet::default());
+        packet.begin(usize::MAX);
+        packet.bytes.extend([0; STAMP_BYTES]);
+        let group = Group { first: 0, count, spares };
+        packet.put(Head::Parity { lane: Reliable::Votes, group, index }, &vec![0; shard_bytes]);
+        let mut flow = Flow::new(now, DATAGRAM_BYTES, Committee::new(2));
+        flow.take_datagram(now, (0, &packet.bytes), ms(0), 1 << 20, &mut |_| {}).is_ok()
+    };
+    let most = parity::spares(32, 1.0) as u8;
+    assert!(takes(32, most, most - 1, DATAGRAM_BYTES_MAX));
+    for (count, spares, index, shard_bytes) in
+        [(33, 1, 0, 2), (2, most + 1, 0, 2), (2, 1, 1, 2), (2, 1, 0, 60_000)]
+    {
+        assert!(!takes(count, spares, index, shard_bytes), "{count} {spares} {index} {shard_bytes}");
+    }
+}
+
+#[test]
 fn an_origins_batches_are_hardly_ever_held_up_and_take_few_packets() {
     const BATCHES: usize = 20_000;
     for (bytes, loss, packets_max) in [

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use switchyard_types::link::{HELD_BYTES_MAX, Lane};
+use switchyard_types::link::{held_bytes_max, held_bytes_per_peer};
 use switchyard_types::{Committee, ValidatorId};
 
 use super::sending::Sending;
@@ -15,8 +15,6 @@ use crate::udp::{SLOT_BYTES, SLOTS};
 const CLASSES: [Class; 2] = [Class::Urgent, Class::Heavy];
 /// Charged for each frame, for work that it causes after it is handed over.
 const FRAME_COST: Duration = Duration::from_micros(2);
-/// Enough for a largest frame and its parity.
-const HELD_BYTES_PER_PEER_MIN: usize = 256 << 10;
 
 pub(super) struct Receiving {
     ready: [Line; 2],
@@ -24,7 +22,9 @@ pub(super) struct Receiving {
     /// The peers that draw on the reserve.
     busy: [Line; 2],
     reserve: Allowance,
+    stopwatch: Stopwatch,
     held_bytes_per_peer: usize,
+    held_bytes_max: usize,
     slots: Box<[u8]>,
     scratch: Scratch,
 }
@@ -36,10 +36,9 @@ impl Receiving {
             allowances: committee.validators().map(|_| Allowance::of_peer(now, committee)).collect(),
             busy: Default::default(),
             reserve: Allowance::reserve(now),
-            // All who can lie leave room for two who do not.
-            held_bytes_per_peer: HELD_BYTES_PER_PEER_MIN
-                .max(2 * Lane::Votes.frame_bytes_among(committee))
-                .max(HELD_BYTES_MAX / (committee.liars_max() + 2)),
+            stopwatch: Stopwatch::default(),
+            held_bytes_per_peer: held_bytes_per_peer(committee),
+            held_bytes_max: held_bytes_max(committee),
             slots: vec![0; SLOTS * SLOT_BYTES].into(),
             scratch: Scratch::default(),
         }
@@ -99,9 +98,9 @@ impl Receiving {
         deliver: &mut impl FnMut(Event<'_>),
     ) -> Duration {
         let Some(link) = &mut links.open[peer.index()] else { return Duration::ZERO };
-        let stopwatch = Stopwatch::start(Instant::now(), &self.allowances[peer.index()]);
+        let lap = self.stopwatch.start(Instant::now(), &self.allowances[peer.index()]);
         let (others_bytes, mut frames) = (links.held_bytes - link.flow.held_bytes(), 0);
-        let held_bytes_max = self.held_bytes_per_peer.min(HELD_BYTES_MAX.saturating_sub(others_bytes));
+        let held_bytes_max = self.held_bytes_per_peer.min(self.held_bytes_max.saturating_sub(others_bytes));
         let buffers = (&mut self.slots[..slots * SLOT_BYTES], &mut self.scratch);
         let more = link.take_turn(class, buffers, held_bytes_max, &mut links.counters, &mut |frame| {
             if !frame.is_empty() {
@@ -116,7 +115,7 @@ impl Receiving {
             Ok(false) => {}
             Err(error) => links.close(peer, &error),
         }
-        frames * FRAME_COST + stopwatch.stop()
+        frames * FRAME_COST + lap.stop()
     }
 }
 
