@@ -54,7 +54,7 @@ gained 40 for 20 in either order, and on validators of either release.
 | Have the ledger refuse named payments without a claim | `transfer` and both clients make none. |
 | **Refuse the old command's first request** | Chosen. It looks its name up before it sends, and names no job there. `GetNames` now refuses such a request if a part is unused. |
 
-The reply says that the validator has this rule, and the new command takes no reply without it. So a job has claims only where the old command cannot run.
+The rule [binds only Rust programs](refused-lines-and-an-old-command.md).
 The price is that 0.4.0's `submit` and `order send` begin nothing after the upgrade. Its `transfer` still pays.
 At first every such request was refused, which [told an old client that a settled payment was refused](a-reader-of-three-fixes.md).
 

@@ -139,10 +139,6 @@ pub(crate) fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
 async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setback> {
     let asked = request.parts.len();
     let reply: NamesReply = link.witness(Call::GetNames(request)).await?;
-    // Such a validator still serves the command of 0.4.0, which could pay a job's refused lines unseen.
-    if !reply.needs_job {
-        return Err(Setback::unreachable("it runs release 0.4.0: upgrade the validators first"));
-    }
     let is_full = reply.first_uses.iter().map(|first| first.len()).sum::<usize>() >= REPLY_NAMES_BYTES;
     if reply.first_uses.len() > asked || reply.first_uses.len() < asked && !is_full {
         return Err(Setback::lie("it answers another question"));

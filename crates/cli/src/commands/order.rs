@@ -97,6 +97,7 @@ impl OrderOptions {
         let order = make(client.network_id(), member);
         let label = self.name.or_else(|| motion_label(member, &order));
         let attempt = async || {
+            label.as_deref().map(values::check_new_name).transpose()?;
             check(&client, member, &order, risks).await?;
             send(&client, &key, label.clone(), Action::Member { member, order: order.clone() }).await
         };

@@ -7,7 +7,7 @@ use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::sending::send;
+use crate::user::sending::{earlier_run, send};
 use crate::user::signing::test_keys;
 use crate::user::values;
 
@@ -52,6 +52,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     let reference = args.reference.unwrap_or_default();
     let transfer = Transfer { from: args.from, to: args.to, amount: args.amount, reference };
-    let summary = send(&client, &key, args.name, Action::Transfers(vec![transfer])).await?;
+    let action = Action::Transfers(vec![transfer]);
+    let summary =
+        match args.name.as_deref().and_then(|label| Some((label, values::check_new_name(label).err()?))) {
+            Some((label, refusal)) => earlier_run(&client, label, &action).await?.ok_or(refusal)?,
+            None => send(&client, &key, args.name, action).await?,
+        };
     Ok(summary.saved(&client, destination))
 }

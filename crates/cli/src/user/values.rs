@@ -3,6 +3,8 @@
 use switchyard_types::limits::{NAME_BYTES_MAX, REFERENCE_BYTES_MAX};
 use switchyard_types::{AccountId, PublicKey, Timestamp};
 
+use crate::failure::Failure;
+
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
@@ -49,6 +51,24 @@ pub fn reference(text: &str) -> Result<String, String> {
 pub fn name(text: &str) -> Result<String, String> {
     let fits = (1..=NAME_BYTES_MAX).contains(&text.len());
     fits.then(|| text.into()).ok_or_else(|| format!("a name holds 1 to {NAME_BYTES_MAX} bytes"))
+}
+
+/// A name that has been used stays as it is, but no new one may differ from another by what nobody sees.
+pub fn check_new_name(name: &str) -> Result<(), Failure> {
+    if name.trim_matches(|c: char| c.is_control() || is_unseen(c)) == name {
+        return Ok(());
+    }
+    let message = format!(
+        "the name {name:?} begins or ends with a space or the like, so nothing was sent. The name \
+         without it is another, and both would pay: take it out"
+    );
+    Err(Failure::input("usage", message))
+}
+
+/// A space, or a mark for a break or a direction, which comes along when text is copied from a page.
+pub fn is_unseen(c: char) -> bool {
+    c.is_whitespace()
+        || matches!(c, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
 pub fn public_key(text: &str) -> Result<PublicKey, String> {

@@ -16,11 +16,11 @@ use tokio::runtime::Runtime;
 use crate::fixture::*;
 use crate::recovery::{approve, assert_nothing_follows, await_stall_from};
 
-const ALL: [u16; 4] = [0, 1, 2, 3];
+pub const ALL: [u16; 4] = [0, 1, 2, 3];
 
 /// A network that has paid 1 to account 1, and has then been backed up.
-struct Doomed {
-    net: Net,
+pub struct Doomed {
+    pub net: Net,
     /// The height of the backups' last payment, and when they were taken.
     backed_up: (Value, Timestamp),
     /// The height that the last recovery has kept. Only empty blocks lie between that payment and this.
@@ -28,7 +28,7 @@ struct Doomed {
 }
 
 impl Doomed {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let mut doomed =
             Self { net: Net::start(1000), backed_up: (Value::Null, Timestamp(0)), kept: Value::Null };
         doomed.back_up(&doomed.run("transfer --from 0 --to 1 --amount 1 --receipt kept").done()["height"]);
@@ -54,7 +54,7 @@ impl Doomed {
         self.net.start_all();
     }
 
-    fn run(&self, line: &str) -> Ran {
+    pub fn run(&self, line: &str) -> Ran {
         self.net.folder.run(line)
     }
 
@@ -73,7 +73,7 @@ impl Doomed {
     }
 
     /// Puts back the `restored`, and recovers while the others are down.
-    fn recover(&mut self, restored: &[u16]) {
+    pub fn recover(&mut self, restored: &[u16]) {
         self.net.processes.kill_all();
         self.restore_and_recover(restored);
     }

@@ -13,4 +13,5 @@ mod slow_lines;
 mod status;
 mod switches;
 mod testnet;
+mod undone_jobs;
 mod upgrade;

@@ -1,5 +1,6 @@
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 
 use switchyard_client::{Client, Network, Options};
 use switchyard_crypto::HashDomain;
@@ -12,6 +13,25 @@ fn write_file(folder: &Folder, lines: impl IntoIterator<Item = (u32, u32, u64)>)
     let rows: String =
         lines.into_iter().map(|(from, to, amount)| format!("{from},{to},{amount}\n")).collect();
     folder.write("pay.csv", &format!("from,to,amount\n{rows}"));
+}
+
+fn action_of(lines: impl IntoIterator<Item = (u32, u32, u64)>) -> Action {
+    let transfer = |(from, to, amount)| Transfer {
+        from: AccountId(from),
+        to: AccountId(to),
+        amount,
+        reference: String::new(),
+    };
+    Action::Transfers(lines.into_iter().map(transfer).collect())
+}
+
+/// Sends one line, as a job that then ends would.
+fn send_as(folder: &Folder, name: Name, line @ (from, ..): (u32, u32, u64)) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = client.network().genesis.test.unwrap().key(TestKey::Account(AccountId(from)));
+        client.submit(&client.sign(&key, Some(name), action_of([line])), None).await.unwrap();
+    });
 }
 
 #[test]
@@ -97,7 +117,7 @@ fn a_file_that_can_be_read_in_two_ways_sends_nothing() {
 #[test]
 fn a_dry_run_or_a_wrong_expectation_sends_nothing() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
-    folder.write("pay.csv", "from,to,amount,reference\n1,2,250,R4711\n3,2,10,R4712\n");
+    folder.write("pay.csv", "from,to,amount,reference\n1,2,250,4711\n3,2,10,4712\n");
     folder.write("results.csv", "earlier");
     let plan = folder.run("submit pay.csv --dry-run --results results.csv").done();
     assert_eq!((number(&plan["count"]), number(&plan["total"])), (2, 260));
@@ -111,7 +131,7 @@ fn a_dry_run_or_a_wrong_expectation_sends_nothing() {
 #[test]
 fn a_mended_results_file_pays_only_its_refused_lines() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
-    folder.write("pay.csv", "from,to,amount,reference\n1,2,10,a\n1,777777,20,\"=b\"\n");
+    folder.write("pay.csv", "from,to,amount,reference\n1,2,10,a\n1,777777,20,=b\n");
     assert_eq!(folder.run("submit pay.csv --name first --results results.csv").exit, 1);
     folder.write("results.csv", &folder.read("results.csv").replace(",777777,", ",2,"));
     folder.run("submit results.csv --name second").fails(2, "--only-refused");
@@ -145,21 +165,57 @@ fn refused_lines_are_paid_once_whatever_payer_or_name_their_results_are_given() 
 }
 
 #[test]
+fn the_chain_and_not_the_results_file_says_which_lines_are_unpaid() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write("pay.csv", "from,to,amount,reference\n1,777777,200,000123\n1,4,400,\n");
+    assert_eq!(folder.run("submit pay.csv --name wages --results results.csv").exit, 1);
+    let mended = folder.read("results.csv").replace(",777777,", ",2,");
+    let refused = mended.lines().nth(1).unwrap();
+    let mut elsewhere: Vec<_> = refused.split(',').collect();
+    elsewhere[7] = "1999";
+    for (file, words) in [
+        (format!("{mended}{refused}\n"), "paid twice"),
+        (format!("{mended}{}\n", elsewhere.join(",")), "line 4: this is no line that account 1 sent"),
+        (mended.replace("settled", "frozen"), "line 3: the file calls this line refused, but it has settled"),
+        (mended.replace(",000123,", ",123,"), "line 2: its reference was \"000123\""),
+    ] {
+        folder.write("mended.csv", &file);
+        folder.run("submit mended.csv --only-refused").fails(2, words);
+    }
+    folder.write("mended.csv", &mended);
+    folder.run("submit mended.csv --only-refused").done();
+    assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [200, 400]);
+}
+
+#[test]
+fn a_job_reports_what_it_has_paid_although_its_key_has_been_replaced() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let rekey = |account, file| {
+        folder.run(&format!("account rekey {account} --public-key {}", new_key(folder, file))).done()
+    };
+    let lines = [(1, 2, 10), (3, 2, 20)];
+    write_file(folder, lines);
+    send_as(folder, Name::of_job("half", &action_of(lines)), lines[0]);
+    rekey(1, "1.key");
+    rekey(3, "3.key");
+    let job = "submit pay.csv --name wages --key 1.key --key 3.key";
+    folder.run(job).done();
+    rekey(1, "new-1.key");
+    rekey(3, "new-3.key");
+    assert_eq!(folder.run(job).done()["repeats"], 2);
+    let half = folder.run("submit pay.csv --name half --key 1.key --key 3.key");
+    half.fails(1, "no --key is that of account 3");
+    assert_eq!([0, 1].map(|line| half.json["lines"][line]["status"].clone()), ["settled", "not_sent"]);
+    assert_eq!(folder.run("submit pay.csv --name half --key new-3.key").done()["repeats"], 1);
+    assert_eq!(balance(folder, 2), OPENING + 60);
+}
+
+#[test]
 fn refused_lines_that_an_earlier_release_may_have_sent_again_wait_for_a_name() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
     // Release 0.4.0 claimed no name, and sent refused lines under any.
     let send_as_before = |label, from, to| {
-        let (from, to) = (AccountId(from), AccountId(to));
-        let action = Action::Transfers(vec![Transfer { from, to, amount: 20, reference: String::new() }]);
-        runtime.block_on(async {
-            let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-            let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-            client
-                .submit(&client.sign(&key, Some(Name::of_job(label, &action)), action), None)
-                .await
-                .unwrap();
-        });
+        send_as(folder, Name::of_job(label, &action_of([(from, to, 20)])), (from, to, 20));
     };
     for (payer, results) in [(1, "sent.csv"), (3, "unsent.csv")] {
         send_as_before("wages", payer, 777777);
@@ -224,6 +280,71 @@ fn one_of_two_files_pays_although_each_has_claimed_some_of_the_others_payers() {
     let paid =
         [1, 2].map(|payee| number(&folder.run(&format!("balance {payee}")).done()["balance"]) - OPENING);
     assert!([([0, 1], [43, 0]), ([1, 0], [0, 43])].contains(&(exits, paid)), "{exits:?} {paid:?}");
+}
+
+#[test]
+fn a_file_whose_rival_was_killed_while_it_claimed_is_told_conflict_only_if_it_can_never_pay() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let domain = HashDomain::new("switchyard 1 claim");
+    let mut payers = [20, 21, 22, 23];
+    payers.sort_by_key(|payer| domain.hash_value(&("wages", AccountId(*payer))).0);
+    let [our_own, their_own, early, late] = payers;
+    let ours = [our_own, early, late].map(|payer| (payer, 1, 10));
+    let theirs = [their_own, early, late].map(|payer| (payer, 2, 10));
+    let label = format!("claim {:.32}", domain.hash_value(&"wages").to_string());
+    for payer in [their_own, late] {
+        send_as(folder, Name::of_job(&label, &action_of(theirs)), (payer, payer, 0));
+    }
+    let run = |lines: &[_]| {
+        write_file(folder, lines.to_vec());
+        folder.run("submit pay.csv --name wages")
+    };
+    run(&ours).fails(3, "not yet decided");
+    run(&theirs).fails(3, "not yet decided");
+    run(&ours).done();
+    run(&theirs).fails(1, "other contents");
+    assert_eq!([1, 2].map(|payee| balance(folder, payee) - OPENING), [30, 0]);
+}
+
+#[test]
+fn a_list_that_a_program_has_paid_as_one_submission_is_not_paid_again_as_a_file() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    let public_key = new_key(folder, "firm.key");
+    [1, 3]
+        .iter()
+        .for_each(|payer| _ = folder.run(&format!("account rekey {payer} --public-key {public_key}")).done());
+    let lines = [(1, 2, 100), (3, 4, 700), (1, 777777, 5)];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+        let name = Name::of_job("wages", &action_of(lines));
+        client.submit(&client.sign(&key, Some(name), action_of(lines)), None).await.unwrap();
+    });
+    write_file(folder, lines);
+    let ran = folder.run("submit pay.csv --name wages --key firm.key").json;
+    assert_eq!(
+        [0, 1, 2].map(|line| ran["lines"][line]["status"].clone()),
+        ["settled", "settled", "unknown_account"]
+    );
+    assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
+}
+
+#[test]
+fn a_new_name_with_a_space_at_its_end_pays_nothing_and_an_old_one_keeps_its_result() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    write_file(folder, [(1, 2, 10)]);
+    send_as(folder, Name::of_job("old ", &action_of([(1, 2, 10)])), (1, 2, 10));
+    for line in ["submit pay.csv", "transfer --from 1 --to 2 --amount 10"] {
+        let run = |name| {
+            let mut command = folder.command(line);
+            Ran::of(command.args(["--json", "--name", name]).stdout(Stdio::piped()).spawn().unwrap())
+        };
+        ["rent ", " rent", "rent\r", "rent\u{200b}"]
+            .into_iter()
+            .for_each(|name| run(name).fails(2, "both would pay"));
+        run("old ").done();
+    }
+    assert_eq!(balance(folder, 2), OPENING + 10);
 }
 
 /// As two runs of release 0.4.0 could leave it.

@@ -190,13 +190,22 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
     calendar.write_file("pay.csv", [(4, 6, 1), (0, 6, 10)]);
     calendar.run("submit pay.csv --name wages").fails(1, "1 not sent");
     calendar.run("transfer --from 0 --to 5 --amount 1 --name rent").done();
+    // Two files at once share only that payer.
+    let rival = |payer| {
+        calendar.write_file(&format!("{payer}.csv"), [(4, 6, 1), (payer, 7, 700)]);
+        calendar.spawn(&format!("submit {payer}.csv --name bonus"))
+    };
+    let errors = [1, 2].map(rival).map(|job| Ran::of(job).json["error"].clone());
+    let loser = 1 + errors.iter().position(|error| error == "conflict").expect("both have paid");
+    assert_eq!(calendar.balance(7), OPENING + 700);
     calendar.run("account freeze 4 --name stop").done();
     calendar.run("account unfreeze 4 --name go-on").done();
 
     calendar.pass(DAY);
     calendar.run(transfer).done();
     calendar.run("submit pay.csv --name wages").done();
-    assert_eq!(calendar.balance(6), OPENING + 11);
+    calendar.run(&format!("submit {loser}.csv --name bonus")).fails(1, "other contents");
+    assert_eq!([6, 7].map(|payee| calendar.balance(payee) - OPENING), [11, 700]);
 }
 
 #[test]

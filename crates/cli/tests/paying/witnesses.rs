@@ -1,7 +1,7 @@
 use switchyard_client::Network;
 
-use crate::OPENING;
 use crate::fixture::Net;
+use crate::{OPENING, balance, new_key};
 
 #[test]
 fn one_validator_listed_at_every_address_is_one_witness() {
@@ -20,4 +20,21 @@ fn one_validator_listed_at_every_address_is_one_witness() {
     folder.run("balance 0 --validator 1").fails(3, "network.toml is that of validator 0");
     assert_eq!(folder.run("balance 0 --validator 0").done()["balance"], OPENING - 5);
     folder.run("transfer --from 1 --to 2 --amount 5").done();
+}
+
+#[test]
+fn one_validator_cannot_say_which_keys_a_file_needs() {
+    let (net, other) = (Net::start(OPENING), Net::start(OPENING));
+    let key = new_key(&net.folder, "1.key");
+    net.folder.run(&format!("account rekey 1 --public-key {key}")).done();
+    // The first payer's validator answers from a ledger in which that key has both accounts.
+    for account in [1, 3, 1, 3] {
+        other.folder.run(&format!("account rekey {account} --public-key {key}")).done();
+    }
+    let mut network = Network::load(&net.folder.path("")).unwrap();
+    network.validators[1] = Network::load(&other.folder.path("")).unwrap().validators[1].clone();
+    network.save(&net.folder.path("")).unwrap();
+    net.folder.write("pay.csv", "from,to,amount\n1,2,7\n3,2,7\n");
+    net.folder.run("submit pay.csv --name wages --key 1.key").fails(1, "no --key is that of account 3");
+    assert_eq!(balance(&net.folder, 2), OPENING);
 }

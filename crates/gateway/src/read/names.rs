@@ -13,19 +13,24 @@ use crate::stored::behind;
 
 /// This many parts count as one read.
 const PARTS_PER_TURN: usize = 32;
-/// Release 0.4.0 asks without a job. Its `submit` does so before it sends anything, so this refusal keeps it from a new
-/// name. A name that has been used is answered for, since a rerun would take the refusal for its payment's.
-const NO_JOB: &str = "a job has 16 bytes. If this is a command or client of release 0.4.0, upgrade it: that release \
-                      could pay a refused line twice";
+/// The `submit` of release 0.4.0 asks without a job before it sends anything, so this refusal keeps it from a new name.
+/// A name that has been used is answered for, since a rerun would take the refusal for its payment's.
+const NO_JOB: &str =
+    "upgrade this command or client: it may be of release 0.4.0, which could pay a refused line twice";
 
-pub async fn names(context: &Arc<Context>, request: NamesRequest) -> Result<NamesReply, Refusal> {
+/// `is_from_rust` says that the call was made with the library which the command uses.
+pub async fn names(
+    context: &Arc<Context>,
+    request: NamesRequest,
+    is_from_rust: bool,
+) -> Result<NamesReply, Refusal> {
     let (count, label) = (request.parts.len(), request.name);
     let parts: Result<Vec<_>, _> = request.parts.into_iter().map(parse).collect();
     let parts = parts.map_err(|detail| context.refusal(Cause::Malformed, detail))?;
-    let has_job = !request.job.is_empty();
-    let job = if has_job { request.job[..].try_into() } else { Ok([0; 16]) };
-    let job: [u8; 16] = job.map_err(|_| context.refusal(Cause::Malformed, NO_JOB))?;
-    let job = (job != [0; 16]).then(|| job_mark(&job));
+    let job = Some(&request.job[..]).filter(|job| !job.is_empty()).map(<[u8; 16]>::try_from).transpose();
+    let job = job.map_err(|_| context.refusal(Cause::Malformed, "a job has 16 bytes"))?;
+    let may_be_old_command = is_from_rust && job.is_none();
+    let job = job.filter(|job| *job != [0; 16]).map(|job| job_mark(&job));
     let _turn = context.turns.reads.turn(context, 1 + count / PARTS_PER_TURN).await?;
     let needed = context.fresh_height().await?;
     let read = move |context: &Context| {
@@ -35,7 +40,7 @@ pub async fn names(context: &Arc<Context>, request: NamesRequest) -> Result<Name
             && let Some(first) = uses.next()
         {
             let first = first?.map_or_else(Bytes::new, |first| encode(&first).into());
-            if first.is_empty() && !has_job {
+            if first.is_empty() && may_be_old_command {
                 return Err(context.refusal(Cause::Malformed, NO_JOB));
             }
             bytes += first.len();
@@ -45,7 +50,6 @@ pub async fn names(context: &Arc<Context>, request: NamesRequest) -> Result<Name
         Ok(NamesReply {
             oldest_height: reader.history().oldest().0,
             upgrade_height: reader.upgrade_height().0,
-            needs_job: true,
             ..reply
         })
     };

@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use switchyard_api::movements_request::Holder;
+use switchyard_api::validator_client::ValidatorClient;
 use switchyard_api::*;
 use switchyard_types::*;
 use tokio_stream::StreamExt;
 use tonic::Status;
+use tonic::transport::Channel;
 
 use crate::chain::*;
 use crate::validator::*;
@@ -147,6 +149,13 @@ async fn release_0_4_can_look_up_a_first_result_but_no_name_that_one_of_its_paye
     for request in [ask("retry", &[1]), ask("rent", &[2]), ask("rent", &[1, 2])] {
         assert_eq!(cause(validator.run(validator.api().get_names(request)).await), Cause::Malformed);
     }
+    let other = Channel::from_shared(format!("http://{}", validator.address))
+        .unwrap()
+        .user_agent("grpc-python")
+        .unwrap();
+    let unused =
+        validator.run(ValidatorClient::new(other.connect_lazy()).get_names(ask("retry", &[1]))).await;
+    assert!(unused.unwrap().into_inner().first_uses[0].is_empty());
     let uses =
         validator.run(validator.api().get_names(ask("rent", &[1]))).await.unwrap().into_inner().first_uses;
     let first: FirstUse = borsh::from_slice(&uses[0]).unwrap();

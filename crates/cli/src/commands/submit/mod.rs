@@ -1,4 +1,5 @@
 mod again;
+mod refusals;
 mod results;
 
 use std::collections::HashMap;
@@ -7,14 +8,14 @@ use std::sync::Arc;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
-use switchyard_client::{Client, Proofs, key_file, now};
+use switchyard_client::{Cause, Client, Error, Proofs, key_file, now};
 use switchyard_types::*;
 
 use crate::failure::Failure;
 use crate::options::NetOptions;
 use crate::report::Report;
 use crate::user::destination::Destination;
-use crate::user::job::{Job, Keys};
+use crate::user::job::{Job, Keys, Recoveries, Results, Verdict};
 use crate::user::money_file::{self, Checks, Records};
 use crate::user::payment_file::PaymentFile;
 use crate::user::signing::test_keys;
@@ -60,17 +61,37 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let Records { records: transfers, lines, total } =
         money_file::read(&args.file, &mut layout, &args.checks)?;
     let client = args.net.connect()?;
-    let label = match (layout.first_job, args.name) {
-        (Some(first), given) => again::label(&client, &first, layout.refused, given).await?,
-        (None, Some(label)) => label,
-        (None, None) => test_keys(&client.network().genesis, "--name")
+    let label = match layout.first_job.clone().or_else(|| args.name.clone()) {
+        Some(label) => label,
+        None => test_keys(&client.network().genesis, "--name")
             .map(|_| format!("job-{}-{}", now(), std::process::id()))?,
     };
     let destination = args.results.as_deref().map(|path| reserve_results(path, &args.file)).transpose()?;
-    let job = Arc::new(Job::new(client.clone(), label.clone(), transfers));
-    let keys = Arc::new(keys(&client, &args.key, &job).await?);
-    client.ready(job.payers().next().and_then(|payer| client.validator_for(Scope::Account(payer)))).await?;
-    let earlier = job.check_name().await?;
+    let held = held_keys(&client, &args.key)?;
+    client.ready(client.validator_for(Scope::Account(transfers[0].from))).await?;
+    let recoveries = Recoveries::fetch(&client).await?;
+    let label = match args.only_refused {
+        true => {
+            refusals::check(&client, &label, &layout.refused, &transfers, &lines).await?;
+            again::label(&client, &label, &layout.refused, args.name).await?
+        }
+        false => label,
+    };
+    let job = Arc::new(Job::new(client.clone(), recoveries, label.clone(), transfers));
+    let mut earlier = job.check_name().await?;
+    if earlier.is_empty() {
+        values::check_new_name(&label)?;
+    }
+    let keys = Arc::new(keys(&client, held, &job).await?);
+    if let Some(payer) = job.owing(&earlier).find(|payer| !keys.has(*payer)) {
+        let detail = format!("no --key is that of account {payer}, so nothing was sent");
+        if earlier.is_empty() || args.dry_run {
+            return Err(Failure::refused("unauthorised", detail).with("account", payer));
+        }
+        let stopped_by = Some(Error::Refused { cause: Cause::Unauthorised, detail });
+        let results = Results { stopped_by, ..job.results_of(&earlier, Verdict::NotSent) };
+        return Ok(results::report(&job, &lines, results, destination));
+    }
 
     let count = lines.len();
     let plan = format!("{count} lines, {total} in all, under the name {label}");
@@ -81,11 +102,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     if earlier.is_empty() {
         job.claim(&keys).await?;
     }
+    job.withhold_paid_again(&mut earlier).await?;
     note!("paying {plan}");
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} lines").expect("a valid template");
     let progress = ProgressBar::new(lines.len() as u64).with_style(style);
-    let results = job.run(&keys, earlier, &progress).await;
+    let results = job.confirm(job.run(&keys, earlier, &progress).await).await;
     progress.finish_and_clear();
     Ok(results::report(&job, &lines, results, destination))
 }
@@ -97,25 +119,28 @@ fn reserve_results(path: &Path, payments: &Path) -> Result<Destination, Failure>
     Destination::reserve(path)
 }
 
-/// Matches every payer with a key before anything is sent.
-async fn keys(client: &Client, paths: &[PathBuf], job: &Job) -> Result<Keys, Failure> {
+/// Those that the user has given, or else a test network's.
+enum Held {
+    Derived(TestNetwork),
+    Given(HashMap<PublicKey, Arc<SecretKey>>),
+}
+
+fn held_keys(client: &Client, paths: &[PathBuf]) -> Result<Held, Failure> {
     if paths.is_empty() {
-        return Ok(Keys::Derived(test_keys(&client.network().genesis, "--key")?));
+        return test_keys(&client.network().genesis, "--key").map(Held::Derived);
     }
     let read = |path: &PathBuf| key_file::read(path).map(|key| (key.public_key(), Arc::new(key)));
-    let held: HashMap<_, _> = paths.iter().map(read).collect::<Result<_, _>>()?;
-    let payers: Vec<_> = job.payers().collect();
-    let mut accounts = client.accounts(&payers, None, Proofs::Skipped).await?.accounts;
-    if accounts.iter().any(|account| !held.contains_key(&account.key)) {
-        // One validator's word is enough to go ahead, but not to refuse.
-        accounts = client.accounts(&payers, None, Proofs::Witnessed).await?.accounts;
-    }
-    let key_of = |(payer, account): (AccountId, Account)| match held.get(&account.key) {
-        Some(key) => Ok((payer, key.clone())),
-        None => {
-            let message = format!("no --key is that of account {payer}, so nothing was sent");
-            Err(Failure::refused("unauthorised", message).with("account", payer))
-        }
+    Ok(Held::Given(paths.iter().map(read).collect::<Result<_, _>>()?))
+}
+
+/// Matches the payers with keys, as far as those are held.
+async fn keys(client: &Client, held: Held, job: &Job) -> Result<Keys, Failure> {
+    let held = match held {
+        Held::Derived(test) => return Ok(Keys::Derived(test)),
+        Held::Given(held) => held,
     };
-    payers.into_iter().zip(accounts).map(key_of).collect::<Result<_, _>>().map(Keys::ByPayer)
+    let payers: Vec<_> = job.payers().collect();
+    let accounts = client.accounts(&payers, None, Proofs::Witnessed).await?.accounts;
+    let key_of = |(payer, account): (AccountId, Account)| Some((payer, held.get(&account.key)?.clone()));
+    Ok(Keys::ByPayer(payers.into_iter().zip(accounts).filter_map(key_of).collect()))
 }

@@ -2,9 +2,10 @@
 
 use serde::Serialize;
 use serde_json::json;
-use switchyard_client::{Cause, Error};
+use switchyard_client::Error;
 use switchyard_types::*;
 
+use crate::connect::refusal_code;
 use crate::failure::{Exit, Failure};
 use crate::report::Report;
 use crate::user::destination::Destination;
@@ -59,7 +60,7 @@ impl Totals {
         for (transfer, verdict) in transfers.iter().zip(verdicts) {
             let sum = match verdict {
                 Verdict::Final { outcome: Outcome::Settled, .. } => &mut totals.settled,
-                Verdict::Final { .. } | Verdict::Refused(_) => &mut totals.refused,
+                Verdict::Final { .. } | Verdict::Conflict => &mut totals.refused,
                 Verdict::Used => &mut totals.used,
                 Verdict::Unknown => &mut totals.unknown,
                 Verdict::NotSent => &mut totals.not_sent,
@@ -67,7 +68,7 @@ impl Totals {
             *sum = Sum { lines: sum.lines + 1, amount: sum.amount + u128::from(transfer.amount) };
             totals.total += u128::from(transfer.amount);
             totals.repeats += usize::from(matches!(verdict, Verdict::Final { repeat: true, .. }));
-            totals.conflicts += usize::from(matches!(verdict, Verdict::Refused(Cause::Conflict)));
+            totals.conflicts += usize::from(matches!(verdict, Verdict::Conflict));
         }
         totals
     }
@@ -99,19 +100,26 @@ impl Totals {
 }
 
 /// The code, the exit status and the advice for a job that needs any.
-fn trouble(label: &str, totals: &Totals, stopped_by: Option<Error>) -> Option<(&'static str, Exit, String)> {
+fn trouble(label: &str, totals: &Totals, results: &Results) -> Option<(&'static str, Exit, String)> {
     let (unknown, not_sent) = (totals.unknown.lines, totals.not_sent.lines);
-    if let Some(error) = stopped_by.filter(|_| unknown + not_sent > 0) {
-        let (code, exit) = match error.is_refusal(Cause::OutOfNames) {
-            true => ("out_of_names", Exit::Refused),
-            false if totals.not_sent.amount == totals.total => ("unavailable", Exit::NotNow),
-            false => ("unknown", Exit::Unknown),
+    if let Some(error) = results.stopped_by.as_ref().filter(|_| unknown + not_sent > 0) {
+        let (code, exit) = match error {
+            Error::Refused { cause, .. } if unknown == 0 => (refusal_code(*cause), Exit::Refused),
+            _ if totals.not_sent.amount == totals.total => ("unavailable", Exit::NotNow),
+            _ => ("unknown", Exit::Unknown),
         };
         let advice = format!(
             "{unknown} unknown, {not_sent} not sent. The job stopped: {error}. Run it again with --name {label}: no \
              line is paid twice"
         );
         return Some((code, exit, advice));
+    }
+    if let Some(error) = &results.withheld {
+        return Some((
+            "conflict",
+            Exit::Refused,
+            format!("{} lines were not sent: {error}", totals.conflicts),
+        ));
     }
     (totals.conflicts > 0).then(|| {
         let advice = format!(
@@ -124,8 +132,8 @@ fn trouble(label: &str, totals: &Totals, stopped_by: Option<Error>) -> Option<(&
 }
 
 pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<Destination>) -> Report {
-    let Results { verdicts, stopped_by, had_lapsed } = results;
-    let totals = Totals::of(job.transfers(), &verdicts);
+    let Results { verdicts, had_lapsed, .. } = &results;
+    let totals = Totals::of(job.transfers(), verdicts);
     let Totals { settled, refused, used, unknown, not_sent, total, repeats, .. } = totals;
     let mut json = json!({
         "name": job.label(), "count": verdicts.len(), "total": values::wide(total),
@@ -138,13 +146,14 @@ pub fn report(job: &Job, lines: &[usize], results: Results, destination: Option<
     let mut message = totals.describe();
     let mut exit = if settled.lines == verdicts.len() { Exit::Done } else { Exit::Refused };
     if let Some((code, status, advice)) =
-        trouble(job.label(), &totals, stopped_by).or_else(|| had_lapsed.then(lapsed))
+        trouble(job.label(), &totals, &results).or_else(|| had_lapsed.then(lapsed))
     {
         (message, exit) = (format!("{message}; {advice}"), status);
         (json["error"], json["message"]) = (json!(code), json!(message));
     }
     note!("{message}");
-    let lines: Vec<_> = lines.iter().zip(verdicts).map(|(line, verdict)| Line::new(*line, verdict)).collect();
+    let lines: Vec<_> =
+        lines.iter().zip(verdicts).map(|(line, verdict)| Line::new(*line, *verdict)).collect();
     let table = table(job, &lines);
     let saved = destination.map(|destination| save(destination, &table, used.lines));
     if matches!(saved, Some(Ok(()))) {

@@ -4,6 +4,8 @@
 //! first claims all its payers, each with a transfer of nothing to itself, which the ledger refuses but remembers.
 //! Where a rival was first, it claims the second place. The name puts all payers in an order, and of two lists the one
 //! pays that was first at the first payer which they share.
+//!
+//! Claims never change, so whatever they prove holds for every later run. A job says `conflict` only on such a proof.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -15,16 +17,39 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
 use super::{Earlier, Job, Keys, Verdict};
+use crate::connect::refusal_code;
 use crate::failure::Failure;
 
 const CLAIM: HashDomain = HashDomain::new("switchyard 1 claim");
 const PLACES: [&str; 2] = ["claim", "second claim"];
+/// A job takes its second places after so many first ones, so a rival's wait does not grow with the job's length.
+const PAYERS_CLAIMED_TOGETHER: usize = 16_384;
 /// A rival gets this long to finish its claims, and twice the time that the job's own took.
 const RIVAL_WAIT_MIN: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Jobs that start within this of each other meet at an id. Twice this is half of an id's life.
+const ID_PERIOD: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 4);
+/// No list has this digest, so a name that is used with it can pay none.
+const WITHDRAWN: [u8; 16] = [0xff; 16];
 
 /// The marks of the jobs that are first and second at one payer.
 type Queue = [Option<[u8; 8]>; 2];
+
+#[derive(Debug, PartialEq, Eq)]
+enum Standing {
+    Ahead,
+    /// For good.
+    Behind,
+    /// A rival that is first at some payer may yet come second at an earlier one.
+    Undecided,
+}
+
+/// The payers at which a job did not get the name that it wanted.
+#[derive(Default)]
+struct Missed {
+    taken: Vec<AccountId>,
+    out_of_names: Vec<AccountId>,
+}
 
 fn claim_of(payer: AccountId) -> Transfer {
     Transfer { from: payer, to: payer, amount: 0, reference: String::new() }
@@ -36,68 +61,129 @@ pub fn claim_label(label: &str, place: usize) -> String {
 }
 
 /// Such a transfer is no attempt to pay.
-pub fn is_claim(transfer: &Transfer) -> bool {
-    *transfer == claim_of(transfer.from)
+pub fn is_claim(Transfer { from, to, amount, reference }: &Transfer) -> bool {
+    from == to && *amount == 0 && (reference.is_empty() || reference.starts_with(PLACES[0]))
 }
 
-/// Whether the job with the mark `own` is ahead of each rival where they first meet. Once it has claimed everywhere, it
-/// sees every payer at which a rival is ahead, so two jobs cannot both find that.
-fn is_ahead(own: [u8; 8], queues: impl Iterator<Item = Queue>) -> bool {
-    let mut beaten = HashSet::new();
+/// The job with the mark `own` is ahead if it is ahead of each rival where they first meet. Once it has claimed everywhere,
+/// it sees every payer at which a rival is ahead, so two jobs cannot both find that.
+fn standing(own: [u8; 8], queues: impl Iterator<Item = Queue>) -> Standing {
+    let (mut beaten, mut may_beat_more, mut standing) = (HashSet::new(), false, Standing::Ahead);
     for queue in queues {
         match queue {
-            [None, _] => {}
-            [Some(first), second] if first == own => beaten.extend(second),
-            [Some(first), second] if second == Some(own) && beaten.contains(&first) => {}
-            _ => return false,
+            [Some(first), Some(second)] if first == own => _ = beaten.insert(second),
+            [Some(first), second] if first != own => {
+                let is_beaten = beaten.contains(&first);
+                if second.is_some_and(|second| second != own) || !is_beaten && !may_beat_more {
+                    return Standing::Behind;
+                }
+                if !is_beaten || second.is_none() {
+                    standing = Standing::Undecided;
+                }
+            }
+            _ => may_beat_more = true,
         }
     }
-    true
+    standing
 }
 
 impl Job {
-    /// A payer that is refused for its key, or is out of names, cannot pay either, and holds up no other.
+    /// Succeeds only if no rival that shares a payer can pay.
     pub async fn claim(&self, keys: &Arc<Keys>) -> Result<(), Failure> {
         let (mut payers, began): (Vec<_>, _) = (self.payers().collect(), Instant::now());
         payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
+        let place = |place| Name { label: claim_label(self.label(), place), ..self.name };
+        let (mut is_contested, mut out_of_names) = (false, Vec::new());
         // Most rivals share the first payer, so it goes alone, and the loser then has no more to send.
-        let (first, rest) = payers.split_at(payers.len().min(1));
-        if !self.claim_place(0, first, keys).await?.is_empty() {
-            return Err(self.lost());
-        }
-        let taken = self.claim_place(0, rest, keys).await?;
-        if taken.is_empty() {
-            return Ok(());
-        }
-        self.claim_place(1, &taken, keys).await?;
-        let deadline = Instant::now() + RIVAL_WAIT_MIN + 2 * began.elapsed();
-        while !is_ahead(job_mark(&self.name.job), self.queues(&payers).await?) {
-            // The rival has won if it pays. Until then, it may yet come second at an earlier payer.
-            self.check_name().await?;
-            if Instant::now() >= deadline {
+        let (first, rest) = payers.split_at(1);
+        for group in [first].into_iter().chain(rest.chunks(PAYERS_CLAIMED_TOGETHER)) {
+            let missed = self.use_name(place(0), group, keys).await?;
+            if missed.taken == first {
                 return Err(self.lost());
+            }
+            self.use_name(place(1), &missed.taken, keys).await?;
+            is_contested |= !missed.taken.is_empty();
+            out_of_names.extend(missed.out_of_names);
+        }
+        if is_contested {
+            self.await_rivals(&payers, Instant::now() + RIVAL_WAIT_MIN + 2 * began.elapsed()).await?;
+        }
+        match payers.iter().find(|payer| !out_of_names.contains(payer)) {
+            Some(claimed) if !self.claim_ids(&out_of_names, keys).await? => {
+                Err(self.withdraw(*claimed, keys).await)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn await_rivals(&self, payers: &[AccountId], deadline: Instant) -> Result<(), Failure> {
+        loop {
+            match standing(job_mark(&self.name.job), self.queues(payers).await?) {
+                Standing::Ahead => return Ok(()),
+                Standing::Behind => return Err(self.lost()),
+                // The rival has won if it pays.
+                Standing::Undecided => _ = self.check_name().await?,
+            }
+            if Instant::now() >= deadline {
+                return Err(self.undecided());
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
-    /// Returns the payers at which another job has that place.
-    async fn claim_place(
-        &self,
-        place: usize,
-        payers: &[AccountId],
-        keys: &Arc<Keys>,
-    ) -> Result<Vec<AccountId>, Failure> {
-        let name = Name { label: claim_label(self.label(), place), ..self.name };
-        let job =
-            Arc::new(Self::of(self.client.clone(), name, payers.iter().copied().map(claim_of).collect()));
+    /// A payer that is out of names must hold up no other, and yet may be all that two rivals share. So they meet there at
+    /// an id, which follows from the name and the time. The loser stops at the first that is taken. True for the winner.
+    async fn claim_ids(&self, payers: &[AccountId], keys: &Keys) -> Result<bool, Failure> {
+        let reference = format!("{} {}", PLACES[0], hex::encode(job_mark(&self.name.job)));
+        let claim =
+            |payer| Action::Transfers(vec![Transfer { reference: reference.clone(), ..claim_of(payer) }]);
+        let Some(&first) = payers.first() else { return Ok(true) };
+        let present = self.client.sign(&keys.of(first), None, claim(first)).content.id.time();
+        let period = (present - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
+        let label = *CLAIM.hash_value(&self.label()).0.first_chunk().expect("a digest has 32 bytes");
+        for (&payer, period) in payers.iter().flat_map(|payer| [(payer, period - 1), (payer, period)]) {
+            let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
+            let content = Content { id, name: None, action: claim(payer) };
+            let submission = Submission::sign(self.client.network_id(), &keys.of(payer), content);
+            match self.client.submit(&submission, None).await {
+                Ok(_) => {}
+                Err(error) if error.is_refusal(Cause::Conflict) => return Ok(false),
+                Err(error) => return Err(self.unclaimed(error)),
+            }
+        }
+        Ok(true)
+    }
+
+    /// An id is soon forgotten, so a job that has lost at one makes that final: it spends its name at one `payer`.
+    async fn withdraw(&self, payer: AccountId, keys: &Arc<Keys>) -> Failure {
+        if let Err(failure) =
+            self.use_name(Name { job: WITHDRAWN, ..self.name.clone() }, &[payer], keys).await
+        {
+            return failure;
+        }
+        match self.check_name().await {
+            Err(failure) if failure.is_conflict() => self.lost(),
+            _ => self.undecided(),
+        }
+    }
+
+    /// Has each of `payers` send nothing under `name`.
+    async fn use_name(&self, name: Name, payers: &[AccountId], keys: &Arc<Keys>) -> Result<Missed, Failure> {
+        let claims = payers.iter().copied().map(claim_of).collect();
+        let job = Arc::new(Self::of(self.client.clone(), self.recoveries.clone(), name, claims));
         let results = job.run(keys, Earlier::default(), &ProgressBar::hidden()).await;
         if let Some(error) = results.stopped_by.filter(|error| !error.is_refusal(Cause::OutOfNames)) {
             return Err(self.unclaimed(error));
         }
-        let is_taken = |(_, verdict): &(_, Verdict)| matches!(verdict, Verdict::Refused(Cause::Conflict));
-        Ok(payers.iter().zip(results.verdicts).filter(is_taken).map(|(payer, _)| *payer).collect())
+        let mut missed = Missed::default();
+        for (payer, verdict) in payers.iter().zip(results.verdicts) {
+            match verdict {
+                Verdict::Conflict => missed.taken.push(*payer),
+                Verdict::NotSent => missed.out_of_names.push(*payer),
+                _ => {}
+            }
+        }
+        Ok(missed)
     }
 
     async fn queues(&self, payers: &[AccountId]) -> Result<impl Iterator<Item = Queue> + use<>, Failure> {
@@ -119,10 +205,28 @@ impl Job {
         Failure::refused("conflict", message)
     }
 
+    fn undecided(&self) -> Failure {
+        let message = format!(
+            "a file with other contents has been started under the name {:?}, and it is not yet decided which of the two \
+             pays. This run has sent no payment. Let that job finish, and run this one again under the same name. Only if \
+             that job has ended, and will never be run again, does this file need another",
+            self.label()
+        );
+        Failure::not_now("undecided", message)
+    }
+
     fn unclaimed(&self, error: Error) -> Failure {
-        let message =
-            format!("this run has sent no payment: {error}. Run it again with --name {}", self.label());
-        Failure::not_now("unavailable", message)
+        use Cause::{Unauthorised, UnknownPayer};
+        match error {
+            Error::Refused { cause: cause @ (Unauthorised | UnknownPayer), detail }
+            | Error::Unknown { last: Some(cause @ (Unauthorised | UnknownPayer)), detail } => {
+                Failure::refused(refusal_code(cause), format!("this run has sent no payment: {detail}"))
+            }
+            error => Failure::not_now(
+                "unavailable",
+                format!("this run has sent no payment: {error}. Run it again with --name {}", self.label()),
+            ),
+        }
     }
 }
 
@@ -134,9 +238,9 @@ mod tests {
 
     /// Four payers are shared. Each job has claimed everywhere, but may not yet see the other's second claims.
     #[test]
-    fn one_of_two_rivals_is_ahead_and_the_other_never_thinks_so() {
+    fn one_of_two_rivals_is_ahead_and_neither_ever_takes_itself_for_the_other() {
         for (firsts, seen) in (0..16).flat_map(|firsts| (0..16).map(move |seen| (firsts, seen))) {
-            let finds_itself_ahead = |job: usize| {
+            let finding = |job: usize| {
                 let queue = |payer: usize| {
                     let first: usize = firsts >> payer & 1;
                     [
@@ -144,19 +248,41 @@ mod tests {
                         Some(JOBS[1 - first]).filter(|_| first != job || seen >> payer & 1 == 1),
                     ]
                 };
-                is_ahead(JOBS[job], (0..4).map(queue))
+                standing(JOBS[job], (0..4).map(queue))
             };
             let winner = firsts & 1;
-            assert!(!finds_itself_ahead(1 - winner));
-            assert!(finds_itself_ahead(winner) || seen & 1 == 0);
+            assert_eq!(finding(1 - winner), Standing::Behind);
+            assert!(
+                finding(winner) == Standing::Ahead || finding(winner) == Standing::Undecided && seen & 1 == 0
+            );
         }
     }
 
     #[test]
     fn a_job_that_has_no_place_at_some_payer_is_not_ahead() {
         let [own, rival] = JOBS.map(Some);
-        for last in [[rival, None], [rival, Some([3; 8])]] {
-            assert!(!is_ahead(JOBS[0], [[own, rival], last].into_iter()));
+        for (last, found) in [([rival, None], Standing::Undecided), ([rival, Some([3; 8])], Standing::Behind)]
+        {
+            assert_eq!(standing(JOBS[0], [[own, rival], last].into_iter()), found);
+        }
+    }
+
+    #[test]
+    fn a_job_is_behind_only_if_no_further_claim_can_change_that() {
+        let [a, b, c] = [1, 2, 3].map(|job| Some([job; 8]));
+        let queues =
+            [[None; 2], [a, None], [b, None], [c, None], [a, b], [a, c], [b, a], [b, c], [c, a], [c, b]];
+        let chains: Vec<_> =
+            (0..1000).map(|n| [n % 10, n / 10 % 10, n / 100].map(|place| queues[place])).collect();
+        let finding = |chain: &[Queue; 3]| standing(JOBS[0], chain.iter().copied());
+        for now in chains.iter().filter(|chain| finding(chain) == Standing::Behind) {
+            let holds = |later: &&[Queue; 3]| {
+                now.as_flattened()
+                    .iter()
+                    .zip(later.as_flattened())
+                    .all(|(now, later)| now.is_none() || now == later)
+            };
+            assert!(chains.iter().filter(holds).all(|later| finding(later) == Standing::Behind), "{now:?}");
         }
     }
 }

@@ -1,11 +1,11 @@
 //! What earlier runs under a job's name have made final.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use switchyard_client::{Cause, Error};
 use switchyard_types::*;
 
-use super::{Job, Paid, Verdict, finals};
+use super::{Job, Paid, Results, Verdict, finals};
 use crate::failure::Failure;
 use crate::user::sending::conflict;
 
@@ -13,8 +13,10 @@ use crate::user::sending::conflict;
 pub struct Earlier {
     /// By payer, the verdicts of its first lines, on the validators' word.
     pub(super) verdicts: HashMap<usize, Vec<Verdict>>,
-    /// Lines in blocks before this are not sent again, since no validator could prove their receipts.
-    provable_from: Height,
+    /// Lines from this block on are sent again for their receipts, since they rest on one validator's word.
+    doubted_from: Option<Height>,
+    /// By payer, why its other lines must not be sent.
+    pub(super) withheld: BTreeMap<usize, Error>,
     /// Some are from so long ago that release 0.3.0 would have paid them anew.
     pub had_lapsed: bool,
     /// Release 0.3.0 has used the name for some payer.
@@ -26,11 +28,24 @@ impl Earlier {
         self.verdicts.is_empty()
     }
 
-    /// Where a run starts with `payer`.
-    pub(super) fn start(&self, payer: usize) -> Paid {
-        let is_beyond_proof = |verdict: &&Verdict| matches!(verdict, Verdict::Final { height, .. } if *height < self.provable_from);
-        let verdicts = self.verdicts.get(&payer).into_iter().flatten().take_while(is_beyond_proof);
-        Paid { payer, verdicts: verdicts.copied().collect(), error: None }
+    /// The block of the payer's last final line.
+    pub(super) fn reached(&self, payer: usize) -> Height {
+        match self.verdicts.get(&payer).and_then(|verdicts| verdicts.last()) {
+            Some(Verdict::Final { height, .. }) => *height,
+            _ => Height(0),
+        }
+    }
+
+    /// Where a run starts with `payer`. Without its key, there is nothing to send.
+    pub(super) fn start(&self, payer: usize, has_key: bool) -> Paid {
+        let error = self.withheld.get(&payer).cloned();
+        let is_done = |verdict: &&Verdict| match verdict {
+            _ if !has_key || error.is_some() => true,
+            Verdict::Final { height, .. } => self.doubted_from.is_none_or(|doubted| *height < doubted),
+            _ => false,
+        };
+        let verdicts = self.verdicts.get(&payer).into_iter().flatten().take_while(is_done).copied().collect();
+        Paid { payer, verdicts, error }
     }
 }
 
@@ -43,8 +58,17 @@ impl Job {
         let checkpoint =
             self.client.network().checkpoint.as_ref().map(|epochs| epochs.current().first_height);
         let provable_from = found.oldest.max(checkpoint.unwrap_or_default());
-        let (mut uses, mut earlier) = (&found.uses[..], Earlier { provable_from, ..Earlier::default() });
+        let doubted_from = (self.client.witnesses() == 1).then_some(provable_from);
+        let (mut uses, mut earlier) = (&found.uses[..], Earlier { doubted_from, ..Earlier::default() });
         earlier.is_old = found.uses.iter().flatten().any(|first| found.is_old(first));
+        // A program may have sent the whole list as one submission, whose name only the first payer keeps.
+        let whole = found.uses[0].as_ref().filter(|first| first.result.is_some() && self.payers.len() > 1);
+        if let Some(all) = whole.and_then(|first| self.verdicts_of(first, self.transfers.len())) {
+            let own = |lines: &Vec<usize>| lines.iter().map(|line| all[*line]).collect();
+            let verdicts = self.payers.iter().map(own).enumerate().collect();
+            let had_lapsed = whole.is_some_and(|first| found.had_lapsed(first));
+            return Ok(Earlier { verdicts, had_lapsed, ..Earlier::default() });
+        }
         for payer in 0..self.payers.len() {
             let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
             let verdicts = own.iter().zip(self.parts_of(payer));
@@ -56,10 +80,34 @@ impl Job {
                 earlier.had_lapsed |= own[0].as_ref().is_some_and(|first| found.had_lapsed(first));
             }
         }
-        match found.uses.iter().flatten().find(|first| first.job != job_mark(&self.name.job)) {
+        match found.uses.iter().flatten().next() {
             Some(other) if earlier.is_empty() => Err(conflict(&self.name.label, other, &found)),
             _ => Ok(earlier),
         }
+    }
+
+    /// The payers that have lines left.
+    pub(super) fn unfinished(&self, earlier: &Earlier) -> impl Iterator<Item = usize> {
+        (0..self.payers.len()).filter(|payer| !self.is_finished(*payer, earlier))
+    }
+
+    pub(super) fn is_finished(&self, payer: usize, earlier: &Earlier) -> bool {
+        earlier.verdicts.get(&payer).is_some_and(|verdicts| verdicts.len() == self.payers[payer].len())
+    }
+
+    /// The accounts whose keys a run cannot do without.
+    pub fn owing(&self, earlier: &Earlier) -> impl Iterator<Item = AccountId> {
+        self.unfinished(earlier).map(|payer| self.account(payer))
+    }
+
+    /// What was final `earlier`. All other lines get the verdict `rest`.
+    pub fn results_of(&self, earlier: &Earlier, rest: Verdict) -> Results {
+        let mut verdicts = vec![rest; self.transfers.len()];
+        for (payer, known) in &earlier.verdicts {
+            self.payers[*payer].iter().zip(known).for_each(|(line, known)| verdicts[*line] = *known);
+        }
+        let withheld = earlier.withheld.values().next().cloned();
+        Results { verdicts, stopped_by: None, had_lapsed: earlier.had_lapsed, withheld }
     }
 
     /// None unless `first` is that of a part of this job with so many `lines`.
@@ -94,7 +142,7 @@ mod tests {
     use switchyard_client::{Addresses, Client, Network, Options, now};
 
     use super::*;
-    use crate::user::job::Keys;
+    use crate::user::job::{Keys, Recoveries};
 
     #[tokio::test]
     async fn a_rerun_that_gets_no_answer_still_reports_all_that_was_final() {
@@ -108,7 +156,7 @@ mod tests {
             Client::new(network, Options { only: None, timeout: Duration::from_millis(100) }).unwrap();
         let pay =
             |from| Transfer { from: AccountId(from), to: AccountId(0), amount: 1, reference: String::new() };
-        let job = Arc::new(Job::new(client, "wages".into(), vec![pay(1), pay(2)]));
+        let job = Arc::new(Job::new(client, Recoveries::default(), "wages".into(), vec![pay(1), pay(2)]));
         let known = finals([Outcome::Settled].into_iter(), (Height(5), 0), SubmissionId([1; 16]), true);
         let earlier = Earlier { verdicts: [(0, known.collect())].into(), ..Earlier::default() };
         let results =

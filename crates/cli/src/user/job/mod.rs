@@ -4,15 +4,17 @@
 //! the name, its number and the digest of the whole list. The cut depends on nothing but the list, so every
 //! run makes the same parts; the ledger orders a part only after the one before, and only once.
 //!
-//! A rerun sends the parts again, and gets their first receipts. Where those are pruned, it takes the results
-//! that the ledger keeps with the name.
+//! A rerun takes the results that the ledger keeps with the name, and sends the parts that have none.
 
 mod claim;
 mod earlier;
+mod recoveries;
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
@@ -23,17 +25,32 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 pub use self::claim::{claim_label, is_claim};
 pub use self::earlier::Earlier;
-use crate::connect::refusal_code;
+pub use self::recoveries::{Recoveries, refused_label};
 
-/// With a round trip of 200 ms, this many allow 160,000 payers a second.
-const PAYERS_IN_FLIGHT_MAX: usize = 32_768;
-/// Enough to fill the network's pipeline, and few enough to be ordered well within an id's life.
-const LINES_IN_FLIGHT_MAX: usize = 200_000;
+/// A submission and its receipt take about as many bytes as this many lines.
+const SUBMISSION_LINES: usize = 6;
+/// How many lines may be in flight. It starts with what a slow line carries well within an id's life, and grows by each
+/// payer that is prompt. With a round trip of 200 ms, the most allows 160,000 payers a second.
+const WINDOW_LINES: RangeInclusive<usize> = 20_000..=230_000;
+const PROMPT: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 12);
 const PAYERS_SIGNED_TOGETHER: usize = 128;
 
 pub enum Keys {
     Derived(TestNetwork),
     ByPayer(HashMap<AccountId, Arc<SecretKey>>),
+}
+
+impl Keys {
+    pub fn has(&self, payer: AccountId) -> bool {
+        !matches!(self, Self::ByPayer(keys) if !keys.contains_key(&payer))
+    }
+
+    fn of(&self, payer: AccountId) -> Arc<SecretKey> {
+        match self {
+            Self::Derived(test) => Arc::new(test.key(TestKey::Account(payer))),
+            Self::ByPayer(keys) => keys[&payer].clone(),
+        }
+    }
 }
 
 /// What became of one line in this run.
@@ -49,8 +66,8 @@ pub enum Verdict {
     },
     /// An earlier run put it in a block that is pruned, in a version 1 epoch, which kept no results.
     Used,
-    /// It was never ordered.
-    Refused(Cause),
+    /// It can never be ordered under this name.
+    Conflict,
     Unknown,
     NotSent,
 }
@@ -65,7 +82,7 @@ impl Verdict {
         match self {
             Self::Final { outcome, .. } => outcome.name(),
             Self::Used => "used",
-            Self::Refused(cause) => refusal_code(cause),
+            Self::Conflict => "conflict",
             Self::Unknown => "unknown",
             Self::NotSent => "not_sent",
         }
@@ -74,6 +91,8 @@ impl Verdict {
 
 pub struct Job {
     client: Client,
+    /// Those before this run began.
+    recoveries: Recoveries,
     /// That of each payer's first part.
     name: Name,
     transfers: Vec<Transfer>,
@@ -94,6 +113,8 @@ pub struct Results {
     pub stopped_by: Option<Error>,
     /// As in [`Earlier`].
     pub had_lapsed: bool,
+    /// Why lines were withheld for good, if any were.
+    pub withheld: Option<Error>,
 }
 
 impl Paid {
@@ -120,18 +141,18 @@ fn finals(
 }
 
 impl Job {
-    pub fn new(client: Client, label: String, transfers: Vec<Transfer>) -> Self {
-        Self::of(client, Name::of_job(label, &Action::Transfers(transfers.clone())), transfers)
+    pub fn new(client: Client, recoveries: Recoveries, label: String, transfers: Vec<Transfer>) -> Self {
+        Self::of(client, recoveries, Name::of_job(label, &Action::Transfers(transfers.clone())), transfers)
     }
 
-    fn of(client: Client, name: Name, transfers: Vec<Transfer>) -> Self {
+    fn of(client: Client, recoveries: Recoveries, name: Name, transfers: Vec<Transfer>) -> Self {
         let (mut payers, mut places) = (Vec::<Vec<usize>>::new(), HashMap::new());
         for (line, transfer) in transfers.iter().enumerate() {
             let place = *places.entry(transfer.from).or_insert(payers.len());
             payers.resize_with(payers.len().max(place + 1), Vec::new);
             payers[place].push(line);
         }
-        Self { client, name, transfers, payers }
+        Self { client, recoveries, name, transfers, payers }
     }
 
     pub fn label(&self) -> &str {
@@ -143,11 +164,15 @@ impl Job {
     }
 
     pub fn payers(&self) -> impl Iterator<Item = AccountId> {
-        self.payers.iter().map(|lines| self.transfers[lines[0]].from)
+        (0..self.payers.len()).map(|payer| self.account(payer))
+    }
+
+    fn account(&self, payer: usize) -> AccountId {
+        self.transfers[self.payers[payer][0]].from
     }
 
     fn part(&self, payer: usize, part: usize) -> (Scope, u32) {
-        (Scope::Account(self.transfers[self.payers[payer][0]].from), part as u32)
+        (Scope::Account(self.account(payer)), part as u32)
     }
 
     fn parts_of(&self, payer: usize) -> impl ExactSizeIterator<Item = &[usize]> {
@@ -162,44 +187,48 @@ impl Job {
         earlier: Earlier,
         progress: &ProgressBar,
     ) -> Results {
-        let sign = |first: usize| {
+        let mut payers: Vec<_> = (0..self.payers.len()).collect();
+        // However soon a run ends, it has got further.
+        payers.sort_by_cached_key(|payer| self.is_finished(*payer, &earlier));
+        let sign = |group: &[usize]| {
             let (job, keys) = (self.clone(), keys.clone());
-            let payers = first..self.payers.len().min(first + PAYERS_SIGNED_TOGETHER);
-            let group: Vec<_> = payers.map(|payer| earlier.start(payer)).collect();
+            let group: Vec<_> =
+                group.iter().map(|payer| earlier.start(*payer, keys.has(self.account(*payer)))).collect();
             spawn_blocking(move || {
-                group.into_iter().map(|paid| (job.sign(&keys, &paid), paid)).collect::<Vec<_>>()
+                let recovery = job.require_same_chain().err();
+                let stop = |paid: Paid| Paid { error: paid.error.or_else(|| recovery.clone()), ..paid };
+                group.into_iter().map(stop).map(|paid| (job.sign(&keys, &paid), paid)).collect::<Vec<_>>()
             })
         };
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        let groups =
-            stream::iter((0..self.payers.len()).step_by(PAYERS_SIGNED_TOGETHER)).map(sign).buffered(threads);
+        let groups = stream::iter(payers.chunks(PAYERS_SIGNED_TOGETHER)).map(sign).buffered(threads);
         let mut signed =
             pin!(groups.flat_map(|group| stream::iter(group.expect("signing cannot fail"))).fuse());
-        let mut results = Results {
-            verdicts: vec![Verdict::NotSent; self.transfers.len()],
-            stopped_by: None,
-            had_lapsed: earlier.had_lapsed,
-        };
-        for (payer, verdicts) in &earlier.verdicts {
-            self.payers[*payer]
-                .iter()
-                .zip(verdicts)
-                .for_each(|(line, known)| results.verdicts[*line] = *known);
-        }
+        let mut results = self.results_of(&earlier, Verdict::NotSent);
         let client = if earlier.is_old { self.client.clone() } else { self.client.for_new_names() };
-        let (mut paying, mut lines_in_flight) = (JoinSet::new(), 0);
+        let (mut paying, mut in_flight, mut window) = (JoinSet::new(), 0, *WINDOW_LINES.start());
+        let lines_of = |paid: &Paid| self.payers[paid.payer].len() + SUBMISSION_LINES;
         loop {
-            let has_room = paying.len() < PAYERS_IN_FLIGHT_MAX && lines_in_flight < LINES_IN_FLIGHT_MAX;
             tokio::select! {
                 biased;
-                Some(paid) = paying.join_next() => {
-                    let paid: Paid = paid.expect("paying cannot fail");
-                    lines_in_flight -= self.payers[paid.payer].len();
+                Some(done) = paying.join_next() => {
+                    let (paid, began): (Paid, Instant) = done.expect("paying cannot fail");
+                    in_flight -= lines_of(&paid);
+                    window = match began.elapsed() < PROMPT {
+                        true => *WINDOW_LINES.end().min(&(window + lines_of(&paid))),
+                        false => *WINDOW_LINES.start().max(&window.saturating_sub(lines_of(&paid))),
+                    };
                     self.record(paid, &mut results);
                 }
-                Some((parts, paid)) = signed.next(), if has_room && !results.is_halted() => {
-                    lines_in_flight += self.payers[paid.payer].len();
-                    paying.spawn(self.clone().pay(client.clone(), keys.clone(), paid, parts, progress.clone()));
+                Some((parts, paid)) = signed.next(), if in_flight < window && !results.is_halted() => {
+                    if parts.is_empty() {
+                        progress.inc(paid.verdicts.len() as u64);
+                        self.record(paid, &mut results);
+                        continue;
+                    }
+                    in_flight += lines_of(&paid);
+                    let (pay, began) = (self.clone().pay(client.clone(), keys.clone(), paid, parts, progress.clone()), Instant::now());
+                    paying.spawn(async move { (pay.await, began) });
                 }
                 else => return results,
             }
@@ -208,11 +237,10 @@ impl Job {
 
     /// Signs the payer's parts that have no verdicts yet, under new ids.
     fn sign(&self, keys: &Keys, paid: &Paid) -> Vec<Submission> {
-        let account = self.transfers[self.payers[paid.payer][0]].from;
-        let key = match keys {
-            Keys::Derived(test) => &test.key(TestKey::Account(account)),
-            Keys::ByPayer(keys) => &*keys[&account],
-        };
+        if paid.error.is_some() || paid.verdicts.len() == self.payers[paid.payer].len() {
+            return Vec::new();
+        }
+        let key = &keys.of(self.account(paid.payer));
         let sign = |(lines, part): (&[usize], u32)| {
             let name = Name { part, ..self.name.clone() };
             let transfers = lines.iter().map(|line| self.transfers[*line].clone()).collect();
@@ -231,7 +259,7 @@ impl Job {
     ) -> Paid {
         progress.inc(paid.verdicts.len() as u64);
         while let Some(oldest) = parts.first() {
-            let mut ids = parts.iter().map(|part| part.content.id);
+            let (mut ids, reached) = (parts.iter().map(|part| part.content.id), progress.position());
             let confirmed = |receipt: Confirmation| {
                 let (place, repeat) = ((receipt.height(), receipt.index()), ids.next() != Some(receipt.id()));
                 paid.verdicts.extend(finals(receipt.outcomes().iter().copied(), place, receipt.id(), repeat));
@@ -244,12 +272,16 @@ impl Job {
                 // Every part has its verdict, and `Earlier` reports the lapse.
                 Error::UsedBeforeUpgrade { .. } => None,
                 Error::Refused { cause: Cause::Expired, .. } if aged => None,
+                // One validator's word will do, as long as the job gets on.
+                Error::Unknown { last: Some(Cause::Expired), .. }
+                    if aged && progress.position() > reached =>
+                {
+                    None
+                }
                 Error::Refused { cause: Cause::Used, .. } => self.recall_next(&mut paid).await.err(),
                 error => Some(error),
             };
-            if paid.error.is_some() {
-                break;
-            }
+            paid.error = paid.error.take().or_else(|| self.require_same_chain().err());
             parts = self.sign(&keys, &paid);
         }
         paid
@@ -258,12 +290,12 @@ impl Job {
     fn record(&self, Paid { payer, verdicts, error }: Paid, results: &mut Results) {
         let rest = match &error {
             Some(Error::Refused { cause: Cause::OutOfNames, .. }) => Verdict::NotSent,
-            Some(Error::Refused { cause, .. }) => Verdict::Refused(*cause),
-            Some(Error::Unknown { .. }) => Verdict::Unknown,
+            Some(Error::Refused { cause: Cause::Conflict, .. }) => Verdict::Conflict,
+            // Any other refusal is that of one copy, and another run's may be on its way.
+            Some(Error::Refused { .. } | Error::Unknown { .. }) => Verdict::Unknown,
             _ => Verdict::NotSent,
         };
-        let concerns_one_payer =
-            matches!(rest, Verdict::Refused(Cause::Conflict | Cause::UnknownPayer | Cause::Unauthorised));
+        let concerns_one_payer = matches!(rest, Verdict::Conflict);
         let (reached, unreached) = self.payers[payer].split_at(verdicts.len());
         reached.iter().zip(verdicts).for_each(|(line, verdict)| results.verdicts[*line] = verdict);
         for line in unreached {

@@ -6,6 +6,7 @@ mod descriptive;
 mod sheet;
 mod split_amounts;
 
+use std::cell::LazyCell;
 use std::path::Path;
 
 pub use self::columns::Columns;
@@ -14,6 +15,8 @@ use self::sheet::{Sheet, at};
 use crate::failure::Failure;
 
 const PROBLEMS_SHOWN_MAX: usize = 20;
+const CUT_SHORT: &str =
+    "the file may have been cut short here: if this line is whole, end it with a line break";
 
 /// What the user says about the file.
 #[derive(clap::Args, Default)]
@@ -87,12 +90,13 @@ pub fn parse<L: Layout>(
     let check_title = |row: Row| row.check_title(L::resembles_a_row).map_err(at(row.line)).err();
     let problems = rows.by_ref().take(sheet.titles).filter_map(check_title).collect();
     let header = rows.next().expect("the header has been found");
-    let at_header = at(header.line);
+    let (at_header, width) = (at(header.line), header.cells.len());
+    let is_ragged = LazyCell::new(|| sheet.rows().skip(sheet.titles).any(|row| row.cells.len() != width));
     let columns = Columns::of(header, layout, &checks.ignored).map_err(|cause| vec![at_header(cause)])?;
     let read = Records { records: Vec::new(), lines: Vec::new(), total: 0 };
     let mut body = Body { layout, columns, read, problems, doubts: Vec::new(), widest: None };
     for row in rows {
-        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line)) {
+        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line), || *is_ragged) {
             body.problems.push(at(row.line)(cause));
         }
     }
@@ -105,7 +109,7 @@ struct Body<'a, L: Layout> {
     columns: Columns<'a>,
     read: Records<L::Record>,
     problems: Vec<Problem>,
-    /// Amounts that a comma may have cut.
+    /// Amounts that a comma or the end of the file may have cut.
     doubts: Vec<Problem>,
     /// The most cells in a row.
     widest: Option<usize>,
@@ -113,14 +117,10 @@ struct Body<'a, L: Layout> {
 
 impl<L: Layout> Body<'_, L> {
     /// `is_unended` is for a last row without a line break.
-    fn take(&mut self, row: &Row, is_unended: bool) -> Result<(), String> {
+    fn take(&mut self, row: &Row, is_unended: bool, is_ragged: impl Fn() -> bool) -> Result<(), String> {
         row.check_quotations(L::resembles_a_row)?;
-        let usual_width = self.widest.unwrap_or(usize::MAX).min(self.columns.named_width());
-        if is_unended && row.cells.len() < usual_width {
-            return Err(
-                "the file may have been cut short here: if this line is whole, end it with a line break"
-                    .into(),
-            );
+        if is_unended {
+            self.check_end(row)?;
         }
         self.widest = self.widest.max(Some(row.cells.len()));
         self.columns.check_width(row)?;
@@ -129,9 +129,21 @@ impl<L: Layout> Body<'_, L> {
         self.read.lines.push(row.line);
         self.read.total += u128::from(amount);
         if self.layout.can_hide_a_cut(&self.columns.header) {
-            self.doubts.extend(split_amounts::doubt(&self.columns, row).map(at(row.line)));
+            self.doubts.extend(split_amounts::doubt(&self.columns, row, is_ragged).map(at(row.line)));
         }
         self.problems.extend(self.columns.unknown_in(row).into_iter().map(at(self.columns.header.line)));
+        Ok(())
+    }
+
+    /// A last row without a line break may have lost cells, or the last digits of a number.
+    fn check_end(&mut self, row: &Row) -> Result<(), String> {
+        let last = row.cells.len() - 1;
+        let is_short = row.cells.len() < self.widest.unwrap_or(usize::MAX).min(self.columns.named_width());
+        let may_lack_digits = row.ends_in_a_number() && self.columns.required().any(|column| column == last);
+        if is_short || may_lack_digits && last != self.columns.amount() {
+            return Err(CUT_SHORT.into());
+        }
+        self.doubts.extend(may_lack_digits.then(|| at(row.line)(CUT_SHORT.into())));
         Ok(())
     }
 

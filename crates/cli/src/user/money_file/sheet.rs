@@ -31,6 +31,11 @@ impl Sheet {
     /// Takes the delimiter under which a row names all the `required` columns.
     pub fn new(bytes: &[u8], required: &[&str]) -> Result<Self, Problem> {
         let (text, _, malformed) = encoding_rs::UTF_8.decode(bytes);
+        if let Some((before, _)) = text.split_once('\0') {
+            let cause = "it holds zero bytes, which a crash or a broken copy leaves in place of lines: get the file \
+                         again from where it was made, as \"CSV UTF-8\"";
+            return Err(at(1 + line_breaks(before))(cause.into()));
+        }
         if malformed {
             let line = 1 + line_breaks(text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default());
             return Err(at(line)("this is not UTF-8: save the file as \"CSV UTF-8\"".into()));
@@ -100,6 +105,13 @@ impl Row<'_> {
         self.cells.get(column).unwrap_or_default().trim()
     }
 
+    /// Whether its last cell is digits, with no quotation mark or space behind them.
+    pub(super) fn ends_in_a_number(&self) -> bool {
+        let is_digit = |c: char| c.is_ascii_digit();
+        self.text.trim_end_matches('\n').ends_with(is_digit)
+            && self.cell(self.cells.len() - 1).chars().all(is_digit)
+    }
+
     /// Whether a comma, and no quotation mark, parts this cell from the next.
     pub(super) fn runs_into_next(&self, column: usize) -> bool {
         // Quoted cells keep their text in order, so the cells before tell how many commas come first.
@@ -117,13 +129,18 @@ impl Row<'_> {
         if resembles_a_row(self.text) { Err(cause.into()) } else { Ok(()) }
     }
 
-    /// A cell may run over several lines only if it is quoted properly and hides no row.
+    /// A quotation begins at its cell's first byte, and may run over several lines only if it ends properly and hides no row.
     pub(super) fn check_quotations(&self, resembles_a_row: fn(&str) -> bool) -> Result<(), String> {
         let remedy =
             "to keep a quotation mark as text, write it twice inside a quoted cell, as in \"\"\"Acme\"";
+        let quoted = |cell: &str| format!("\"{}\"", cell.replace('"', "\"\""));
+        let opens_late =
+            |cell: &str| cell.trim_start().starts_with('"') && !self.text.contains(&quoted(cell));
+        if self.cells.iter().any(|cell| cell.starts_with(char::is_whitespace) && opens_late(cell)) {
+            return Err(format!("a space stands before a quotation mark: take the space out, or, {remedy}"));
+        }
         for cell in self.cells.iter().filter(|cell| cell.contains(['\r', '\n'])) {
-            let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
-            let after = self.text.split_once(&quoted).map(|(_, after)| after);
+            let after = self.text.split_once(&quoted(cell)).map(|(_, after)| after);
             let edges = [self.delimiter, '\r', '\n'];
             if !after.is_some_and(|after| after.starts_with(edges)) {
                 return Err(format!("a quotation mark is not closed at the end of its cell: {remedy}"));

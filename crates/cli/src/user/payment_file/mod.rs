@@ -3,9 +3,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use switchyard_types::{AccountId, Transfer};
+use switchyard_types::{AccountId, SubmissionId, Transfer};
 
 use crate::user::money_file::{Columns, Layout, Row};
 use crate::user::table::undefused;
@@ -13,18 +13,31 @@ use crate::user::values;
 
 /// No run of its job can pay a line with one of these results, so it is safe to send under another name.
 const REFUSED_FOR_GOOD: [&str; 3] = ["insufficient_funds", "unknown_account", "frozen"];
+/// That of the ids which the command makes.
+const UUID_VERSION: u8 = 7;
+const RESULTS: &str = "these are the results of a job or a statement, whose settled lines would be paid again: to send \
+                       only a job's refused lines, give --only-refused";
 
+/// By payer, and then by submission and index in the block, the place among the records of each line that the file
+/// calls refused.
+pub type Refused = BTreeMap<AccountId, BTreeMap<(SubmissionId, u32), usize>>;
+
+#[derive(Default)]
 pub struct PaymentFile {
     only_refused: bool,
     /// The name of the job whose results the file holds.
     pub first_job: Option<String>,
-    /// By payer, the `id` cells of the refused lines.
-    pub refused: BTreeMap<AccountId, BTreeSet<String>>,
+    pub refused: Refused,
+    records: usize,
+    /// The columns by which results are known, even if the user has said to ignore them.
+    status: Option<usize>,
+    id: Option<usize>,
+    has_places: bool,
 }
 
 impl PaymentFile {
     pub fn new(only_refused: bool) -> Self {
-        Self { only_refused, first_job: None, refused: BTreeMap::new() }
+        Self { only_refused, ..Self::default() }
     }
 
     /// Whether a row of results is to be paid.
@@ -41,6 +54,29 @@ impl PaymentFile {
                  file and name, or delete the line"
             )),
         })
+    }
+
+    fn note_refused(&mut self, payer: AccountId, columns: &Columns, row: &Row) -> Result<(), String> {
+        let changed = |cell: &str| format!("{cell:?} is not what the job wrote: put it back");
+        let id = columns.get(row, "id", |id| id.parse().map_err(|_| changed(id)))?;
+        let index = columns.get(row, "index", |index| index.parse().map_err(|_| changed(index)))?;
+        if self.refused.entry(payer).or_default().insert((id, index), self.records).is_some() {
+            return Err(
+                "a line above has this id and index, so one refused line would be paid twice: delete one"
+                    .into(),
+            );
+        }
+        self.records += 1;
+        Ok(())
+    }
+
+    /// Results may have lost some of their columns.
+    fn is_a_result(&self, row: &Row) -> bool {
+        let [status, id] = [self.status, self.id].map(|column| column.map_or("", |column| row.cell(column)));
+        let is_a_submission = id.parse::<SubmissionId>().is_ok_and(|id| id.0[6] >> 4 == UUID_VERSION);
+        REFUSED_FOR_GOOD.contains(&status)
+            || ["settled", "not_sent"].contains(&status)
+            || self.has_places && (is_a_submission || ["unknown", "used"].contains(&status))
     }
 }
 
@@ -65,19 +101,17 @@ impl Layout for PaymentFile {
 
     fn take_header(&mut self, header: &Row) -> Result<&'static [&'static str], String> {
         let has = |name| header.places(name).next().is_some();
+        (self.status, self.id) = (header.places("status").next(), header.places("id").next());
+        self.has_places = has("line") || has("height") || has("index");
         match self.only_refused {
-            false if has("status") && has("height") => Err(
-                "these are the results of a job or a statement, whose settled lines would be paid again: to \
-                 send only a job's refused lines, give --only-refused"
-                    .into(),
-            ),
+            false if has("height") && (has("status") || has("index")) => Err(RESULTS.into()),
             false => Ok(&["reference"]),
-            true if has("status") && has("id") && has("name") => {
-                Ok(&["reference", "status", "id", "name", "height"])
+            true if ["status", "index", "id", "name"].into_iter().all(has) => {
+                Ok(&["reference", "status", "id", "name", "height", "index"])
             }
             true => Err(
-                "--only-refused needs the results of a job, with the columns status, id and name. Run that \
-                 job again to have them written anew: it pays no line twice"
+                "--only-refused needs the results of a job, with the columns status, index, id and name. Run \
+                 that job again to have them written anew: it pays no line twice"
                     .into(),
             ),
         }
@@ -89,17 +123,20 @@ impl Layout for PaymentFile {
     }
 
     fn take_row(&mut self, columns: &Columns, row: &Row) -> Result<Option<(Transfer, u64)>, String> {
+        if !self.only_refused && self.is_a_result(row) {
+            return Err(RESULTS.into());
+        }
         if self.only_refused && !self.is_refused(columns, row)? {
             return Ok(None);
+        }
+        let from = columns.get(row, "from", values::account)?;
+        if self.only_refused {
+            self.note_refused(from, columns, row)?;
         }
         let reference = |cell: &str| match self.only_refused {
             true => values::reference(&undefused(cell)),
             false => values::reference(cell),
         };
-        let from = columns.get(row, "from", values::account)?;
-        if self.only_refused {
-            self.refused.entry(from).or_default().insert(columns.get(row, "id", |id| Ok(id.into()))?);
-        }
         let to = columns.get(row, "to", values::account)?;
         let amount = columns.get(row, "amount", values::amount)?;
         Ok(Some((

@@ -5,6 +5,7 @@ use crate::user::money_file::{self, Checks, Problem, Records};
 
 const HEADER: &str = "from,to,amount,reference\n";
 const RESULTS: &str = "line,from,to,amount,reference,status,height,index,id,name\n";
+const ID: &str = "01a2b3c4-d5e6-7f00-8000-000000000001";
 
 fn transfer(from: u32, to: u32, amount: u64, reference: &str) -> Transfer {
     Transfer { from: AccountId(from), to: AccountId(to), amount, reference: reference.into() }
@@ -104,8 +105,8 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("7,1,10,50 €\n", 2),
         ("0,1,5,rent\n0,1,250,500\n", 3),
         ("0,1,10,25\n0,2,1200,50\n0,3,7,75\n", 2),
-        ("0,1,5000,\"1001\"\n0,1,10,50\n0,1,5000,\"1003\"\n", 3),
-        ("0,1,5000,1001\n0,1,250,000\n", 2),
+        ("0,1,5000,1001\n0,1,10,50\n0,1,5000,1003\n", 3),
+        ("0,1,5000,1001\n0,1,250,000\n", 3),
         ("0,1,1234,567\n", 2),
         ("0,1,1234,567.00 KWD\n", 2),
         ("0,1,2,100\n0,2,2,200\n0,3,2,300\n0,4,2,400\n0,5,2,500\n", 2),
@@ -121,6 +122,9 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
         ("0,1,250,0000\n", 2),
         ("0,1,250,-\n", 2),
         ("0,1,250,oo\n", 2),
+        ("0,1,250,OOO\n", 2),
+        ("0,1,250,O00 kr\n", 2),
+        ("0,1,250,5OO\n", 2),
         ("0,1,1,23E+06\n", 2),
         ("0,1,1,230000e+06\n", 2),
         ("0,1,1,23E6\n", 2),
@@ -135,8 +139,8 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
 
 #[test]
 fn the_rest_of_an_amount_in_any_notation_is_a_doubt_whatever_the_other_rows_hold() {
-    let numbers = "5 50 500 3456 333333333 234'567 234’567 234.567 234_567 2345.67 234·56 234:50 234€50 234万5000 \
-                   234-50 234/50 234kr50 2345E7 5e-3 5x10^3 ٥٠٠ ５００ - -- – =";
+    let numbers = "5 50 500 234'567 234’567 234.567 234_567 234·56 234:50 234€50 234万5000 \
+                   234-50 234/50 234kr50 2345E+07 5e-3 5x10^3 ٥٠٠ ５００ - -- – =";
     let units = ["", "kr", " kr", "€", "/-", ".-", "\u{a0}EUR", " 000", " for 2027"];
     for rest in numbers.split(' ').flat_map(|number| units.map(|unit| format!("{number}{unit}"))) {
         for others in ["", "0,2,5,4711\n", "0,2,5\n", "0,2,5,rent,\n"] {
@@ -151,13 +155,35 @@ fn the_rest_of_an_amount_in_any_notation_is_a_doubt_whatever_the_other_rows_hold
 }
 
 #[test]
+fn a_number_of_any_length_may_end_an_amount_where_rows_do_not_match_the_header() {
+    for (file, line) in [
+        (format!("{HEADER}0,1,12,3456,\n"), 2),
+        (format!("{HEADER}0,1,5,rent\n0,2,33,333333333,\n"), 3),
+        (format!("{HEADER}0,1,5\n0,2,12,3456\n"), 3),
+        (format!("{HEADER}0,1,12,3456 UF\n0,2,5\n"), 2),
+        (format!("{HEADER}0,1,1,2345E7,\n"), 2),
+        (format!("{HEADER}0,1,5\n0,2,1,234e6\n"), 3),
+        ("from,to,amount,reference,note\n0,1,12,3456\n".into(), 2),
+        ("from,to,amount,reference,note\n0,1,12,3456,rent,\n".into(), 2),
+        ("amount,from,to,note\n5,0,1\n12,3456,0,1\n".into(), 3),
+    ] {
+        assert_refused(file, &Checks::default(), line, "the amount may be");
+    }
+    let file = format!("{HEADER}0,1,5\n0,2,12,3456\n");
+    assert_eq!(amounts(&file, &Checks { expect_total: Some(17), ..Checks::default() }), [5, 12]);
+    for reference in ["\"3456\"", "2027-01", "3fa94c", "13th salary"] {
+        assert_eq!(amounts(&file.replace("3456", reference), &Checks::default()), [5, 12]);
+    }
+}
+
+#[test]
 fn a_cut_is_found_wherever_the_amount_stands() {
     for file in
-        ["amount,from,to,note\n12,3456,0,1\n", "amount,from,note,to,reference,memo\n2,500,000,1,rent,2\n"]
+        ["amount,from,to,note\n12,345,0,1\n", "amount,from,note,to,reference,memo\n2,500,000,1,rent,2\n"]
     {
         assert_refused(file, &Checks::default(), 2, "the amount may be");
     }
-    let results = "status,id,name,from,to,amount,reference\nfrozen,x,wages,1,2,250,000\n";
+    let results = format!("status,index,id,name,from,to,amount,reference\nfrozen,0,{ID},wages,1,2,250,000\n");
     let read = money_file::parse(results.as_bytes(), &mut PaymentFile::new(true), &Checks::default());
     assert!(read.unwrap_err()[0].cause.contains("may be 250 or 250,000"));
 }
@@ -165,6 +191,9 @@ fn a_cut_is_found_wherever_the_amount_stands() {
 #[test]
 fn references_that_cannot_be_part_of_an_amount_pay() {
     for rows in [
+        "0,1,250,4711\n0,2,10,20270017\n",
+        "0,1,250,3fa94c\n0,2,10,-x\n",
+        "0,1,250,=b\n0,2,10,1234567e-89ab\n",
         "0,1,250,INV-4711\n0,2,10,Invoice 17\n",
         "0,1,250,05.01.2027\n0,2,10,2027-01-05\n",
         "0,1,250,01/2027\n0,2,10,2027Q1\n",
@@ -174,12 +203,12 @@ fn references_that_cannot_be_part_of_an_amount_pay() {
         "0,1,250,12e45678\n0,2,10,1234567e-89ab-4cde\n",
         "0,1,250,13th salary\n0,2,10,1st\n",
         "0,1,250\n0,2,10\n",
-        "0,1,250\n0,2,10",
+        "0,1,250\n0,2,\"10\"",
     ] {
         assert_eq!(amounts(&format!("{HEADER}{rows}"), &Checks::default()), [250, 10]);
     }
     for file in [
-        "from,to,amount,reference\n0,1,250,x\n0,2,1000,#1180\n",
+        "from,to,amount,reference\n0,1,250,x\n0,2,1000,1180\n",
         "from;to;amount;reference\n0;1;250;000\n0;2;1000;50\n",
         "amount,from,to\n250,10,1\n1000,10,2\n",
         "from,amount,to,reference,invoice no\n0,250,17,rent,4711\n0,1000,18,,4712\n",
@@ -210,6 +239,73 @@ fn a_last_row_that_was_cut_short_is_refused() {
         ("1,3,30,\"re", 2, "not closed"),
     ] {
         assert_refused(format!("{HEADER}{rows}"), &Checks::default(), line, cause);
+    }
+}
+
+#[test]
+fn a_file_that_is_cut_anywhere_is_refused_or_pays_only_lines_of_the_whole() {
+    for whole in [
+        "from,to,amount\n10,200,1000\n10,210,250000\n",
+        "amount;from;to\r\n1000;10;200\r\n250000;10;210\r\n",
+        "to,amount,from,note\n200,1000,10\n210,250000,10\n",
+    ] {
+        let meant = parse(whole.as_bytes(), &Checks::default()).unwrap().records;
+        for cut in (0..whole.len()).map(|end| &whole[..end]) {
+            let read = parse(cut.as_bytes(), &Checks::default());
+            assert!(read.ok().is_none_or(|read| meant.starts_with(&read.records)), "{cut}");
+        }
+    }
+    let total = Checks { expect_total: Some(500), ..Checks::default() };
+    assert_eq!(amounts("from,to,amount\n0,21,500", &total), [500]);
+    assert_refused("amount,from,to\n500,0,21", &total, 2, "cut short");
+}
+
+#[test]
+fn a_file_with_zeroed_bytes_is_refused_wherever_they_lie() {
+    let whole = b"Wages\nfrom,to,amount,payee name\n1,2,30,Ann Berg\n1,3,40,Bo Berg\n1,4,50,Cy Berg\n";
+    for start in 0..whole.len() {
+        for end in [start + 1, whole.len().min(start + 17), whole.len()] {
+            let mut damaged = whole.to_vec();
+            damaged[start..end].fill(0);
+            let line = 1 + whole[..start].iter().filter(|byte| **byte == b'\n').count();
+            assert_refused(damaged, &Checks::default(), line, "zero bytes");
+        }
+    }
+}
+
+#[test]
+fn a_space_before_a_quotation_mark_is_refused() {
+    for rows in
+        ["1, 7, 2500, \"417\", rent\n", "1,8,3100, \"January, with bonus\"\n", "1,8,5,x,\u{a0}\"a\"\n"]
+    {
+        let file = format!("from,to,amount,reference,note\n{rows}");
+        assert_refused(file, &Checks::default(), 2, "a space stands before a quotation mark");
+    }
+    let read = parse(format!("{HEADER}1,2,3,\" \"\"a\"\"\"\n").as_bytes(), &Checks::default());
+    assert_eq!(read.unwrap().records, [transfer(1, 2, 3, "\"a\"")]);
+}
+
+#[test]
+fn results_are_known_for_what_they_are_whichever_columns_they_have_lost() {
+    let columns: Vec<_> =
+        RESULTS.trim().split(',').zip("2,1,2,30,x,settled,5,0,ID,wages".split(',')).collect();
+    for kept in 0..1 << 5 {
+        let is_kept = |place: usize| place < 5 || kept >> (place - 5) & 1 == 1;
+        let (header, row): (Vec<_>, Vec<_>) =
+            (0..10).filter(|place| is_kept(*place)).map(|place| columns[place]).unzip();
+        let row = row.join(",").replace("ID", ID);
+        let file = format!("{}\n{row}\n", header.join(","));
+        let ignoring = Checks { ignored: vec!["status".into(), "height".into()], ..Checks::default() };
+        let shows_results = is_kept(5) || is_kept(8) || is_kept(6) && is_kept(7);
+        if shows_results {
+            for checks in [&Checks::default(), &ignoring] {
+                let problems = parse(file.as_bytes(), checks).unwrap_err();
+                assert!(
+                    problems.iter().all(|problem| problem.cause.contains("--only-refused")),
+                    "{file}{problems:?}"
+                );
+            }
+        }
     }
 }
 
@@ -247,7 +343,7 @@ fn of_a_jobs_results_only_lines_refused_for_good_are_read() {
         read.map(|read| (read.records, layout.first_job)).map_err(|mut problems| problems.remove(0).cause)
     };
     let file = format!(
-        "{RESULTS}2,1,2,30,,settled,5,0,x,wages\n3,1,2,40,'=17,frozen,5,1,x,wages\n4,1,2,50,18,frozen,5,2,x,wages\n"
+        "{RESULTS}2,1,2,30,,settled,5,0,{ID},wages\n3,1,2,40,'=17,frozen,5,1,{ID},wages\n4,1,2,50,18,frozen,5,2,{ID},wages\n"
     );
     assert_eq!(
         only_refused(&file),
@@ -264,5 +360,8 @@ fn of_a_jobs_results_only_lines_refused_for_good_are_read() {
         assert!(cause.contains("finish its job"), "{cause}");
     }
     assert!(only_refused(&format!("{file}4,1,2,50,,frozen,6,0,y,rent\n")).unwrap_err().contains("one job"));
+    assert!(
+        only_refused(&format!("{file}3,1,7,40,,frozen,5,1,{ID},wages\n")).unwrap_err().contains("paid twice")
+    );
     assert!(only_refused(&file.replace(",name\n", "\n")).unwrap_err().contains("Run that job again"));
 }

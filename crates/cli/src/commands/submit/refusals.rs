@@ -1,0 +1,167 @@
+//! Holds each line that a file of results calls refused against what the chain has made of it.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use switchyard_client::{Client, Confirmation, Error};
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::user::payment_file::Refused;
+
+const RECEIPTS_AT_ONCE: usize = 16;
+/// A spreadsheet keeps a whole number as it is, up to this many digits.
+const PLAIN_DIGITS_MAX: usize = 11;
+/// As in `Jan-27` and `1.2E+15`.
+const REWRITTEN_LETTERS_MAX: usize = 3;
+
+/// A part of the first job, and the file's lines that name it: each by its place in the part, and among the records.
+struct Part {
+    payer: AccountId,
+    id: SubmissionId,
+    rows: Vec<(usize, usize)>,
+}
+
+/// `transfers` are the records of the file, and `lines` where they stand in it.
+pub async fn check(
+    client: &Client,
+    job: &str,
+    refused: &Refused,
+    transfers: &[Transfer],
+    lines: &[usize],
+) -> Result<(), Failure> {
+    let bad_line = |(record, cause): (usize, String)| {
+        Failure::input("bad_file", format!("line {}: {cause}. Nothing was sent", lines[record]))
+            .with("line", lines[record])
+    };
+    let parts = find(client, job, refused.clone()).await?.map_err(bad_line)?;
+    let may_be_rewritten =
+        |part: &&Part| part.rows.iter().any(|(_, record)| is_number_or_date(&transfers[*record].reference));
+    let compare = async |part: &Part| {
+        let Some(receipt) = receipt(client, part.payer, Lookup::Id(part.id)).await? else { return Ok(()) };
+        let Action::Transfers(sent) = &receipt.entry().submission.content.action else { return Ok(()) };
+        part.rows.iter().try_for_each(|&(place, record)| {
+            let before = sent.get(place).map_or("", |sent| &sent.reference);
+            check_reference(before, &transfers[record].reference).map_err(|cause| bad_line((record, cause)))
+        })
+    };
+    stream::iter(parts.iter().filter(may_be_rewritten))
+        .map(compare)
+        .buffered(RECEIPTS_AT_ONCE)
+        .try_collect()
+        .await
+}
+
+/// None if it is pruned.
+async fn receipt(client: &Client, payer: AccountId, lookup: Lookup) -> Result<Option<Confirmation>, Error> {
+    match client.for_bulk().receipt(Scope::Account(payer), &lookup).await {
+        Err(Error::Pruned { .. }) => Ok(None),
+        receipt => receipt.map(Some),
+    }
+}
+
+/// The parts that hold the lines, or else a record that the chain does not bear out, and why. Names are kept by payer, so a
+/// line that was given another payer could be paid once more by each.
+async fn find(
+    client: &Client,
+    job: &str,
+    mut unseen: Refused,
+) -> Result<Result<Vec<Part>, (usize, String)>, Error> {
+    let mut parts = Vec::new();
+    for part in 0.. {
+        unseen.retain(|_, rows| !rows.is_empty());
+        let asked: Vec<_> = unseen.keys().map(|payer| (Scope::Account(*payer), part)).collect();
+        if asked.is_empty() {
+            break;
+        }
+        for ((&payer, rows), first) in unseen.iter_mut().zip(client.first_uses(job, &asked).await?.uses) {
+            let Some(first) = first else {
+                let record = *rows.values().next().expect("it has rows left");
+                return Ok(Err((record, not_its_line(payer, job))));
+            };
+            // Release 0.3.0 kept no result with a name. Once its block is pruned too, the file is the only record.
+            let result = match first.result {
+                Some(result) => result,
+                None => match receipt(client, payer, Lookup::Name { label: job.into(), part }).await? {
+                    Some(receipt) => FirstResult::new(receipt.id(), receipt.index(), receipt.outcomes()),
+                    None => {
+                        rows.clear();
+                        continue;
+                    }
+                },
+            };
+            let mut found = Part { payer, id: result.id, rows: Vec::new() };
+            for ((place, outcome), index) in result.outcomes().enumerate().zip(result.index..) {
+                match rows.remove(&(result.id, index)) {
+                    Some(record) if outcome.is_success() => return Ok(Err((record, HAS_SETTLED.into()))),
+                    record => found.rows.extend(record.map(|record| (place, record))),
+                }
+            }
+            parts.push(found);
+        }
+    }
+    Ok(Ok(parts))
+}
+
+const HAS_SETTLED: &str = "the file calls this line refused, but it has settled. If a cell under `status` or `index` has \
+                           been changed, put it back";
+
+fn not_its_line(payer: AccountId, job: &str) -> String {
+    format!(
+        "this is no line that account {payer} sent under the name {job:?}. If a cell under `from`, `index`, `id` or `name` \
+         has been changed, put it back. If a recovery has undone that job, run it again for its new results"
+    )
+}
+
+fn is_number_or_date(text: &str) -> bool {
+    text.contains(|c: char| c.is_ascii_digit())
+        && text.matches(char::is_alphabetic).count() <= REWRITTEN_LETTERS_MAX
+}
+
+/// A spreadsheet saves a number or a date in a form of its own, whereas a person who mends one keeps its form.
+fn check_reference(before: &str, now: &str) -> Result<(), String> {
+    let is_kept = before.len() <= PLAIN_DIGITS_MAX
+        && before.parse::<u64>().is_ok_and(|number| number.to_string() == before);
+    let is_read_as_text = before.contains(|c: char| c.is_alphabetic() && !"eE".contains(c));
+    let form = |text: &str| text.replace(|c: char| c.is_ascii_digit(), "0");
+    if is_kept
+        || is_read_as_text
+        || !is_number_or_date(before)
+        || !is_number_or_date(now)
+        || form(before) == form(now)
+    {
+        return Ok(());
+    }
+    Err(format!(
+        "its reference was {before:?} and is now {now:?}, as when a spreadsheet takes it for a number or a date. Put it \
+         back, and have that column read as text. If you mean the change, write a word beside it, as in \"invoice {now}\""
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reference_that_a_spreadsheet_has_rewritten_is_told_from_one_that_was_mended() {
+        for (before, now) in [
+            ("000123", "123"),
+            ("202701050000123", "2.02701E+14"),
+            ("2027-01", "Jan-27"),
+            ("01/02/2027", "1/2/2027"),
+            ("12e3", "12000"),
+            ("4.10", "4.1"),
+        ] {
+            assert!(check_reference(before, now).is_err(), "{before} {now}");
+        }
+        for (before, now) in [
+            ("000123", "000124"),
+            ("4711", "47110"),
+            ("2027-01", "2027-02"),
+            ("000123", "invoice 123"),
+            ("INV-1", "17"),
+            ("", "17"),
+            ("007", ""),
+        ] {
+            assert_eq!(check_reference(before, now), Ok(()));
+        }
+    }
+}

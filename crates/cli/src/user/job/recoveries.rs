@@ -1,0 +1,86 @@
+//! Keeps a recovery that undoes blocks from making a job report what is no longer so, or pay a line twice.
+
+use switchyard_client::{Cause, Client, Error};
+use switchyard_crypto::HashDomain;
+use switchyard_types::limits::NAME_BYTES_MAX;
+use switchyard_types::*;
+
+use super::{Earlier, Job, Results, Verdict};
+use crate::failure::Failure;
+
+const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
+/// How many times in a row a job's lines are taken to have been refused and sent again, all within one undone stretch.
+const RETRIES_FOLLOWED: usize = 4;
+
+/// The name under which the refused lines of the job `label` are paid.
+pub fn refused_label(label: &str) -> String {
+    let longer = Some(format!("{label}+refused")).filter(|label| label.len() <= NAME_BYTES_MAX);
+    longer.unwrap_or_else(|| format!("{:.32}+refused", hex::encode(AGAIN.hash(label.as_bytes()).0)))
+}
+
+/// The blocks that recoveries have made, oldest first. What a run has read holds only while there is no further one.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Recoveries(Vec<(Height, Digest)>);
+
+impl Recoveries {
+    pub async fn fetch(client: &Client) -> Result<Self, Error> {
+        client.latest_header().await?;
+        Ok(Self::known_to(client))
+    }
+
+    fn known_to(client: &Client) -> Self {
+        let epochs = client.epochs();
+        Self(
+            epochs
+                .handoffs()
+                .recoveries()
+                .map(|handoff| (handoff.header.height, handoff.header.hash()))
+                .collect(),
+        )
+    }
+}
+
+impl Job {
+    /// Fails once the client has learnt of a recovery since the run began.
+    pub(super) fn require_same_chain(&self) -> Result<(), Error> {
+        let detail = "the members have recovered the network meanwhile, which may have undone payments";
+        let is_same = Recoveries::known_to(&self.client) == self.recoveries;
+        is_same.then_some(()).ok_or_else(|| Error::Unknown { last: None, detail: detail.into() })
+    }
+
+    /// After a recovery, the receipts that a run has collected give way to what the chain now holds.
+    pub async fn confirm(&self, results: Results) -> Results {
+        let Err(error) = self.require_same_chain() else { return results };
+        let earlier = self.check_name().await.unwrap_or_default();
+        Results { stopped_by: Some(error), ..self.results_of(&earlier, Verdict::Unknown) }
+    }
+
+    /// A payment of refused lines that is on its way when a recovery undoes their job can still settle. That job
+    /// cannot tell which of its lines those were, so it withholds all that the payer has left.
+    pub async fn withhold_paid_again(&self, earlier: &mut Earlier) -> Result<(), Failure> {
+        let Some(&(newest, _)) = self.recoveries.0.last() else { return Ok(()) };
+        let payers: Vec<_> =
+            self.unfinished(earlier).filter(|payer| earlier.reached(*payer) < newest).collect();
+        let parts: Vec<_> = payers.iter().map(|payer| self.part(*payer, 0)).collect();
+        let mut label = self.label().to_owned();
+        for _ in 0..RETRIES_FOLLOWED {
+            label = refused_label(&label);
+            for (&payer, first) in payers.iter().zip(self.client.first_uses(&label, &parts).await?.uses) {
+                let is_between = |height| {
+                    first
+                        .as_ref()
+                        .is_some_and(|first| earlier.reached(payer) < height && height <= first.height)
+                };
+                if self.recoveries.0.iter().any(|(height, _)| is_between(*height)) {
+                    let detail = format!(
+                        "a recovery has undone this job, but not the payment of its refused lines. `switchyard receipt \
+                         --from {} --name {label:?}` shows those: pay only the others, under a new name",
+                        self.account(payer)
+                    );
+                    earlier.withheld.insert(payer, Error::Refused { cause: Cause::Conflict, detail });
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! Payment files that a recovery undoes.
+
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::*;
+use crate::given_up::{ALL, Doomed};
+
+fn gained(doomed: &Doomed, account: u32) -> u64 {
+    number(&doomed.run(&format!("balance {account}")).done()["balance"]) - 1000
+}
+
+#[test]
+fn an_undone_job_does_not_pay_again_a_refused_line_whose_payment_outlived_it() {
+    let mut doomed = Doomed::start();
+    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n11,21,300\n12,22,700\n");
+    doomed.run("account freeze 20").done();
+    doomed.run("account freeze 21").done();
+    assert_eq!(doomed.run("submit wages.csv --name wages").json["refused"], 2);
+    doomed.recover(&ALL);
+    // These stand for payments by `--only-refused` that were on their way.
+    doomed.run("transfer --from 10 --to 20 --amount 500 --name wages+refused").done();
+    doomed.run("transfer --from 11 --to 21 --amount 300 --name wages+refused+refused").done();
+    for _ in 0..2 {
+        doomed.run("submit wages.csv --name wages").fails(1, "receipt --from 10 --name \"wages+refused\"");
+        assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [500, 300, 700]);
+    }
+}
+
+#[test]
+fn a_job_that_waits_through_a_recovery_calls_no_undone_line_settled() {
+    let mut doomed = Doomed::start();
+    // Each payer has enough for half of its lines.
+    let rows: String = (10..100).map(|payer| format!("{payer},2,1\n").repeat(2000)).collect();
+    doomed.net.folder.write("wages.csv", &format!("from,to,amount\n{rows}"));
+    let job = doomed.net.folder.spawn("submit wages.csv --name wages --results results.csv --timeout 120");
+    let signal = |signal| kill_process(Pid::from_child(&job), signal).unwrap();
+    // It runs only in short turns, so it is still at work when its first receipts have reached it.
+    while gained(&doomed, 2) < 25_000 {
+        signal(Signal::CONT);
+        std::thread::sleep(Duration::from_millis(5));
+        signal(Signal::STOP);
+    }
+    doomed.recover(&ALL);
+    signal(Signal::CONT);
+    let ran = Ran::of(job);
+    assert!(number(&ran.json["settled_total"]) <= gained(&doomed, 2), "{ran:?}");
+    ran.fails(4, "recovered the network");
+    assert_eq!(doomed.run("submit wages.csv --name wages --results results.csv").json["settled"], 90_000);
+    assert_eq!(gained(&doomed, 2), 90_000);
+}
