@@ -103,6 +103,8 @@ pub enum LinkError {
     Closed,
     #[error("the peer connected anew")]
     Replaced,
+    #[error("the peer has a new port, which its datagrams need")]
+    Moved,
     #[error(transparent)]
     Tls(#[from] rustls::Error),
     #[error(transparent)]

@@ -284,6 +284,8 @@ impl Transport {
         self.links.counters.segments_mended += mended;
         self.links.counters.segments_resent += resent;
         let checked = self.connector.check_key(peer, link.key).map_err(LinkError::Refused);
+        let has_moved = link.flow.diverted_since().is_some() && link.peer_port != self.connector.port(peer);
+        let checked = if has_moved { Err(LinkError::Moved) } else { checked };
         match checked.and_then(|()| link.inspect(now, self.links.committee)) {
             Ok(()) => self.sending.notice(peer),
             Err(error) => self.links.close(peer, &error),

@@ -2,7 +2,8 @@
 //!
 //! A link starts at the highest rate, and idleness never lowers it. Only congestion does: loss well beyond what
 //! parity is made for, or a standing queue on the line. The rate then falls below what got through and climbs back
-//! slowly, so the queue drains and TCP has its turn.
+//! slowly, so the queue drains and TCP has its turn. A rate that keeps frames waiting although it is very low may be
+//! the work of something that harms only datagrams, so the link then tries TCP.
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,8 @@ use crate::bucket::Bucket;
 const DATAGRAMS_PER_S_MAX: f64 = 24_000.0;
 const BYTES_PER_S_MAX: f64 = 48e6;
 const BYTES_PER_S_MIN: f64 = 16e3;
+/// Below this rate, frames may wait for so long before datagrams are given up.
+const STARVATION: (f64, Duration) = (500e3, Duration::from_secs(1));
 const BURST: Duration = Duration::from_millis(4);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(5);
 
@@ -68,8 +71,8 @@ impl Round {
 
 pub(super) struct Pace {
     pub bucket: Bucket,
-    /// Frames were left waiting at the last datagram.
-    is_behind: bool,
+    /// Since when frames have been left waiting at each datagram.
+    behind_since: Option<Instant>,
     bytes_per_s: f64,
     bytes_per_s_max: f64,
     round_trip: Duration,
@@ -93,7 +96,7 @@ impl Pace {
         let bytes_per_s_max = BYTES_PER_S_MAX.min(DATAGRAMS_PER_S_MAX * datagram_bytes as f64);
         Self {
             bucket: Bucket::full(now, BURST),
-            is_behind: false,
+            behind_since: None,
             bytes_per_s: bytes_per_s_max,
             bytes_per_s_max,
             round_trip: Duration::ZERO,
@@ -110,10 +113,15 @@ impl Pace {
 
     /// While frames wait, a late turn makes up for lost time, by up to a burst at the highest rate.
     pub fn spend(&mut self, now: Instant, bytes: usize, more_waits: bool) {
-        let slowdown = if self.is_behind { self.bytes_per_s_max / self.bytes_per_s } else { 1.0 };
+        let slowdown =
+            if self.behind_since.is_some() { self.bytes_per_s_max / self.bytes_per_s } else { 1.0 };
         let since = now.checked_sub(BURST.mul_f64(slowdown - 1.0)).unwrap_or(now);
         self.bucket.spend(since, Duration::from_secs_f64(bytes as f64 / self.bytes_per_s));
-        self.is_behind = more_waits;
+        self.behind_since = more_waits.then(|| self.behind_since.unwrap_or(now));
+    }
+
+    pub fn is_starving(&self, now: Instant) -> bool {
+        self.bytes_per_s < STARVATION.0 && self.behind_since.is_some_and(|since| now - since > STARVATION.1)
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -138,7 +146,7 @@ impl Pace {
 
     /// Begins anew on a path that has just answered.
     pub fn restart(&mut self, now: Instant, round_trip: RoundTrip) {
-        self.bytes_per_s = self.grown(now - self.round.began);
+        (self.bytes_per_s, self.behind_since) = (self.grown(now - self.round.began), None);
         (self.round_trip, self.round) = (round_trip.whole.min(ROUND_TRIP_MAX), Round::new(now));
         (self.variation, self.unqueued, self.overflows, self.delays) =
             (Duration::ZERO, round_trip.on_line, 0, 0);

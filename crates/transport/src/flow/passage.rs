@@ -1,5 +1,6 @@
 //! Whether datagrams get through: the receipts that one end gives, and what the other concludes from them.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::REPORT_WAIT;
@@ -16,6 +17,23 @@ const GRACE: Duration = Duration::from_millis(150);
 const CALLS: u32 = 4;
 const CALL_PAUSE: Duration = Duration::from_millis(50);
 const CALL_PAUSE_MAX: Duration = Duration::from_secs(2);
+
+/// A passage that answers calls and yet starves its link is left alone for the first time, and for twice as long
+/// whenever that happens again within the second.
+const REST: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(480);
+
+/// The last rest that a passage was given.
+#[derive(Default)]
+pub(super) struct Rest(Option<Range<Instant>>);
+
+impl Rest {
+    /// Returns when it ends.
+    pub fn begin(&mut self, now: Instant) -> Instant {
+        let recent = self.0.as_ref().filter(|last| now < last.end + REST.end);
+        let length = recent.map_or(REST.start, |last| REST.end.min(2 * (last.end - last.start)));
+        self.0.insert(now..now + length).end
+    }
+}
 
 fn report_wait(datagrams: u64) -> Duration {
     if datagrams < FEW { FEW_REPORT_WAIT } else { REPORT_WAIT }
@@ -81,7 +99,11 @@ pub(super) enum Passage {
 impl Passage {
     /// `sent` is the number of the next datagram.
     pub fn closed(now: Instant, sent: u64) -> Self {
-        Self::Closed { since: now, first_call: sent, next_call: now }
+        Self::closed_until(now, sent, now)
+    }
+
+    pub fn closed_until(now: Instant, sent: u64, next_call: Instant) -> Self {
+        Self::Closed { since: now, first_call: sent, next_call }
     }
 
     pub fn is_open(&self) -> bool {

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use switchyard_transport::{Connector, Link, Options};
 use switchyard_types::ValidatorId;
@@ -103,4 +103,21 @@ fn a_second_process_with_a_peers_key_is_noticed_and_does_not_take_its_link() {
     nodes[0].links.clear();
     run_until(&mut nodes, |[first, ..]| first.transport.connector().is_cloned(ValidatorId(1)));
     assert!(nodes[0].links.is_empty());
+}
+
+#[test]
+fn the_link_to_a_peer_that_has_moved_gets_udp_once_its_new_port_is_known() {
+    let network = Network::new(2);
+    let (listener, address) = silent();
+    let mut nodes = [network.start(0), Node::start(Options { listener, ..network.options(1) })];
+    let lacks_udp = |node: &Node| !node.transport.counters().without_udp.is_empty();
+    run_until(&mut nodes, |[a, _]| lacks_udp(a));
+    nodes[0].links.clear();
+    let peers = vec![network.peers[0].clone(), address.to_string()];
+    nodes[0].transport.connector().follow(tokio::sync::watch::channel(peers).1);
+    run_until(&mut nodes, |[a, _]| a.is_linked(1));
+    let later = Instant::now() + Duration::from_secs(4);
+    run_until(&mut nodes, |[a, b]| {
+        Instant::now() > later && a.is_linked(1) && !lacks_udp(a) && !lacks_udp(b)
+    });
 }

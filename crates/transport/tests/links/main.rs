@@ -206,3 +206,21 @@ fn idle_strangers_stay_within_their_budget_and_keep_nobody_out() {
         b.is_linked(0)
     });
 }
+
+#[test]
+fn a_link_uses_bbr_whatever_the_systems_default_if_the_system_has_it() {
+    let network = Network::new(2);
+    let options = network.options(1);
+    let listener = socket2::SockRef::from(&options.listener);
+    let has_bbr = listener.set_tcp_congestion(b"bbr").is_ok();
+    listener.set_tcp_congestion(b"reno").unwrap();
+    let (arrive, links) = std::sync::mpsc::channel();
+    let _server =
+        switchyard_transport::Connector::start(options, move |link| drop(arrive.send(link))).unwrap();
+    let _client = network.start_raw(0);
+    let link = links.recv_timeout(PATIENCE).unwrap();
+    for connection in [link.votes, link.bulk] {
+        let chosen = socket2::SockRef::from(&connection.socket).tcp_congestion().unwrap();
+        assert_eq!(chosen.starts_with(b"bbr"), has_bbr);
+    }
+}

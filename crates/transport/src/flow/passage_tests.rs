@@ -1,0 +1,33 @@
+//! Paths that harm datagrams and nothing else.
+
+use super::fixture::*;
+use super::*;
+
+/// How long the frames of each of so many `seconds` took at most, at 300 KB a second.
+fn delays(pair: &mut Pair, seconds: usize) -> Vec<Duration> {
+    pair.stream((Lane::Batches, 6_000, 1), ms(20), 50 * seconds);
+    pair.run(ms(5_000));
+    pair.assert_reliable_frames_arrived_once_and_in_order();
+    pair.arrived.chunks(50).map(|second| second.iter().map(|frame| frame.2).max().unwrap()).collect()
+}
+
+#[test]
+fn a_link_whose_datagrams_are_often_lost_or_are_rationed_carries_its_load() {
+    let lossy = [0.15, 0.25, 0.4].map(|loss| Weather { loss, ..OCEAN });
+    let rationed = Weather { bottleneck: Some((146e3, ms(20))), ..OCEAN };
+    for (seed, weather) in lossy.into_iter().chain([rationed]).enumerate() {
+        let delays = delays(&mut Pair::new(weather, seed as u64), 120);
+        let late = delays.iter().filter(|delay| **delay > ms(1_000)).count();
+        assert!(late < 15 && delays.iter().all(|delay| *delay < ms(3_000)), "{weather:?}: {delays:?}");
+    }
+}
+
+#[test]
+fn a_path_that_has_healed_is_used_again() {
+    let mut pair = Pair::new(Weather { loss: 0.25, ..OCEAN }, 1);
+    delays(&mut pair, 5);
+    assert!(pair.ends[0].diverted_since().is_some());
+    pair.weather = OCEAN;
+    pair.run(ms(20_000));
+    assert_eq!(pair.ends[0].diverted_since(), None);
+}
