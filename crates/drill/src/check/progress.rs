@@ -11,6 +11,8 @@ use crate::record::{Answer, Question, Route, Span, Write};
 
 /// How long validators have to notice that their quorum is gone.
 const NOTICE_MAX: Duration = Duration::from_secs(3);
+/// By how much block time may be ahead of the drill's clock, and an id so lapse sooner.
+const ID_AGE_SLACK: Duration = Duration::from_secs(1);
 
 pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
     findings.require(Promise::Complete, figures.receipts > 0, || "no transfer was acknowledged".into());
@@ -25,7 +27,9 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
     for Write { submission, span, answer, .. } in
         load(case).filter(|write| !case.timeline.is_overloaded(write.span))
     {
-        let answered = matches!(answer, Answer::Receipt(_)) || !case.timeline.excused(*span).is_zero();
+        // Only an outage that outlasts its id excuses a transfer without a receipt.
+        let answered =
+            matches!(answer, Answer::Receipt(_)) || span.length() + ID_AGE_SLACK >= limits::ID_LATE_MAX;
         let in_time = case.timeline.counted(*span).as_millis() <= case.limits.wait_max_ms.into();
         let describe = || {
             format!(

@@ -16,6 +16,7 @@ use crate::record::{Answer, Event, Placement, Question, Read, Route, Write};
 use crate::scene::Scene;
 
 /// Longer than a pause, so that a question put to a paused validator is answered the moment it wakes.
+const RESUBMIT_PAUSE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(15);
 
 impl Scene {
@@ -23,8 +24,19 @@ impl Scene {
         self.client.api(validator).expect("the validator is a member")
     }
 
+    /// Like a payer, it sends the submission again for as long as that may settle.
     pub async fn submit_by_client(&self, submission: Submission, due: Time) {
-        let answer = match self.client.submit(&submission, None).await {
+        let result = loop {
+            match self.client.submit(&submission, None).await {
+                Err(Error::Unknown { .. } | Error::Unavailable { .. } | Error::Behind { .. })
+                    if self.recorder.since(due).length() < limits::ID_LATE_MAX =>
+                {
+                    tokio::time::sleep(RESUBMIT_PAUSE).await
+                }
+                result => break result,
+            }
+        };
+        let answer = match result {
             Ok(receipt) => {
                 self.note_finality(receipt.block_hash(), || self.client.export(&receipt).finality);
                 let (height, index, outcomes) =

@@ -200,6 +200,17 @@ fn a_stall_or_an_unanswered_transfer_with_no_fault_to_excuse_it() {
 }
 
 #[test]
+fn an_unanswered_transfer_that_only_met_a_short_outage() {
+    breaks(Promise::Progress, "got None", |record| {
+        let outage = incident(record, IncidentKind::Resumed).span.began;
+        let waited = |write: &&mut Write| {
+            write.route == Route::Client && write.span.began < outage && outage < write.span.ended
+        };
+        record.writes.iter_mut().find(waited).unwrap().answer = Answer::None;
+    });
+}
+
+#[test]
 fn a_turn_of_the_backstop_with_no_liar() {
     breaks(Promise::Progress, "the backstop took 1 turns", |record| {
         record.samples.iter_mut().filter_map(metrics).next_back().unwrap().backstop_turns += 1
