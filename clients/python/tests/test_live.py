@@ -72,10 +72,17 @@ def test_the_ledgers_refusal_is_a_receipt(network: Network, client: Client) -> N
 def test_other_refusals_name_their_cause(network: Network, client: Client) -> None:
     with pytest.raises(Refused, match="bad_signature"):
         client.submit(replace(pay(client, network, Transfer(6, 7, 1)), signature=bytes(64)))
-    with pytest.raises(Refused, match="unauthorised"):
-        client.submit(client.sign(network.genesis.test_account_key(7), [Transfer(6, 7, 1)]))
     with pytest.raises(Refused, match="not_found"):
         client.account(100)
+
+
+@pytest.mark.parametrize(("payer", "cause"), [(6, "unauthorised"), (100, "unknown_payer")])
+def test_a_refusal_that_a_new_key_or_account_would_undo_is_not_final(
+    network: Network, client: Client, payer: int, cause: str
+) -> None:
+    with pytest.raises(Unanswered, match=cause) as end:
+        client.submit(client.sign(network.genesis.test_account_key(7), [Transfer(payer, 7, 1)]))
+    assert end.value.cause == cause
 
 
 def test_what_may_yet_settle_is_not_refused(network: Network) -> None:

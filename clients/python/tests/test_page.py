@@ -58,9 +58,9 @@ def test_the_service_pays_each_invoice_once_across_a_crash_and_a_lost_database(c
             assert client.latest_account(2).balance == 10**9 + total
             assert check_receipt(cluster.network.genesis, stored("receipt")[0])
             (folder / "payments.db").unlink()
-            # The second run reads the file as a spreadsheet saves it, after a run with a mistake in it.
-            for mistake in ("to-nobody,99,-5\n", "n" * 65 + ",2,5\n"):
+            # The second run reads two joined files as a spreadsheet saves them, after runs with mistakes.
+            for mistake in ("to-nobody,99,-5\n", "n" * 65 + ",2,5\n", "to-nobody\u200b,2,5\n"):
                 (folder / "invoices.csv").write_text(mistake)
                 assert subprocess.run(service, cwd=folder, capture_output=True).returncode == 1
-            saved = "".join(lines) + "\n to-nobody ,99,5\n"
+            saved = lines[0] + "\ufeff" + "".join(lines[1:]) + "\n to-nobody ,99,5\n"
             (folder / "invoices.csv").write_text(saved, encoding="utf-8-sig", newline="\r\n")

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use rand::seq::IteratorRandom;
 use switchyard_types::*;
 use tokio::sync::Semaphore;
 
@@ -212,6 +213,15 @@ impl Client {
 
     pub(crate) fn any_validator(&self) -> ValidatorId {
         ValidatorId(rand::random_range(0..self.shared.links.len() as u16))
+    }
+
+    /// A source for a stream, by chance, and not one that has `failed` unless all have. A suspect gets its turn too.
+    /// Its stand-in would be whoever opens streams soonest, which may be a liar that then sends nothing.
+    pub(crate) fn draw_validator(&self, failed: &ValidatorSet) -> ValidatorId {
+        let untried = self.validators().filter(|validator| !failed.contains(*validator));
+        let drawn = untried.choose(&mut rand::rng()).unwrap_or_else(|| self.any_validator());
+        self.health(Kind::Read).pardon(drawn);
+        drawn
     }
 
     /// How many validators' word this client takes for what has no proof.

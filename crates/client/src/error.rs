@@ -3,6 +3,7 @@
 use switchyard_api::Cause;
 use switchyard_types::*;
 
+use crate::race::is_for_now;
 use crate::{Bookmark, Confirmation, FileError};
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -59,12 +60,18 @@ pub enum Error {
     MaybePruned { detail: String },
 
     /// The submission has left this process, so it may have settled or may yet. `last` is the cause that
-    /// a validator last gave, if any.
+    /// a validator last gave, if any. See also [`Self::refusal_for_now`].
     #[error("no receipt came in time: {detail}")]
     Unknown { last: Option<Cause>, detail: String },
 }
 
 impl Error {
+    /// [`Cause::Unauthorised`] or [`Cause::UnknownPayer`], if more validators say so than can lie. The error then comes
+    /// at once. It is not final, since the submission can settle if that changes within its minute.
+    pub fn refusal_for_now(&self) -> Option<Cause> {
+        if let Self::Unknown { last, .. } = self { last.filter(|cause| is_for_now(*cause)) } else { None }
+    }
+
     pub fn is_refusal(&self, wanted: Cause) -> bool {
         matches!(self, Self::Refused { cause, .. } if *cause == wanted)
     }

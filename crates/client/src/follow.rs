@@ -9,13 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_api::{BlockReply, Span};
-use switchyard_types::{Header, Height, ValidatorId};
+use switchyard_types::{Header, Height, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
 use crate::line::TRICKLE_MAX;
 use crate::link::Link;
-use crate::race::Kind;
 use crate::setback::Setback;
 use crate::standing::is_present;
 use crate::trail::{Last, Trail};
@@ -158,17 +157,11 @@ impl Follower {
             {
                 return Ok((Some(source), block));
             }
-            match self.open().await {
+            match self.open(must_exist).await {
                 Ok(Some(served)) => return Ok(served),
-                Ok(None) if !must_exist => {
+                Ok(None) => {
                     self.trail.check_while_quiet(&self.client, self.next_height).await?;
                     served_at = Instant::now();
-                }
-                Ok(None) if served_at.elapsed() <= self.client.timeout => {}
-                Ok(None) => {
-                    return Err(Error::Unavailable {
-                        detail: format!("no validator serves block {}", self.next_height),
-                    });
                 }
                 Err(error)
                     if matches!(error, Error::Pruned { .. }) || served_at.elapsed() > self.client.timeout =>
@@ -184,11 +177,12 @@ impl Follower {
         }
     }
 
-    /// Tries the stream of a validator picked at random. None if it stays quiet.
-    async fn open(&mut self) -> Result<Option<Served>, Error> {
+    /// Tries the stream of a validator picked at random. None if it stays quiet, and the block may not exist yet.
+    async fn open(&mut self, must_exist: bool) -> Result<Option<Served>, Error> {
         // With an end, a stream is not held to the validator's own check of the last block.
         let (height, until_height) = (self.next_height, Some(self.until.map_or(u64::MAX, |until| until.0)));
-        let first = self.prefer.take().unwrap_or_else(|| self.draw_validator());
+        let first =
+            self.prefer.take().unwrap_or_else(|| self.client.draw_validator(&ValidatorSet::default()));
         let open = |link: Arc<Link>| async move {
             let blocks = link
                 .api
@@ -200,17 +194,9 @@ impl Follower {
         let mut source = self.client.read(Some(first), open).await?;
         match source.receive(height).await {
             Some(Ok(block)) => Ok(Some((Some(source), block))),
-            None => Ok(None),
+            None if !must_exist => Ok(None),
             // A plain read asks the others, and tells a pruned block from one validator's failure.
-            Some(Err(_)) => self.client.block(height).await.map(|block| Some((None, block))),
+            _ => self.client.block(height).await.map(|block| Some((None, block))),
         }
-    }
-
-    /// A suspect gets its turn too. Its stand-in would be whoever opens streams soonest, which may be a liar that
-    /// then sends nothing.
-    fn draw_validator(&self) -> ValidatorId {
-        let drawn = self.client.any_validator();
-        self.client.health(Kind::Read).pardon(drawn);
-        drawn
     }
 }

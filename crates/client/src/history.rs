@@ -74,15 +74,17 @@ impl Client {
         Ok((sealed.header().clone(), Some(sealed.finality.clone())))
     }
 
-    /// The hash of the block that `validator` holds at `height`, on its signed word.
-    pub async fn block_held_by(&self, validator: ValidatorId, height: Height) -> Result<Digest, Error> {
+    /// The header that `validator` holds at `height`, on its signed word, and an encoded [`Finality`] that it offers
+    /// for it. Neither is checked.
+    pub async fn header_held_by(
+        &self,
+        validator: ValidatorId,
+        height: Height,
+    ) -> Result<(Header, Bytes), Error> {
         self.checked_link(validator)?;
         let ask = |link: Arc<Link>| async move {
             let reply: BlockReply = link.witness(Call::GetBlock(BlockRequest { height: height.0 })).await?;
-            match height {
-                Height(0) => Ok(decode::<Block>(&reply.block)?.header.hash()),
-                _ => Ok(FinalBlock::check(reply, height, &link).await?.hash),
-            }
+            Ok((decode::<Block>(&reply.block)?.header, reply.finality))
         };
         self.only(validator).for_bulk().read(None, ask).await
     }

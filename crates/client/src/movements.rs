@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
+use parking_lot::Mutex;
 use switchyard_api::question::Call;
 use switchyard_api::{Movements, MovementsDigest, MovementsRequest, Span, movements_request};
 use switchyard_types::*;
@@ -73,15 +74,19 @@ impl Client {
         let (start, last) = ((*span.start()).max(Height(1)), *span.end());
         let (mut next, mut asking) = (start, self.asking());
         let (mut progress_at, mut blocks, mut unchecked) = (Instant::now(), PAGE_BLOCKS_MIN, None::<Page>);
+        let failed = Mutex::new(ValidatorSet::default());
         while next <= last {
+            let failures = failed.lock().len();
             // The next page is fetched while the witnesses read this one.
             let first = unchecked.as_ref().map_or(next, |page| page.last.next());
             let until = last.min(Height(first.0.saturating_add(blocks - 1)));
             let rest = unchecked.as_mut().and_then(|page| page.rest.take());
-            let fetched =
-                OptionFuture::from((first <= last).then(|| self.fetch_page(holder, first..=until, rest)));
-            let checked =
-                OptionFuture::from(unchecked.take().map(|page| self.check_page(holder, page, asking)));
+            let fetched = OptionFuture::from(
+                (first <= last).then(|| self.fetch_page(holder, first..=until, rest, &failed)),
+            );
+            let checked = OptionFuture::from(
+                unchecked.take().map(|page| self.check_page(holder, page, asking, &failed)),
+            );
             let (fetched, checked) = tokio::join!(fetched, checked);
             if self.witnesses() > 1 && self.has_news(asking) {
                 if next > start {
@@ -98,6 +103,10 @@ impl Client {
                     .for_each(&mut each);
                 blocks = PAGE_BLOCKS_MIN.max(2 * (last.0 + 1 - first.0));
                 (next, progress_at) = (last.next(), Instant::now());
+            }
+            if failed.lock().len() > failures {
+                // The witnesses answer, so the time that a source has wasted is no reason to give up.
+                progress_at = Instant::now();
             }
             let failed_blocks = first.0 - next.0;
             let was_checking = matches!(checked, Some(Err(_)));
@@ -123,14 +132,14 @@ impl Client {
         holder: Holder,
         heights: RangeInclusive<Height>,
         rest: Option<Source>,
+        failed: &Mutex<ValidatorSet>,
     ) -> Result<Page, Error> {
         let (first, last) = heights.into_inner();
         let mut source = match rest {
             Some(rest) => rest,
             None => {
-                self.for_bulk()
-                    .read(Some(self.any_validator()), |link| open(link, holder, first, last))
-                    .await?
+                let drawn = self.draw_validator(&failed.lock());
+                self.for_bulk().read(Some(drawn), |link| open(link, holder, first, last)).await?
             }
         };
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
@@ -149,6 +158,7 @@ impl Client {
         if next == first {
             // The witnesses tell a pruned block from one validator's failure.
             self.agreed_digest(request(holder, first, first)).await?;
+            failed.lock().insert(validator);
             let detail = format!("validator {validator} does not serve the movements of block {first}");
             return Err(Error::Unavailable { detail });
         }
@@ -159,10 +169,17 @@ impl Client {
 
     /// The digest fits any chain that has movements in the same places, so the page's proofs must stand too. If they
     /// do not, the client has news.
-    async fn check_page(&self, holder: Holder, page: Page, asking: Asking) -> Result<Page, Error> {
+    async fn check_page(
+        &self,
+        holder: Holder,
+        page: Page,
+        asking: Asking,
+        failed: &Mutex<ValidatorSet>,
+    ) -> Result<Page, Error> {
         let mut digest = MovementsDigest::default();
         page.entries.iter().for_each(|one| digest.add(one.height().0, one.index()));
         if digest != self.agreed_digest(request(holder, page.first, page.last)).await? {
+            failed.lock().insert(page.validator);
             let detail = format!("validator {} leaves out movements", page.validator);
             return Err(if self.witnesses() == 1 {
                 Error::Wrong { detail }

@@ -62,7 +62,7 @@ impl Outgoing {
         };
         let confirmation = match streamed {
             None | Some(Err(Setback::Hearsay { .. })) => Box::pin(self.signed_answer(&link)).await?,
-            Some(Ok(old)) if old.sealed.is_before_checkpoint => Box::pin(self.signed_answer(&link)).await?,
+            Some(Ok(old)) if !is_proved(&link, &old) => Box::pin(self.signed_answer(&link)).await?,
             Some(answer) => answer?,
         };
         let confirmation = Some(confirmation).filter(|receipt| receipt.is_for(&self.content));
@@ -82,6 +82,13 @@ impl Outgoing {
         let call = Call::Submit(SubmitRequest { submission: self.bytes.clone(), known_epoch: u64::MAX });
         check_receipt(link, link.witness(call).await?).await
     }
+}
+
+/// A stream keeps the certificates that it has proved, and answers may lie unread, while a recovery gives their blocks
+/// up. The chain forgets its headers then.
+fn is_proved(link: &Link, streamed: &Confirmation) -> bool {
+    let is_kept = || link.chain.header(streamed.height()).as_ref() == Some(streamed.header());
+    !streamed.sealed.is_before_checkpoint && (link.chain.newest_recovery().is_none() || is_kept())
 }
 
 impl Client {

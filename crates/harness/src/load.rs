@@ -52,7 +52,7 @@ pub enum Verdict {
 impl Verdict {
     pub fn of(error: &Error) -> Self {
         match error {
-            Error::Unknown { .. } => Self::Unanswered,
+            Error::Unknown { .. } if error.refusal_for_now().is_none() => Self::Unanswered,
             Error::Wrong { .. } => Self::Wrong,
             _ => Self::Refused,
         }

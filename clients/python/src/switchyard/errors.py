@@ -32,7 +32,12 @@ class UsedBeforeUpgrade(Refused):
 
 
 class Unanswered(Exception):
-    """The time ran out. A submission may still settle: submit it again to find out."""
+    """There is no final answer yet. A submission may still settle: submit it again to find out."""
+
+    def __init__(self, detail: str, cause: str | None = None) -> None:
+        self.cause = cause
+        """`unauthorised` or `unknown_payer` if that holds for now. Otherwise the time has run out."""
+        super().__init__(detail)
 
 
 class MaybePruned(Unanswered):

@@ -150,7 +150,7 @@ class Race(Generic[T]):
                 self._absorb(validator, error, started, now)
             else:
                 self._ended.set_exception(error)
-        except Refused as refusal:
+        except (Refused, Unanswered) as refusal:
             self._ended.set_exception(refusal)
         if not self._ended.done():
             self._look()

@@ -8,8 +8,7 @@ from .encoding import ProofError
 from .v1 import validator_pb2 as api
 
 DETAIL_CHARS_MAX = 300
-# Every honest validator would give these, and asking again would not help. After any other, a submission may
-# yet settle.
+# Every honest validator would give these, and asking again now would not help.
 FINAL_CAUSES = frozenset(
     {
         "not_found",

@@ -32,6 +32,9 @@ class Tally:
         self.last_words[validator] = word
         agreeing = len(self._saying(word.cause)) if word else 0
         if word and word.cause not in self._outranked and agreeing >= self._witnesses:
+            if word.cause in ("unauthorised", "unknown_payer"):
+                # A copy may be held up, or held back, until the key or the account is there.
+                raise Unanswered(f"{word}. It can still settle if that changes within its minute", word.cause)
             raise Refused(word.cause, word.detail)
         if lacking := self._lacking():
             # A receipt outranks refusals, and any one validator may still hold what the others have pruned.

@@ -63,7 +63,7 @@ pub async fn run(_: Args) -> Result<Report, Failure> {
         () = signals.received() => Err(Failure::refused("interrupted", "the demo was stopped, and has cleaned up")),
         recap = async { Demo::start(folder.path()).await?.perform().await } => recap,
     }?;
-    let flawless = recap.audit.valid && recap.bench.checked && recap.bench.problems.is_empty();
+    let flawless = recap.audit.valid == Some(true) && recap.bench.checked && recap.bench.problems.is_empty();
     Ok(Report::new(recap.text(), recap).exit(if flawless { Exit::Done } else { Exit::Refused }))
 }
 
@@ -209,7 +209,7 @@ impl Recap {
         let Self { validators, protocols: [first, second], bench, audit, .. } = self;
         let Summary { sent, settled, wrong, longest_gap_ms, .. } = bench;
         let [p50, p99, max] = [bench.p50_ms, bench.p99_ms, bench.max_ms].map(Wait);
-        let verdict = if audit.valid { "valid" } else { "NOT VALID" };
+        let verdict = audit.verdict();
         let mut lines = vec![
             format!(
                 "\n{validators} validators lost their leader and went from {first} to {second} under load."

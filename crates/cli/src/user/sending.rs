@@ -1,10 +1,11 @@
 //! Seeing one submission through, or finding what an earlier run under its name did.
 
-use switchyard_client::{Cause, Client, Error, FirstUses};
+use switchyard_client::{Cause, Client, Error, FirstUses, Proofs};
 use switchyard_types::*;
 
 use crate::failure::Failure;
 use crate::user::receipts::{Run, Summary};
+use crate::user::signing::operators_after;
 use crate::user::values::show_time;
 
 pub async fn send(
@@ -31,6 +32,15 @@ pub async fn send_signed(
     let validator = client.ready(client.validator_for(scope)).await?;
     let submission = sign()?;
     let content = &submission.content;
+    if let Some(refusal) = lack_of_authority(client, &submission).await? {
+        // A rerun gets its first result under any key.
+        let first = match &content.name {
+            Some(name) => earlier_run(client, &name.label, &content.action).await,
+            None => Ok(None),
+        };
+        let first = first.or_else(|failure| if failure.is_conflict() { Ok(None) } else { Err(failure) })?;
+        return first.ok_or_else(|| Failure::from(refusal).with("id", content.id.to_string()));
+    }
     match (client.submit(&submission, Some(validator)).await, &content.name) {
         (Ok(confirmation), _) => {
             let run = if confirmation.id() == content.id { Run::First } else { Run::Repeat };
@@ -50,6 +60,29 @@ pub async fn send_signed(
         (Err(error @ Error::Unknown { .. }), _) => Err(unknown(error, content)),
         (Err(error), _) => Err(Failure::from(error).with("id", content.id.to_string())),
     }
+}
+
+/// The refusal that the ledger would give its key now. That is final only while nothing has been sent, since a copy
+/// that has left can settle once the key is right.
+async fn lack_of_authority(client: &Client, submission: &Submission) -> Result<Option<Error>, Failure> {
+    let refused = |cause, detail: &str| Some(Error::Refused { cause, detail: detail.into() });
+    let is_owner = match submission.content.scope() {
+        Scope::Member(member) => {
+            let operators = operators_after(client, &client.latest_header().await?).await?;
+            operators.get(member.index()) == Some(&submission.key)
+        }
+        // One validator's word is enough to go ahead, since the ledger judges again.
+        Scope::Account(payer) => match client.accounts(&[payer], None, Proofs::Skipped).await {
+            Ok(read) if read.accounts[0].key == submission.key => true,
+            _ => match client.account(payer, None).await {
+                Err(error) if error.is_refusal(Cause::NotFound) => {
+                    return Ok(refused(Cause::UnknownPayer, "an account that it debits does not exist"));
+                }
+                read => read?.1.key == submission.key,
+            },
+        },
+    };
+    Ok(refused(Cause::Unauthorised, "its key does not own all that it acts on").filter(|_| !is_owner))
 }
 
 async fn uses_of(client: &Client, name: &Name, scope: Scope) -> Result<FirstUses, Error> {

@@ -36,3 +36,12 @@ fn validators_that_agree_on_a_wrong_state_fail_the_audit() {
     assert_eq!((exit, &json["valid"]), (1, &json!(false)));
     assert!(json["problems"][0].as_str().unwrap().contains("other blocks, outcomes or roots"), "{json}");
 }
+
+#[test]
+fn validators_that_hear_no_quorum_cannot_show_that_their_chain_is_whole() {
+    let Net { processes, folder } = &mut Net::start(10);
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    [2, 3].into_iter().for_each(|validator| processes.kill(ValidatorId(validator)));
+    let Ran { exit, json } = folder.run("audit");
+    assert_eq!((exit, &json["valid"]), (3, &json!(null)), "{json}");
+}

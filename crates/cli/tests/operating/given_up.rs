@@ -424,7 +424,7 @@ fn a_validator_resumes_a_stream_only_from_a_block_that_stands() {
     doomed.recover(&ALL);
     let kept = number(&doomed.kept);
     let first = |from_height: u64, last_block: Vec<u8>| {
-        let span = Span { from_height, until_height: None, last_block: last_block.into() };
+        let span = Span { from_height, last_block: last_block.into(), ..Span::default() };
         let mut api = doomed.client(&runtime).api(ValidatorId(1)).unwrap();
         let reply = runtime.block_on(async { api.follow_blocks(span).await?.into_inner().message().await });
         reply

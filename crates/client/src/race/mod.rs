@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::attempt::{Attempt, Attempts};
 use self::tally::Tally;
-pub(crate) use self::tally::is_final;
+pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::TRICKLE_MAX;
@@ -381,7 +381,9 @@ where
     fn hedge(&mut self, now: Instant) {
         self.hedge_at = now + HEDGE_RECHECK_MIN.max((now - self.began) / 8);
         let on_suspects = self.waits_on_suspects();
-        let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, TRICKLE_MAX) > now;
+        // A liar must leave the next validator time to answer.
+        let longest = TRICKLE_MAX.min(self.client.timeout / 2);
+        let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;
         let (running, arriving) = (self.running.len(), self.running.iter().filter(is_arriving).count());
         let overdue = if arriving >= self.needed { 0 } else { running - arriving };
         for _ in 0..overdue {

@@ -21,7 +21,7 @@ pub(super) struct Tally {
     pub answered: ValidatorSet,
 }
 
-/// Whether every honest validator would give this refusal, and asking again would not help.
+/// Whether every honest validator would give this refusal, and asking again now would not help.
 pub(crate) fn is_final(cause: Cause) -> bool {
     use Cause::*;
     matches!(
@@ -37,6 +37,11 @@ pub(crate) fn is_final(cause: Cause) -> bool {
             | Used
             | OutOfNames
     )
+}
+
+/// Whether a copy that is held up, or held back, settles once the key or the account is there.
+pub(crate) fn is_for_now(cause: Cause) -> bool {
+    matches!(cause, Cause::Unauthorised | Cause::UnknownPayer)
 }
 
 impl Tally {
@@ -62,6 +67,11 @@ impl Tally {
             return Ok(0);
         }
         let agreeing = self.saying(cause).count();
+        if is_for_now(cause) && (self.sole_source || agreeing >= self.witnesses) {
+            let detail =
+                format!("{}: {detail}. It can still settle if that changes within its minute", cause.name());
+            return Err(Error::Unknown { last: Some(cause), detail });
+        }
         if agreeing >= self.witnesses {
             return Err(Error::Refused { cause, detail });
         }
@@ -142,7 +152,7 @@ impl Tally {
             detail += &format!("; {heard} answered, and it takes the word of {witnesses}");
         }
         if kind == Kind::Submit {
-            let last = spoken.and_then(|(_, setback)| setback.cause());
+            let last = spoken.and_then(|(_, setback)| setback.cause()).filter(|cause| !is_for_now(*cause));
             let left = self.sent || silent.is_some();
             return if left { Error::Unknown { last, detail } } else { Error::Unavailable { detail } };
         }

@@ -52,6 +52,12 @@ pub enum Conduct {
     Lacks(u64),
     /// Answers a submission many times over.
     Floods,
+    /// As `Replays`, but sends the certificate only with the first answer of a stream.
+    ReplaysOnce,
+    /// Fills its streams with messages that answer nothing.
+    Murmurs,
+    /// Opens a stream of movements, and sends nothing on it.
+    Withholds,
 }
 
 pub struct Fake {
@@ -129,12 +135,12 @@ impl Fake {
         let (conduct, chain) = (*self.conduct.lock(), &mut *self.chain.lock());
         let submission: Submission = borsh::from_slice(submission).unwrap();
         let proof = match conduct {
-            Conduct::Frozen | Conduct::Stalled | Conduct::FallsSilent => return None,
+            Conduct::Frozen | Conduct::Stalled | Conduct::FallsSilent | Conduct::Murmurs => return None,
             Conduct::Down => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
-            Conduct::Replays => Ok(chain.receipt(Height(1))),
+            Conduct::Replays | Conduct::ReplaysOnce => Ok(chain.receipt(Height(1))),
             Conduct::Invents => Ok(chain.invent(submission)),
             _ => chain.order(submission).map(|height| chain.receipt(height)),
         };
@@ -143,7 +149,12 @@ impl Fake {
                 if conduct == Conduct::Alters {
                     inclusion.entry.outcomes[0] = Outcome::InsufficientFunds;
                 }
-                (vec![bytes(&finality)], answer::Result::Inclusion(bytes(&inclusion)))
+                (
+                    Vec::from_iter(
+                        (conduct != Conduct::ReplaysOnce || number == 0).then(|| bytes(&finality)),
+                    ),
+                    answer::Result::Inclusion(bytes(&inclusion)),
+                )
             }
             Err(cause) => (Vec::new(), answer::Result::Refusal(Refusal::new(cause, 0, "so I say"))),
         };
@@ -202,6 +213,7 @@ impl Validator for Service {
     async fn submit_stream(&self, request: Request<Streaming<Submissions>>) -> Reply<Replies<Answers>> {
         let fake = self.0.clone();
         let pulses = match *fake.conduct.lock() {
+            Conduct::Murmurs => usize::MAX,
             _ if !request.metadata().contains_key(PULSES_HEADER) => 0,
             Conduct::Stalled => usize::MAX,
             Conduct::FallsSilent => 1,
@@ -327,7 +339,16 @@ impl Validator for Service {
         }))
     }
 
-    async fn get_handoffs(&self, _: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
+    async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
+        if let Some(recovery) = &self.0.chain.lock().recovery {
+            return Ok(Response::new(HandoffsReply {
+                handoffs: Vec::from_iter((request.get_ref().known_epoch < 2).then(|| bytes(recovery))),
+                epoch: 2,
+                height: 1,
+                newest_recovery: bytes(&recovery.header.hash()),
+                ..HandoffsReply::default()
+            }));
+        }
         // One that has pruned a receipt still knows its chain.
         let has_pruned = *self.0.conduct.lock() == Conduct::Refuses(Cause::Used);
         let unconfirmed = !has_pruned && self.0.admit_read().await? == Conduct::Unsure;
@@ -368,6 +389,9 @@ impl Validator for Service {
 
     async fn follow_movements(&self, request: Request<MovementsRequest>) -> Reply<Replies<Movements>> {
         let (request, conduct) = (request.into_inner(), self.0.admit_read().await?);
+        if conduct == Conduct::Withholds {
+            return Ok(Response::new(stream::pending().boxed()));
+        }
         let reply = |height| {
             let (finality, inclusion) = self.0.chain.lock().receipt(Height(height));
             Movements {

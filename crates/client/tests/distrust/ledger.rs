@@ -20,6 +20,8 @@ pub struct Chain {
     pub blocks: Vec<(Finality, Block)>,
     epoch: Epoch,
     anchor: Anchor,
+    /// It gives up every block.
+    pub recovery: Option<Handoff>,
 }
 
 impl Chain {
@@ -29,7 +31,7 @@ impl Chain {
         let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
         let ledger = Ledger::new(&genesis, accounts, &[("pbft", FaultModel::Byzantine)]);
         let epoch = EpochChain::new(&genesis).current().clone();
-        Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis }
+        Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis, recovery: None }
     }
 
     /// The block that holds the submission, or its first copy.
@@ -47,7 +49,7 @@ impl Chain {
         self.anchor = proposal.anchor();
         let step = Step { execution: Arc::new(self.ledger.execute(&proposal, &batches)), proposal, batches };
         let (block, fate) = (step.blocks().remove(0), step.execution.fates[0]);
-        let (finality, height) = (self.seal(&block.header, VALIDATORS), block.header.height);
+        let (finality, height) = (self.seal(&block.header, Round(0), VALIDATORS), block.header.height);
         self.ledger.commit(&Commit {
             epoch: EpochNumber(1),
             steps: vec![step],
@@ -73,15 +75,24 @@ impl Chain {
         let (finality, mut inclusion) = self.receipt(Height(1));
         inclusion.entry.submission = submission;
         let header = Header { entries_root: inclusion.entry.hash(), ..finality.headers[0].clone() };
-        (self.seal(&header, LIARS_MAX), inclusion)
+        (self.seal(&header, Round(0), LIARS_MAX), inclusion)
     }
 
     pub fn balance(&self, account: u32) -> u64 {
         self.ledger.account(AccountId(account)).unwrap().balance
     }
 
-    fn seal(&self, header: &Header, signers: usize) -> Finality {
-        let slot = Slot { kind: SEAL, round: Round(0), sequence: self.anchor.sequence };
+    pub fn give_up_all(&mut self) {
+        let (number, first) = (EpochNumber(2), self.blocks[0].1.header.clone());
+        let era = Some(Era { first: number, id: Digest([7; 32]) });
+        let next_epoch = Some(EpochConfig { number, era, ..self.epoch.config.clone() }.into());
+        let header = Header { entries: 0, next_epoch, ..first };
+        let certificate = self.seal(&header, Round(1 << 63), VALIDATORS).certificate;
+        self.recovery = Some(Handoff { header, certificate });
+    }
+
+    fn seal(&self, header: &Header, round: Round, signers: usize) -> Finality {
+        let slot = Slot { kind: SEAL, round, sequence: self.anchor.sequence };
         let statement = Statement { slot, subject: self.anchor.id, claim: self.epoch.claim_of(header) };
         let sign = |signer| {
             (signer, self.epoch.sign(signer, &TEST.key(TestKey::Validator(signer)), statement).signature)

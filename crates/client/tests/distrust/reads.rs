@@ -164,3 +164,12 @@ async fn a_follower_leaves_a_validator_that_drips_true_blocks() {
     let blocks = tokio::time::timeout(Duration::from_secs(60), read).await.unwrap().unwrap();
     assert_eq!(blocks.len() as u64, BLOCKS);
 }
+
+#[tokio::test]
+async fn sources_that_waste_the_whole_timeout_do_not_end_a_read_of_movements() {
+    let net = three_blocks(&[Withholds; LIARS_MAX]);
+    // A source may be silent for longer than this. Each read draws its own.
+    let client = net.client.with_timeout(Duration::from_millis(2_900));
+    let read = |_| client.movements(Holder::Account(PAYER), Height(1)..=Height(3), |_| {});
+    futures_util::future::try_join_all((0..30).map(read)).await.unwrap();
+}

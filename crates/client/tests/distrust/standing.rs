@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use switchyard_client::{Error, Holder};
+use switchyard_client::{Cause, Error, Holder};
 use switchyard_types::*;
 
 use crate::fake::Conduct::*;
@@ -60,4 +60,17 @@ async fn the_receipt_of_an_earlier_run_needs_the_witnesses_although_its_block_lo
     let end = net.hasty().submit(&net.payment(5, name()), None).await;
     assert!(matches!(end, Err(Error::Unknown { .. })), "{end:?}");
     assert_eq!(net.chain.lock().balance(0), TEST.opening_balance - 5);
+}
+
+#[tokio::test]
+async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_blocks_up() {
+    let mut conducts = [Refuses(Cause::Expired); VALIDATORS];
+    conducts[0] = ReplaysOnce;
+    let net = Fakes::start(&conducts);
+    let name = || Some(Name { label: "rent".into(), part: 0, job: [7; 16] });
+    let undone = net.payment(5, name());
+    net.chain.lock().order(undone).unwrap();
+    net.chain.lock().give_up_all();
+    let end = net.client.submit(&net.payment(5, name()), None).await;
+    assert!(end.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }

@@ -265,3 +265,30 @@ async fn a_stream_that_answers_more_than_was_sent_is_left() {
     let net = Fakes::start(&[Floods]);
     assert_ne!(net.client.submit(&net.payment(5, None), None).await.unwrap().validator, ValidatorId(0));
 }
+
+#[tokio::test]
+async fn a_refusal_that_a_new_key_or_account_would_undo_is_not_final() {
+    for cause in [Cause::Unauthorised, Cause::UnknownPayer] {
+        let net = Fakes::start(&[Refuses(cause); VALIDATORS]);
+        for client in [net.client.clone(), net.client.only(ValidatorId(0))] {
+            let error = client.submit(&net.payment(5, None), None).await.unwrap_err();
+            assert!(
+                matches!(error, Error::Unknown { .. }) && error.refusal_for_now() == Some(cause),
+                "{error:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_keeps_its_line_busy_with_a_file_leaves_time_to_ask_another() {
+    let net = Fakes::start(&[Murmurs]);
+    let transfers = vec![net.payment(1, None).content.transfers()[0].clone(); 2000];
+    let part =
+        net.client.sign(&TEST.key(TestKey::Account(AccountId(0))), name(0), Action::Transfers(transfers));
+    let client = net.client.with_timeout(Duration::from_secs(6));
+    // The client's own bytes would excuse the liar for longer than this.
+    let paid =
+        tokio::time::timeout(Duration::from_secs(15), client.submit_in_order(&[part], None, drop)).await;
+    paid.unwrap().unwrap();
+}

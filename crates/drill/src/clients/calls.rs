@@ -141,6 +141,6 @@ fn client_failure(error: Error) -> Answer {
         Error::Pruned { .. } | Error::MaybePruned { .. } => Answer::Refused("pruned".into()),
         Error::Behind { .. } => Answer::Refused("behind".into()),
         Error::Unavailable { .. } => Answer::Refused("unavailable".into()),
-        _ => Answer::None,
+        _ => error.refusal_for_now().map_or(Answer::None, |cause| Answer::Refused(cause.name())),
     }
 }

@@ -35,8 +35,9 @@ async fn follow_at(scene: &Scene, validator: ValidatorId) -> anyhow::Result<()> 
     // After a recovery, validators serve only a follower that names its last block.
     let span = Span {
         from_height: tip.height.next().0,
-        until_height: None,
+
         last_block: tip.hash().0.to_vec().into(),
+        ..Span::default()
     };
     let mut replies = timeout(FOLLOW_PATIENCE, scene.api(validator).follow_blocks(span)).await??.into_inner();
     while let Some(reply) = timeout(FOLLOW_PATIENCE, replies.message()).await?? {

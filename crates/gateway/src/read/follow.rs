@@ -4,19 +4,18 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use prost::Message;
-use switchyard_api::{BlockReply, Cause, CommitReply, Refusal, Span};
-use switchyard_store::{History, Point, ReadError};
+use switchyard_api::{BlockReply, Cause, Refusal, Span};
 use switchyard_types::*;
 
 use super::chain::block_reply;
+pub use super::commits::commits;
 use super::resumption::await_first_block;
 use super::turns::Source;
 use crate::context::Context;
 use crate::outlet::{Outlet, Replies};
 use crate::room::Caller;
-use crate::stored::{self, StoredBlock};
+use crate::stored::StoredBlock;
 
 /// A commit from a catch-up has hundreds of blocks, and the reply for each holds the headers of all. Charged
 /// at once, they would overdraw the room and close the connection.
@@ -30,49 +29,6 @@ pub fn blocks(
     follow(context, caller, span, |context, heights| {
         each_block(context, heights, |stored| Ok(Some(block_reply(stored))))
     })
-}
-
-pub fn commits(
-    context: &Arc<Context>,
-    caller: Arc<Caller>,
-    span: Span,
-) -> Result<Replies<CommitReply>, Refusal> {
-    let sent = Mutex::new(None);
-    follow(context, caller, span, move |context, heights| {
-        let (history, from, mut sent) = (context.sources.reader.history(), *heights.start(), sent.lock());
-        let point = sent.map_or_else(|| point_before(history, from), Ok).map_err(stored::refusal)?;
-        let mut replies = Vec::new();
-        for commit in history.commits_after(point) {
-            let commit = commit.map_err(stored::refusal)?;
-            replies.push(CommitReply { commit: encode(&commit).into() });
-            if let Some(last) = commit.headers().next_back() {
-                *sent = Some(end_of(&commit));
-                return Ok((replies, last.height));
-            }
-        }
-        Err(stored::behind(Height(from.0 - 1)))
-    })
-}
-
-/// Commits without blocks may lie between the block before and the first one wanted.
-fn point_before(history: &History, height: Height) -> Result<Point, ReadError> {
-    if height == Height(1) {
-        return Ok(Point { epoch: EpochNumber(1), sequence: Sequence(0) });
-    }
-    let commit = history.commit(if height == history.oldest() { height } else { Height(height.0 - 1) })?;
-    if commit.headers().all(|header| header.height < height) {
-        return Ok(end_of(&commit));
-    }
-    Ok(Point { epoch: commit.epoch, sequence: Sequence(commit.steps[0].proposal.sequence.0 - 1) })
-}
-
-fn end_of(commit: &Commit) -> Point {
-    match commit.handoff() {
-        Some(_) => Point { epoch: commit.epoch.next(), sequence: Sequence(0) },
-        None => {
-            Point { epoch: commit.epoch, sequence: commit.steps[commit.steps.len() - 1].proposal.sequence }
-        }
-    }
 }
 
 /// What `reply` makes of the first few blocks of `heights`, and the last block that it has seen.
@@ -110,6 +66,7 @@ pub fn follow<T: Message + 'static>(
         await_first_block(&context, &span).await?;
         while next <= until {
             context.view.reached(next).await;
+            context.require_confirmed().await?;
             let read = read.clone();
             let (replies, last) =
                 context.read(Source::Disk, move |context| read(context, next..=until)).await?;

@@ -5,6 +5,7 @@ mod accounts;
 mod activity;
 mod chain;
 mod closing;
+mod commits;
 pub mod confirmation;
 pub mod follow;
 mod freshness;

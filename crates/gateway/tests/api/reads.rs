@@ -305,3 +305,33 @@ async fn reads_of_old_balances_that_would_wait_long_are_busy_and_other_reads_are
     assert!(refused.message().contains("old balances"), "{refused}");
     api.get_block(BlockRequest { height: 1 }).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_large_commit_comes_in_small_pieces() {
+    let mut validator = Validator::new();
+    let switch = batch(&[validator.chain.switch("pbft")]);
+    let mut commits = vec![encode(&validator.commit(vec![vec![switch]]).await)];
+    commits.push(encode(&validator.commit(vec![vec![]]).await));
+    commits.extend(three_blocks(&mut validator).await);
+    let many = vec![transfer(1, 2, 1); 2_000];
+    let mut step = || (0..12).map(|_| batch(&[validator.chain.pay_all(None, many.clone())])).collect();
+    let steps = vec![step(), step(), step()];
+    commits.push(encode(&validator.commit(steps).await));
+    assert!(commits.last().unwrap().len() > 1 << 20);
+
+    let span = Span { in_pieces: true, ..span(1, validator.chain.tip().height.0) };
+    let (mut steps, mut received) = (Vec::new(), Vec::new());
+    for reply in all(validator.api().follow_commits(span).await).await {
+        assert!(reply.steps.len() + reply.commit.len() < 300 << 10);
+        steps.extend(reply.steps);
+        if !reply.commit.is_empty() {
+            let (mut commit, mut rest): (Commit, _) = (borsh::from_slice(&reply.commit).unwrap(), &steps[..]);
+            while !rest.is_empty() {
+                commit.steps.push(borsh::BorshDeserialize::deserialize(&mut rest).unwrap());
+            }
+            received.push(encode(&commit));
+            steps.clear();
+        }
+    }
+    assert!(received == commits);
+}

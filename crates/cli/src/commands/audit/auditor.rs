@@ -1,5 +1,8 @@
 //! Executes a chain again from its genesis, taking nothing on trust.
 
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
 use switchyard_harness::testnet::account_keys;
 use switchyard_ledger::Ledger;
 use switchyard_types::*;
@@ -12,6 +15,13 @@ pub enum Flaw {
     BadSubmission,
     #[error("a proposal does not follow the one before it, or does not name its batches")]
     BrokenChain,
+    #[error("a commit does not begin where the one before it ends")]
+    Gap,
+    #[error("block {0} is not the one that the newest blocks, or the checkpoint, rest on")]
+    OtherChain(Height),
+    #[error("a block is not as its certified header says")]
+    Altered,
+    /// Unlike the others, it is no fault of the validator that serves it.
     #[error("executing proposal {sequence} of epoch {epoch} gives other blocks, outcomes or roots")]
     Diverged { epoch: EpochNumber, sequence: Sequence },
     #[error("a certificate is wrong: {0}")]
@@ -23,8 +33,11 @@ pub struct SignedCommit(Commit);
 
 impl SignedCommit {
     /// The costly part of an audit, which needs no state and so runs on many threads.
-    pub fn check(network: &NetworkId, encoded: &[u8]) -> Result<Self, Flaw> {
-        let commit: Commit = borsh::from_slice(encoded).map_err(|_| Flaw::Malformed)?;
+    pub fn check(network: &NetworkId, mut steps: &[u8], rest: &[u8]) -> Result<Self, Flaw> {
+        let mut commit: Commit = borsh::from_slice(rest).map_err(|_| Flaw::Malformed)?;
+        while !steps.is_empty() {
+            commit.steps.push(Step::deserialize(&mut steps).map_err(|_| Flaw::Malformed)?);
+        }
         let batches: Vec<_> = commit.steps.iter().flat_map(|step| step.batches.clone()).collect();
         let signed = Batch::check_all(network, &batches).iter().all(Option::is_some);
         signed.then_some(Self(commit)).ok_or(Flaw::BadSubmission)
@@ -47,11 +60,14 @@ pub struct Auditor {
     /// Of every block so far, by height.
     pub hashes: Vec<Digest>,
     pub totals: Totals,
+    /// The hashes of blocks that are known to stand. A chain that was given up, or that retired keys have made, passes
+    /// every other check.
+    pins: BTreeMap<Height, Digest>,
 }
 
 impl Auditor {
     /// `genesis` must have passed its check.
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new<'a>(genesis: &Genesis, standing: impl Iterator<Item = &'a Header>) -> Self {
         let (protocols, committee) = (crate::protocols::all(), genesis.committee());
         let derived = genesis.test.into_iter().flat_map(|test| {
             (0..)
@@ -61,28 +77,39 @@ impl Auditor {
         let ledger = Ledger::new(genesis, genesis.accounts.iter().copied().chain(derived), &protocols);
         let epochs = EpochChain::new(genesis);
         let (anchor, hashes) = (epochs.current().origin(), vec![genesis.header().hash()]);
-        Self { ledger, epochs, anchor, hashes, totals: Totals::default() }
+        let pins = standing.map(|header| (header.height, header.hash())).collect();
+        Self { ledger, epochs, anchor, hashes, totals: Totals::default(), pins }
     }
 
     pub fn newest(&self) -> &Header {
         self.ledger.certified()
     }
 
-    /// After a flaw, only [`Self::newest`] and the totals can be relied on.
-    pub fn apply(&mut self, SignedCommit(commit): SignedCommit) -> Result<(), Flaw> {
-        if commit.epoch != self.epochs.current().config.number || commit.steps.is_empty() {
+    /// After a flaw it goes on from the same place, with another validator's commits. Those may end elsewhere, so the
+    /// steps that have been applied are passed over.
+    pub fn apply(&mut self, SignedCommit(mut commit): SignedCommit) -> Result<(), Flaw> {
+        let place = (self.epochs.current().config.number, self.anchor.sequence);
+        commit.steps.retain(|step| (commit.epoch, step.proposal.sequence) > place);
+        let Some(first) = commit.steps.first() else { return Ok(()) };
+        if (commit.epoch, first.proposal.sequence) != (place.0, place.1.next()) {
+            return Err(Flaw::Gap);
+        }
+        let anchor = commit.steps.iter().try_fold(self.anchor.clone(), follow)?;
+        if commit.certificate.statement.subject != anchor.id {
             return Err(Flaw::BrokenChain);
         }
-        commit.steps.iter().try_for_each(|step| self.execute(commit.epoch, step))?;
-        if commit.certificate.statement.subject != self.anchor.id {
-            return Err(Flaw::BrokenChain);
+        let is_other =
+            |header: &&Header| self.pins.get(&header.height).is_some_and(|pin| *pin != header.hash());
+        if let Some(other) = commit.headers().find(is_other) {
+            return Err(Flaw::OtherChain(other.height));
         }
-        let sealed = commit.headers().next_back().unwrap_or(self.ledger.certified());
-        self.epochs.current().check_certificate(sealed, &commit.certificate)?;
-        if let Some(handoff) = commit.handoff() {
-            self.epochs.extend(&handoff)?;
-            self.anchor = self.epochs.current().origin();
-        }
+        let sealed = commit.headers().next_back().unwrap_or(self.ledger.certified()).clone();
+        self.epochs.current().check_certificate(&sealed, &commit.certificate)?;
+        self.execute(&commit, &sealed)?;
+        self.anchor = match commit.handoff() {
+            Some(handoff) => self.epochs.extend(&handoff).map(|()| self.epochs.current().origin())?,
+            None => anchor,
+        };
         self.ledger.commit(&commit);
         self.totals.certificates += 1;
         for header in commit.headers() {
@@ -94,19 +121,30 @@ impl Auditor {
         Ok(())
     }
 
-    fn execute(&mut self, epoch: EpochNumber, step: &Step) -> Result<(), Flaw> {
-        let Step { proposal, batches, execution } = step;
-        let named = proposal.batches.iter().map(|batch| batch.id);
-        let follows = proposal.parent == self.anchor.id && proposal.sequence == self.anchor.sequence.next();
-        if !follows || !named.eq(batches.iter().map(Batch::id)) {
-            return Err(Flaw::BrokenChain);
+    /// The commit's proposals and the `sealed` header are certified.
+    fn execute(&mut self, commit: &Commit, sealed: &Header) -> Result<(), Flaw> {
+        let (mut newest, mut differing) = (self.newest().clone(), None);
+        for step @ Step { proposal, batches, execution } in &commit.steps {
+            // What was left out of the blocks is not certified, and in mended history is a peer's word.
+            let own = Step { execution: self.ledger.execute(proposal, batches).into(), ..step.clone() };
+            if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(own.blocks()) {
+                differing.get_or_insert(proposal.sequence);
+            }
+            newest = own.execution.headers.last().cloned().unwrap_or(newest);
         }
-        // What was left out of the blocks is not certified, and in mended history is a peer's word.
-        let own = Step { execution: self.ledger.execute(proposal, batches).into(), ..step.clone() };
-        if own.execution.proposal != execution.proposal || step.blocks_if_whole() != Some(own.blocks()) {
-            return Err(Flaw::Diverged { epoch, sequence: proposal.sequence });
+        match differing {
+            None => Ok(()),
+            Some(_) if newest == *sealed => Err(Flaw::Altered),
+            Some(sequence) => Err(Flaw::Diverged { epoch: commit.epoch, sequence }),
         }
-        self.anchor = proposal.anchor();
-        Ok(())
     }
 }
+
+fn follow(anchor: Anchor, Step { proposal, batches, .. }: &Step) -> Result<Anchor, Flaw> {
+    let named = proposal.batches.iter().map(|batch| batch.id);
+    let follows = proposal.parent == anchor.id && proposal.sequence == anchor.sequence.next();
+    (follows && named.eq(batches.iter().map(Batch::id))).then(|| proposal.anchor()).ok_or(Flaw::BrokenChain)
+}
+
+#[cfg(test)]
+mod tests;

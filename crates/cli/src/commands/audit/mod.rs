@@ -1,23 +1,26 @@
 mod auditor;
+mod replay;
+mod sources;
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use serde::Serialize;
-use switchyard_api::{Cause, Refusal, Span};
 use switchyard_client::{Client, Error};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
-use tokio::task::{JoinSet, spawn_blocking};
 
-use self::auditor::{Auditor, Flaw, SignedCommit, Totals};
+use self::auditor::{Auditor, Totals};
+use self::replay::replay;
+use self::sources::{Ends, Stop, Turn, go_round};
 use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
 
 /// A validator that takes longer is left out of the comparison.
 const PATIENCE_MAX: Duration = Duration::from_secs(3);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Execute the whole chain again, check every signature, certificate and root, and compare the validators
 #[derive(clap::Args)]
@@ -28,24 +31,26 @@ pub struct Args {
 
 #[derive(Serialize)]
 pub struct Audit {
-    pub valid: bool,
+    /// None if no flaw was found, but the chain may go on beyond `height`.
+    pub valid: Option<bool>,
     pub height: Height,
     hash: Digest,
     state_root: Digest,
     epochs: EpochNumber,
     #[serde(flatten)]
     pub totals: Totals,
-    /// Those whose newest block, up to `height`, is that of the audited chain.
+    /// Those that have signed for the block that was the newest when the audit began.
     pub agreeing: Vec<ValidatorId>,
     not_compared: Vec<ValidatorId>,
     pub problems: Vec<String>,
+    /// False answers of so few validators that they show nothing about the chain.
+    warnings: Vec<String>,
 }
 
-/// Why a validator's chain was not audited to its end.
-enum Stop {
-    Flaw(Flaw),
-    Pruned,
-    Unserved(String),
+impl Audit {
+    pub fn verdict(&self) -> &'static str {
+        self.valid.map_or("incomplete", |valid| if valid { "valid" } else { "NOT VALID" })
+    }
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
@@ -55,19 +60,23 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let mut text = format!(
         "{}: {height} blocks, {transfers} transfers (at most {largest_block} in a block), {certificates} \
          certificates, {epochs} epochs\nstate root {}\n{} validators agree; {} could not be compared\n",
-        if audit.valid { "valid" } else { "NOT VALID" },
+        audit.verdict(),
         audit.state_root,
         audit.agreeing.len(),
         audit.not_compared.len(),
     );
     text.extend(audit.problems.iter().map(|problem| format!("problem: {problem}\n")));
-    let exit = if !audit.valid {
-        Exit::Refused
-    } else if audit.agreeing.len() < client.witnesses() {
-        text += &format!("it takes {} validators to show that this is the whole chain\n", client.witnesses());
-        Exit::NotNow
-    } else {
-        Exit::Done
+    text.extend(audit.warnings.iter().map(|warning| format!("warning: {warning}\n")));
+    let exit = match audit.valid {
+        Some(true) => Exit::Done,
+        Some(false) => Exit::Refused,
+        None => {
+            let witnesses = client.witnesses();
+            text += &format!(
+                "it takes {witnesses} validators that hear a quorum to show that this is the whole chain\n"
+            );
+            Exit::NotNow
+        }
     };
     Ok(Report::new(text, audit).exit(exit))
 }
@@ -79,15 +88,32 @@ pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duratio
         Some(validator) => vec![View::of(client, validator).await?],
         None => survey(client, patience.min(PATIENCE_MAX)).await.into_iter().flatten().collect(),
     };
-    let mut auditor = Auditor::new(&genesis);
+    if views.is_empty() {
+        return Err(Failure::not_now("unavailable", "no validator answers"));
+    }
+    // Without a quorum, nobody can say how far the chain reaches.
+    let latest = once_caught_up(async || client.latest_header().await).await.ok();
+    let epochs = client.epochs();
+    let handoffs = epochs.handoffs().iter().map(|handoff| &handoff.header);
+    let mut auditor = Auditor::new(&genesis, handoffs.chain(&latest));
     drop(genesis);
-    let flaw = replay_from_any(&client.with_timeout(patience).for_bulk(), &views, &mut auditor).await?;
-    let client = client.with_timeout(patience.min(PATIENCE_MAX));
-    let (agreeing, disagreements) = compare(&client, &views, &auditor.hashes).await;
-    let problems: Vec<_> = flaw.into_iter().chain(disagreements).collect();
-    let newest = auditor.newest();
+    let target = latest.map(|latest| latest.height);
+    let ends = replay_from_all(client, patience, &views, target, &mut auditor).await;
+    let reached = auditor.newest().height;
+    if !ends.is_flawed && target.is_some_and(|target| reached < target) {
+        return Err(unserved(client, reached.next(), ends).await);
+    }
+    let end = target.map_or(reached, |target| target.min(reached));
+    let Comparison { agreeing, forks: mut problems, mut lies } =
+        compare(&client.with_timeout(patience.min(PATIENCE_MAX)), &views, end, &auditor).await;
+    if lies.len() >= client.witnesses() {
+        problems.append(&mut lies);
+    }
+    let mut warnings = lies;
+    if ends.is_flawed { &mut problems } else { &mut warnings }.splice(..0, ends.flaws);
+    let (is_whole, newest) = (target.is_some() && agreeing.len() >= client.witnesses(), auditor.newest());
     Ok(Audit {
-        valid: problems.is_empty(),
+        valid: Some(problems.is_empty()).filter(|is_flawless| is_whole || !is_flawless),
         height: newest.height,
         hash: newest.hash(),
         state_root: newest.state_root,
@@ -96,114 +122,111 @@ pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duratio
         not_compared: client.network().committee().validators().filter(|id| !agreeing.contains(id)).collect(),
         agreeing,
         problems,
+        warnings,
     })
 }
 
-/// Starts with the validator that claims the longest whole chain, and goes on with the next if that one fails to
-/// serve it. Returns the flaw that ended the replay, if any.
-async fn replay_from_any(
+/// An honest validator may be a moment behind.
+async fn once_caught_up<T>(ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let began = Instant::now();
+    loop {
+        match ask().await {
+            Err(Error::Behind { .. }) if began.elapsed() < PATIENCE_MAX => {
+                tokio::time::sleep(RETRY_PAUSE).await
+            }
+            answer => return answer,
+        }
+    }
+}
+
+/// As far as `target`, or without one as far as any validator claims. It starts with the longest whole chain.
+async fn replay_from_all(
     client: &Client,
+    patience: Duration,
     views: &[View],
+    target: Option<Height>,
     auditor: &mut Auditor,
-) -> Result<Option<String>, Failure> {
-    let mut sources: Vec<_> = views.iter().collect();
-    sources.sort_by_key(|view| (view.node.oldest_height > 1, std::cmp::Reverse(view.node.height)));
-    let mut failure = Failure::not_now("unavailable", "no validator answers");
-    for View { validator, node, .. } in sources {
-        match replay(client, *validator, Height(node.height), auditor).await {
-            Ok(()) => return Ok(None),
-            Err(Stop::Flaw(flaw)) => {
-                let height = auditor.newest().height;
-                return Ok(Some(format!(
-                    "in what validator {validator} serves after block {height}, {flaw}"
-                )));
-            }
-            Err(Stop::Pruned) => {
-                let needed = auditor.newest().height.next();
+) -> Ends {
+    let node_of = |source| views.iter().find(|view| view.validator == source).map(|view| &view.node);
+    let mut sources: Vec<_> = client.validators().collect();
+    sources
+        .sort_by_key(|source| Reverse(node_of(*source).map(|node| (node.oldest_height <= 1, node.height))));
+    let turn = async |source, is_patient| {
+        let client =
+            client.for_bulk().with_timeout(if is_patient { patience } else { patience.min(PATIENCE_MAX) });
+        let claimed = Height(node_of(source).map_or(0, |node| node.height));
+        let before = auditor.totals.certificates;
+        let stop = match replay(&client, source, target.unwrap_or(claimed), auditor).await {
+            Ok(()) if target.is_some() => Stop::Done,
+            Ok(()) => Stop::Unserved("it has no more".into()),
+            Err(stop) => stop,
+        };
+        Turn { has_gained: auditor.totals.certificates > before, stop }
+    };
+    go_round(sources, client.witnesses(), turn).await
+}
+
+/// Why block `needed` could not be had. It is pruned only if every validator says so, and signs that.
+async fn unserved(client: &Client, needed: Height, Ends { flaws, stops, .. }: Ends) -> Failure {
+    let doubts = stops.into_iter().filter_map(|(validator, stop)| match stop {
+        Stop::Silent => Some(format!("validator {validator} has gone silent")),
+        Stop::Unserved(reason) => Some(format!("validator {validator} does not serve it: {reason}")),
+        _ => None,
+    });
+    let doubt = match flaws.into_iter().chain(doubts).next() {
+        Some(doubt) => doubt,
+        None => match client.block(needed).await {
+            Err(Error::Pruned { .. }) => {
                 let message = format!("an audit starts from the genesis, and block {needed} has been pruned");
-                failure = Failure::refused("pruned", message);
+                return Failure::refused("pruned", message);
             }
-            Err(Stop::Unserved(reason)) => {
-                failure = Failure::not_now(
-                    "unavailable",
-                    format!("validator {validator} does not serve the chain: {reason}"),
-                );
-            }
-        }
-    }
-    Err(failure)
-}
-
-async fn replay(
-    client: &Client,
-    source: ValidatorId,
-    until: Height,
-    auditor: &mut Auditor,
-) -> Result<(), Stop> {
-    if auditor.newest().height >= until {
-        return Ok(());
-    }
-    let span = Span {
-        from_height: auditor.newest().height.next().0,
-        until_height: Some(until.0),
-        ..Span::default()
+            Err(error) => error.to_string(),
+            Ok(_) => "no validator serves the commits that lead to it".into(),
+        },
     };
-    let mut api = client.api(source).expect("it has answered");
-    let mut commits = served(client, source, api.follow_commits(span)).await?.into_inner();
-    let (network, threads) = (*client.network_id(), switchyard_harness::cores());
-    let (mut checks, mut ended, mut shown) = (VecDeque::new(), false, Instant::now());
-    while auditor.newest().height < until {
-        while !ended && checks.len() < threads {
-            match served(client, source, commits.message()).await? {
-                Some(reply) => {
-                    checks.push_back(spawn_blocking(move || SignedCommit::check(&network, &reply.commit)))
-                }
-                None => ended = true,
-            }
-        }
-        let check = checks.pop_front().ok_or_else(|| Stop::Unserved("its stream ended early".into()))?;
-        let commit = check.await.expect("a check does not panic");
-        commit.and_then(|commit| auditor.apply(commit)).map_err(Stop::Flaw)?;
-        if shown.elapsed() > PROGRESS_INTERVAL {
-            note!("block {} of {until}", auditor.newest().height);
-            shown = Instant::now();
-        }
-    }
-    Ok(())
+    Failure::not_now("unavailable", format!("the audit cannot go on to block {needed}: {doubt}"))
 }
 
-async fn served<T>(
-    client: &Client,
-    source: ValidatorId,
-    call: impl Future<Output = tonic::Result<T>>,
-) -> Result<T, Stop> {
-    let answer =
-        client.await_answer(source, call).await.ok_or_else(|| Stop::Unserved("it has gone silent".into()))?;
-    answer.map_err(|status| match Refusal::from_status(&status) {
-        Some(refusal) if refusal.cause() == Cause::Pruned => Stop::Pruned,
-        _ => Stop::Unserved(status.message().into()),
+#[derive(Default)]
+struct Comparison {
+    agreeing: Vec<ValidatorId>,
+    /// Each is proved by a certificate.
+    forks: Vec<String>,
+    lies: Vec<String>,
+}
+
+/// A block's hash covers every block before it and the state after it, so one block from each validator will do. One
+/// that has not reached block `end` may be on another chain, but cannot agree.
+async fn compare(client: &Client, views: &[View], end: Height, auditor: &Auditor) -> Comparison {
+    let ask = async |View { validator, node, .. }: &View| match once_caught_up(async || {
+        client.header_held_by(*validator, end).await
     })
-}
-
-/// Returns those that agree with `hashes`, and what is wrong with those that do not. A block's hash covers
-/// every block before it and the state after it, so one block from each will do.
-async fn compare(client: &Client, views: &[View], hashes: &[Digest]) -> (Vec<ValidatorId>, Vec<String>) {
-    let ask = |view: &View| {
-        let (validator, client) = (view.validator, client.clone());
-        let height = Height(view.node.height.min(hashes.len() as u64 - 1));
-        async move { (validator, height, client.block_held_by(validator, height).await) }
+    .await
+    {
+        Err(Error::Behind { .. }) if node.height < end.0 => {
+            (Height(node.height), client.header_held_by(*validator, Height(node.height)).await)
+        }
+        answer => (end, answer),
     };
-    let (mut agreeing, mut problems) = (Vec::new(), Vec::new());
-    for (validator, height, answer) in views.iter().map(ask).collect::<JoinSet<_>>().join_all().await {
+    let is_certified = |header: &Header, finality: &[u8]| {
+        let proved =
+            borsh::from_slice::<Finality>(finality).ok().and_then(|its| its.check(&auditor.epochs).ok());
+        proved.is_some_and(|proved| proved.header(header.height) == Some(header))
+    };
+    let mut all = Comparison::default();
+    for (&View { validator, .. }, (height, answer)) in views.iter().zip(join_all(views.iter().map(ask)).await)
+    {
         match answer {
-            Ok(hash) if hash == hashes[height.0 as usize] => agreeing.push(validator),
-            Ok(_) => {
-                problems.push(format!("validator {validator} has another certified block at height {height}"))
+            Ok((header, _)) if header.hash() == auditor.hashes[height.0 as usize] => {
+                all.agreeing.extend((height == end).then_some(validator))
             }
-            Err(error @ Error::Wrong { .. }) => problems.push(error.to_string()),
+            Ok((header, finality)) if header.height == height && is_certified(&header, &finality) => all
+                .forks
+                .push(format!("validator {validator} has another certified block at height {height}")),
+            Ok(_) => all.lies.push(format!("validator {validator} has another block at height {height}")),
+            Err(error @ Error::Wrong { .. }) => all.lies.push(error.to_string()),
             Err(_) => {}
         }
     }
-    agreeing.sort();
-    (agreeing, problems)
+    all
 }

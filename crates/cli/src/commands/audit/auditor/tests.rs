@@ -1,0 +1,74 @@
+use std::sync::Arc;
+
+use super::*;
+
+const TEST: TestNetwork = TestNetwork { seed: 1, accounts: 4, opening_balance: 100 };
+
+fn genesis() -> Genesis {
+    TEST.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1_000_000))
+}
+
+fn auditor(standing: &[Header]) -> Auditor {
+    Auditor::new(&genesis(), standing.iter())
+}
+
+/// A chain with one block for each amount.
+fn steps(amounts: &[u64]) -> Vec<Step> {
+    let (Auditor { mut ledger, mut anchor, .. }, genesis) = (auditor(&[]), genesis());
+    let step = |&amount: &u64| {
+        let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
+        let id = SubmissionId::new(genesis.time, &[amount as u8; 10]);
+        let content = Content { id, name: None, action: Action::Transfers(vec![transfer]) };
+        let payment = Submission::sign(&genesis.id(), &TEST.key(TestKey::Account(AccountId(0))), content);
+        let batches = vec![Batch::of(&[payment]).unwrap()];
+        let proposal = Proposal::new(ProposalContent {
+            parent: anchor.id,
+            sequence: anchor.sequence.next(),
+            round: Round(0),
+            proposer: ValidatorId(0),
+            time: genesis.time,
+            memo: Vec::new(),
+            batches: vec![BatchRef { id: batches[0].id(), source: ValidatorId(0) }],
+        });
+        anchor = proposal.anchor();
+        Step { execution: Arc::new(ledger.execute(&proposal, &batches)), proposal, batches }
+    };
+    amounts.iter().map(step).collect()
+}
+
+fn sealed(steps: &[Step]) -> SignedCommit {
+    let (epoch, last) = (EpochChain::new(&genesis()).current().clone(), steps.last().unwrap());
+    let slot = Slot { kind: SEAL, round: Round(0), sequence: last.proposal.sequence };
+    let claim = epoch.claim_of(&last.execution.headers[0]);
+    let statement = Statement { slot, subject: last.proposal.id(), claim };
+    let sign = |its| (its, epoch.sign(its, &TEST.key(TestKey::Validator(its)), statement).signature);
+    let certificate = Quorum { statement, signatures: epoch.committee().validators().map(sign).collect() };
+    SignedCommit(Commit { epoch: EpochNumber(1), steps: steps.to_vec(), certificate })
+}
+
+#[test]
+fn another_validators_commit_may_begin_among_the_steps_that_were_applied() {
+    let (mut auditor, steps) = (auditor(&[]), steps(&[1, 2, 3]));
+    for commit in [&steps[..1], &steps[..1], &steps] {
+        auditor.apply(sealed(commit)).unwrap();
+    }
+    assert_eq!((auditor.newest().height, auditor.totals.transfers), (Height(3), 3));
+}
+
+#[test]
+fn a_commit_that_its_sender_has_altered_is_no_flaw_of_the_chain_and_leaves_no_trace() {
+    let (mut auditor, steps) = (auditor(&[]), steps(&[1, 2]));
+    let mut altered = steps.clone();
+    Arc::make_mut(&mut altered[1].execution).outcomes[0] = Outcome::InsufficientFunds;
+    assert!(matches!(auditor.apply(sealed(&altered)), Err(Flaw::Altered)));
+    auditor.apply(sealed(&steps)).unwrap();
+    assert_eq!(auditor.newest().height, Height(2));
+}
+
+#[test]
+fn a_certified_chain_is_refused_if_another_is_known_to_stand() {
+    let (standing, other) = (steps(&[1, 2]), steps(&[1, 3]));
+    let mut auditor = auditor(&standing[1].execution.headers);
+    assert!(matches!(auditor.apply(sealed(&other)), Err(Flaw::OtherChain(Height(2)))));
+    auditor.apply(sealed(&standing)).unwrap();
+}

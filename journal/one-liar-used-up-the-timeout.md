@@ -1,0 +1,14 @@
+# One liar used up the whole timeout
+
+**Found by** a model that tested the clients behind a lying proxy.
+
+**How it showed.** A validator that sent empty messages for 25 s kept a payment file from ever being paid. One that sent pings for 31 s and then no movements ended a statement with `wrong`.
+
+**Cause.** One source was allowed 30 s, which is also the default timeout, so nobody else was asked.
+
+**Fix.** A second validator is asked after half the timeout at most, as in Python. A source of movements that fails while the witnesses answer is not drawn again, and its time
+does not count. A follower of blocks that must exist asks the others as soon as its stream is quiet.
+
+**Tests.** `a_validator_that_keeps_its_line_busy_with_a_file_leaves_time_to_ask_another` and `sources_that_waste_the_whole_timeout_do_not_end_a_read_of_movements`.
+
+**Cost.** On a slow line, a long message may travel twice after 15 s, where it took 30. Each liar can add 30 s to a statement, once.
