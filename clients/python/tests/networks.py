@@ -7,7 +7,7 @@ import shutil
 import socket
 import subprocess
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
@@ -92,12 +92,15 @@ class Cluster:
     def await_epoch(self, epoch: int) -> None:
         self._await_everywhere("epoch", epoch)
 
+    def await_epoch_at(self, validator: int, epoch: int) -> None:
+        self._await_everywhere("epoch", epoch, [validator])
+
     def await_all_voting(self) -> None:
         self._await_everywhere("voters", VALIDATORS)
 
-    def _await_everywhere(self, field: str, value: int) -> None:
+    def _await_everywhere(self, field: str, value: int, validators: Sequence[int] = range(VALIDATORS)) -> None:
         for _ in range(300):
-            statuses = (self.run(f"status --validator {v}", check=False) for v in range(VALIDATORS))
+            statuses = (self.run(f"status --validator {v}", check=False) for v in validators)
             if all(status.get(field) == value for status in statuses):
                 return
             time.sleep(0.1)

@@ -121,3 +121,25 @@ def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(clust
     recover_from(cluster, "newer", epoch=1)
     assert_goes_back(undone, oldest)
     assert_goes_back(kept, oldest)
+
+
+def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Cluster) -> None:
+    network, folder = cluster.network, cluster.folder
+    back_up(cluster, "old")
+    for member in range(3):
+        cluster.await_all_voting()
+        epoch = cluster.run("status")["epoch"]
+        cluster.run(f"keygen --out {member}.key")
+        cluster.run(f"validator rekey --member {member} --new-key {member}.key")
+        cluster.await_epoch_at(3, epoch + 1)
+        cluster.kill([member])
+        (folder / f"validator-{member}/validator.key").rename(folder / f"{member}.old")
+        (folder / f"{member}.key").rename(folder / f"validator-{member}/validator.key")
+        cluster.start([member])
+    with Client(network) as client:
+        assert client.submit(pay(client, network, Transfer(0, 7, 500)))
+        for member in range(3):
+            (folder / f"{member}.old").rename(folder / f"validator-{member}/validator.key")
+        recover_from(cluster, "old", epoch=1)
+        assert client.submit(pay(client, network, Transfer(0, 7, 1))).outcomes == ("settled",)
+        assert client.account(7).balance == 10**9 + 1

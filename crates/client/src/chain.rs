@@ -232,12 +232,13 @@ impl Chain {
         source: &Api,
     ) -> Result<bool, Setback> {
         let known = self.epochs.read().newest_recovery();
-        let mut handoffs = Handoffs::default();
+        let (mut handoffs, mut decision) = (Handoffs::default(), None);
         loop {
             let page = handoffs_after(theirs.current().epoch, source).await?;
             let decoded: Result<Vec<Handoff>, _> =
                 page.handoffs.iter().map(|handoff| decode(handoff)).collect();
             handoffs.extend(decoded?);
+            decision = decision_in(&page).or(decision);
             let (before, is_last) = (theirs.current().epoch, handoffs.epoch().0 >= page.epoch);
             if is_last && !handoffs.recoveries().any(|handoff| handoff.recovery() > known) {
                 break;
@@ -248,14 +249,8 @@ impl Chain {
             }
         }
         let mut epochs = self.epochs.write();
-        // Two decisions may make one block, so a higher round alone is no news.
-        let is_news = |handoff: &&Handoff| {
-            let begun = Epoch::after(&handoff.header).expect("the handoff was checked");
-            handoff.recovery() > epochs.newest_recovery() && !epochs.has_era(begun.era())
-        };
-        let news: Vec<_> = theirs.handoffs().recoveries().filter(is_news).collect();
-        if news.last().is_some_and(|newest| is_sealed_by_present_keys(newest, &theirs, epochs.current())) {
-            self.forget_given_up(news[0]);
+        if epochs.gives_way_to(&theirs, decision.as_ref()) {
+            self.forget_given_up(epochs.later_recoveries(&theirs).next().expect("it gives way to one"));
             *epochs = adopt(theirs);
         }
         Ok(epochs.newest_recovery() > known)
@@ -308,12 +303,14 @@ impl Chain {
 }
 
 async fn handoffs_after(known: EpochNumber, source: &Api) -> Result<HandoffsReply, Setback> {
-    Ok(source.clone().get_handoffs(HandoffsRequest { known_epoch: known.0 }).await?.into_inner())
+    Ok(source
+        .clone()
+        .get_handoffs(HandoffsRequest { known_epoch: known.0, ..Default::default() })
+        .await?
+        .into_inner())
 }
 
-/// Whether more of its sealers than can lie still have their keys. Retired keys must not take a client back.
-fn is_sealed_by_present_keys(recovery: &Handoff, chain: &EpochChain, present: &Signers) -> bool {
-    let keys = chain.signers(recovery.header.epoch).expect("the handoff was checked").keys;
-    let sealers = recovery.certificate.signatures.iter().map(|(signer, _)| signer.index());
-    sealers.filter(|&signer| keys[signer] == present.keys[signer]).count() > present.committee().liars_max()
+/// Unchecked.
+pub fn decision_in(page: &HandoffsReply) -> Option<Approved<Decision>> {
+    Some(Approved { motion: decode(&page.decision).ok()?, approvals: decode(&page.approvals).ok()? })
 }

@@ -37,6 +37,7 @@ mod witness;
 
 pub use accounts::{Accounts, Proofs};
 pub use bookmark::Bookmark;
+pub use chain::decision_in;
 pub use checkpoint::{checkpoint_text, read_checkpoint};
 pub use client::{Client, Options, now};
 pub use confirmation::Confirmation;

@@ -114,8 +114,9 @@ impl Client {
 
 /// The validator's height, if that is at least `height`. The client then knows every recovery that it does.
 async fn witness(link: Arc<Link>, height: Height) -> Result<Height, Setback> {
-    let reply: HandoffsReply =
-        link.witness(Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX })).await?;
+    let reply: HandoffsReply = link
+        .witness(Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX, ..Default::default() }))
+        .await?;
     let is_known = || {
         let is_it = |known: &Header| known.hash().0 == *reply.newest_recovery;
         reply.newest_recovery.is_empty() || link.chain.recoveries().iter().any(is_it)

@@ -49,6 +49,7 @@ impl Engine {
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
             Input::Downloading => core.on_downloading(),
             Input::Decision(decision) => core.on_decision(decision),
+            Input::Remembered(epochs) => core.on_remembered(*epochs),
         }
         self.deliver_events();
     }
@@ -88,6 +89,11 @@ impl Engine {
 
     pub fn epochs(&self) -> &EpochChain {
         &self.core.chain.epochs
+    }
+
+    /// The same, for [`Input::Remembered`] at later starts. None while it may have forgotten a recovery.
+    pub fn epochs_to_remember(&self) -> Option<&EpochChain> {
+        self.core.remembers().then(|| self.epochs())
     }
 
     /// How much more [`Input::Submit`] should be given now.

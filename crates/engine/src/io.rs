@@ -54,6 +54,8 @@ pub enum Input {
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.
     Decision(Verified<Decision>),
+    /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
+    Remembered(Box<EpochChain>),
 }
 
 #[derive(Debug)]
@@ -170,7 +172,8 @@ pub enum Halt {
     )]
     Diverged { first: Height, height: Height, computed: Digest, certified: Digest },
     #[error("epoch {epoch} has two conflicting certificates: more validators are faulty than it tolerates")]
-    Fork { epoch: EpochNumber, certificates: Box<[Certificate; 2]> },
+    /// If only one is given, the other is that of this validator's newest commit, which it made before this start.
+    Fork { epoch: EpochNumber, certificates: Vec<Certificate> },
     #[error(
         "the network has certified a chain without this validator's block {height}, as after a recovery that it \
          missed: keep a copy of its data, and see \"A fork\" in docs/runbooks.md"

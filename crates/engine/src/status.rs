@@ -98,11 +98,13 @@ pub struct EngineStatus {
     /// Every validator, this one included.
     pub peers: Vec<PeerStatus>,
     pub evidence: Vec<Equivocation>,
-    /// These three are what a decision to recover is drafted from.
+    /// These four are what a decision to recover is drafted from.
     pub frontier: Frontier,
     #[serde(default)]
     pub turn: Option<Turn>,
     pub start: StartId,
+    #[serde(default)]
+    pub key: Option<PublicKey>,
     pub counters: Counters,
 }
 

@@ -72,13 +72,15 @@ fn samples() -> Vec<Message> {
         Message::Manifest(vec![batch.id()]),
         Message::Request(Request::Manifest { origin: signer, digest: subject }),
         Message::FetchedManifest { origin: signer, batches: vec![batch.id()] },
+        Message::Request(Request::Recovery { era }),
+        Message::Recovery(Vec::new()),
     ]
 }
 
 fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message {
     Message::Heartbeat(Box::new(Heartbeat {
         position,
-        lineage: Lineage { recovery: Some(Round(29)), disowns: Some(position) },
+        lineage: Lineage { recovery: Some(Round(29)), disowns: Some(position), is_witness: true },
         voting: true,
         cramped: false,
         mark: Some(mark),

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use switchyard_engine::{DropReason, EngineStatus, Input, Room};
-use switchyard_replica::Reader;
+use switchyard_replica::{Memory, Reader};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
 
@@ -32,6 +32,7 @@ pub struct Sources {
     /// The validator's key, which signs nothing here but answers to `Witness`.
     pub key: SecretKey,
     pub reader: Reader,
+    pub memory: Arc<Memory>,
     /// Gives the engine [`Input::Submit`], [`Input::Read`] and [`Input::Decision`], in the order of the calls.
     pub engine: Box<dyn Fn(Input) + Send + Sync>,
     /// None until the engine has first run.

@@ -95,6 +95,7 @@ impl Validator for Service {
     }
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
+        self.0.require_confirmed().await?;
         reply(read::follow::commits(&self.0, caller(&request), request.into_inner()))
     }
 

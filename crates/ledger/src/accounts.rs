@@ -126,11 +126,20 @@ impl Accounts {
         if self.count == ACCOUNTS_MAX {
             return Outcome::LedgerFull;
         }
+        Outcome::Opened(self.push(Account { member, key, balance: 0, frozen: false }))
+    }
+
+    /// Uses up the free numbers below `next`.
+    pub fn retire_below(&mut self, next: u32) {
+        (self.count..next).for_each(|_| _ = self.push(Account::RETIRED));
+    }
+
+    fn push(&mut self, empty: Account) -> AccountId {
         let id = AccountId(self.count);
         self.balances.set(id, [0; BALANCE_BYTES]);
-        self.holders.set(id, Account { member, key, balance: 0, frozen: false }.holder_cell());
+        self.holders.set(id, empty.holder_cell());
         self.count += 1;
-        Outcome::Opened(id)
+        id
     }
 
     pub fn freeze(&mut self, member: ValidatorId, id: AccountId, frozen: bool) -> Outcome {

@@ -110,6 +110,7 @@ impl<'a> Cutter<'a> {
                 self.execution.fates.push(fate);
             }
         }
+        self.state.accounts.retire_below(self.proposal.next_account());
         self.close_block(true);
         Execution { batches_used: batches.len() as u32, ..self.execution }
     }

@@ -41,6 +41,7 @@ impl<R: Interposer> Consensus<'_, R> {
     pub fn run(mut self, signalled: &AtomicBool) -> Result<Ending, NodeError> {
         let (mut letters, mut outputs) = (Vec::new(), Vec::new());
         let mut next_wall_clock = self.clock.now();
+        let mut remembered = EpochNumber(0);
         while !signalled.load(Relaxed) {
             self.hear_peers()?;
             let now = self.clock.now();
@@ -63,6 +64,12 @@ impl<R: Interposer> Consensus<'_, R> {
                 self.engine.handle(now, Input::WallClock(wall_clock()));
             }
             self.engine.flush(now, &mut outputs);
+            if let Some(epochs) =
+                self.engine.epochs_to_remember().filter(|its| its.current().epoch > remembered)
+            {
+                remembered = epochs.current().epoch;
+                self.workers.remember(epochs.clone());
+            }
             outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
             self.interposer.turn(now, &self.engine, &mut self.transport);
             self.transport.flush();

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use switchyard_engine::Halt;
+use switchyard_replica::Reader;
 use switchyard_types::*;
 
 use crate::{Config, NodeError};
@@ -20,11 +21,14 @@ fn folders(config: &Config) -> [&Path; 2] {
     [&config.mark_folder, &config.data]
 }
 
-pub(crate) fn record(config: &Config, halt: &Halt) {
+pub(crate) fn record(config: &Config, halt: &Halt, reader: &Reader) {
     match halt {
         Halt::Fork { epoch, certificates } => {
+            let own = (certificates.len() == 1).then(|| newest_certificate(reader)).flatten();
+            let certificates: Vec<_> = own.iter().chain(certificates).collect();
+            let contents: Vec<_> = certificates.iter().flat_map(encode).collect();
             for folder in folders(config) {
-                if !keep(folder, &format!("{PREFIX}{epoch}"), &encode(certificates)) {
+                if !keep(folder, &format!("{PREFIX}{epoch}"), &contents) {
                     tracing::error!(?certificates, "these are the conflicting certificates");
                 }
             }
@@ -32,6 +36,12 @@ pub(crate) fn record(config: &Config, halt: &Halt) {
         Halt::Stranded { .. } => _ = keep(&config.data, GIVEN_UP, format!("{halt}\n").as_bytes()),
         _ => {}
     }
+}
+
+fn newest_certificate(reader: &Reader) -> Option<Certificate> {
+    let height = reader.history().tip().height;
+    let logged = reader.history().commits_from(height).map_while(Result::ok).last();
+    logged.map(|commit| commit.certificate).or_else(|| Some(reader.finality(height).ok()?.certificate))
 }
 
 /// The name alone bars a start, and a full disk usually has room for that.

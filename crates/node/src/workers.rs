@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_engine::wire::Request;
 use switchyard_engine::{Input, LedgerJob};
-use switchyard_replica::{Chores, DownloadInput, Executor, Reader, Served, Writer};
+use switchyard_replica::{Chores, DownloadInput, Executor, Memory, Reader, Served, Writer};
 use switchyard_types::*;
 
 use crate::NodeError;
@@ -23,6 +23,8 @@ use crate::replies::ReplyRoom;
 
 /// What a record is taken to hold beside its batches.
 const RECORD_BYTES: usize = 4 << 10;
+/// How often the number of accounts is noted beside the mark.
+const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 /// When cores are short, a vote goes before a signature check. Checks still get a third as much as other threads.
 #[cfg(target_os = "linux")]
 const VERIFIER_NICENESS: i32 = 5;
@@ -39,6 +41,7 @@ pub struct Workers {
     log: Sender<Job<(Vec<Record>, Option<u64>)>>,
     history: Sender<(ValidatorId, Request)>,
     chores: Sender<DownloadInput>,
+    memory: Sender<EpochChain>,
     replies: Arc<Mutex<ReplyRoom>>,
     log_backlog_bytes: Arc<AtomicUsize>,
     /// Disconnected once every thread has ended.
@@ -51,6 +54,7 @@ pub struct Storage {
     pub writer: Writer,
     pub reader: Reader,
     pub chores: Chores,
+    pub memory: Arc<Memory>,
 }
 
 #[derive(Clone)]
@@ -68,7 +72,8 @@ impl Workers {
         mailbox: Mailbox,
         monitor: Arc<Monitor>,
     ) -> io::Result<Self> {
-        let Storage { executor, writer, reader, chores } = storage;
+        let Storage { executor, writer, reader, chores, memory } = storage;
+        let counter = reader.clone();
         let (_running, running) = channel();
         let worker = Worker { mailbox, monitor, _running };
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
@@ -81,6 +86,7 @@ impl Workers {
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
             chores: worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?,
+            memory: worker.spawn("memory", move |_, epochs| remember(&memory, &counter, epochs))?,
             replies,
             log_backlog_bytes,
             running,
@@ -111,6 +117,10 @@ impl Workers {
         self.chores.send(DownloadInput::Wanted { peers }).ok();
     }
 
+    pub fn remember(&self, epochs: EpochChain) {
+        self.memory.send(epochs).ok();
+    }
+
     pub fn note_behind(&self) {
         self.chores.send(DownloadInput::Behind).ok();
     }
@@ -136,7 +146,7 @@ impl Workers {
 
     /// Lets the threads finish what they were given. Returns whether they did so within `patience`.
     pub fn stop(self, patience: Duration) -> bool {
-        drop((self.checks, self.ledger, self.log, self.history, self.chores));
+        drop((self.checks, self.ledger, self.log, self.history, self.chores, self.memory));
         self.running.recv_timeout(patience) == Err(RecvTimeoutError::Disconnected)
     }
 }
@@ -272,6 +282,25 @@ impl Worker {
         }
         self.mailbox.post(Letter::SnapshotInstalled);
         Ok(())
+    }
+}
+
+/// The file only makes a recovery safer, so the validator goes on if it cannot be written.
+fn remember(memory: &Memory, reader: &Reader, epochs: Receiver<EpochChain>) -> Result<(), NodeError> {
+    let mut was_failing = false;
+    loop {
+        match epochs.recv_timeout(COUNT_INTERVAL) {
+            Ok(epochs) => memory.note_epochs(epochs),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+        let accounts = reader.ledger().read().accounts();
+        memory.note_accounts(accounts);
+        let saved = memory.save();
+        if let (Err(error), false) = (&saved, was_failing) {
+            tracing::warn!(%error, "cannot note its epochs beside the mark");
+        }
+        was_failing = saved.is_err();
     }
 }
 

@@ -22,7 +22,7 @@ impl Reader {
     ) -> Result<Vec<Option<Account>>, ReadError> {
         let mut accounts: Accounts = ids.iter().map(|id| (*id, None)).collect();
         let mut reached = self.starting_point(&mut accounts, height)?;
-        let mut commits = self.history.commits_from(reached.next());
+        let (span, mut commits) = (reached.next()..=height, self.history.commits_from(reached.next()));
         while reached < height {
             let start = reached;
             if let [id] = ids {
@@ -45,6 +45,10 @@ impl Reader {
                     follow(&mut accounts, block);
                 }
             }
+        }
+        for recovery in self.history.handoffs().recoveries().filter(|its| span.contains(&its.header.height)) {
+            let next = AccountId(self.history.step(recovery.header.height)?.0.proposal.next_account());
+            accounts.range_mut(..next).for_each(|(_, account)| _ = account.get_or_insert(Account::RETIRED));
         }
         Ok(ids.iter().map(|id| accounts[id]).collect())
     }

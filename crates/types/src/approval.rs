@@ -35,6 +35,15 @@ impl<M: Approvable> Approved<M> {
         statement::check_signatures(context, &encode(&self.motion), &self.approvals, operators, needed)
     }
 
+    /// How many members have approved it with these keys. The other approvals may be by other keys, or false.
+    pub fn approvers(&self, network: &NetworkId, operators: &[PublicKey]) -> usize {
+        let approves = |&(member, operator): &(usize, &PublicKey)| {
+            let approval = self.approvals.iter().find(|(approver, _)| approver.index() == member);
+            approval.is_some_and(|(_, approval)| self.motion.is_approved_by(network, operator, approval))
+        };
+        operators.iter().enumerate().filter(approves).count()
+    }
+
     pub fn into_verified(
         self,
         network: &NetworkId,

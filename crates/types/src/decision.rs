@@ -14,6 +14,8 @@ const DECISION: HashDomain = HashDomain::new("switchyard 2 decision");
 const START: HashDomain = HashDomain::new("switchyard 2 start");
 /// Decisions have the rounds from here on, which no protocol reaches.
 const DECIDED_ROUND_MIN: u64 = 1 << 63;
+/// Those from here on take a Byzantine quorum of seals in any epoch. Releases up to 0.5.0 used the rounds below.
+const RANKED_ROUND_MIN: u64 = DECIDED_ROUND_MIN + (1 << 62);
 
 /// The furthest that a validator has come: its highest seal that may yet be certified, or else its newest
 /// certified proposal. Among validators with one certified chain, the greatest extends what any has sealed
@@ -52,18 +54,34 @@ pub fn start_id(nonce: u128) -> StartId {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Decision {
-    /// The epoch that it ends.
+    /// Above that of every earlier recovery, also on a chain that has been given up.
+    pub rank: u64,
+    /// The keys that are to seal it, and the epoch that it ends.
+    pub validators: Vec<PublicKey>,
     pub epoch: EpochNumber,
     /// The chain keeps this and all before it.
     pub base: Frontier,
-    /// When it was drafted. A later decision outranks an earlier one.
-    pub time: Timestamp,
     /// These processes vote in the new epoch. They were running before it began, so none has voted in it.
     pub starts: Vec<(ValidatorId, StartId)>,
     /// The members go ahead although too few validators with their own disks answered to rule out a later block.
     pub accepts_loss: bool,
     /// The members go ahead although liars among those that answered from their own disks could have hidden one.
     pub trusts_answers: bool,
+    /// Only if it accepts loss.
+    pub undone: Undone,
+}
+
+/// What a loss takes back beside payments, as far as the validators know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Undone {
+    /// Lost blocks may have given out the account numbers below this, so those that are free are retired.
+    pub next_account: u32,
+    /// The members whose replaced keys come back into force.
+    pub validator_keys: Vec<ValidatorId>,
+    pub operator_keys: Vec<ValidatorId>,
+    /// It is pending again, though a lost block may have cancelled it.
+    pub switch: Option<Switch>,
 }
 
 impl Approvable for Decision {
@@ -71,15 +89,23 @@ impl Approvable for Decision {
 }
 
 impl Decision {
+    pub fn round(&self) -> Round {
+        Round(RANKED_ROUND_MIN | self.rank)
+    }
+
     /// The proposal that ends the epoch. Its block has its parent's time, so no clock is trusted.
     pub fn proposal(&self) -> Proposal {
+        let mut memo = DECISION.hash_value(self).0.to_vec();
+        if self.accepts_loss {
+            memo.extend(self.undone.next_account.to_le_bytes());
+        }
         Proposal::new(ProposalContent {
             parent: self.base.proposal,
             sequence: self.base.sequence.next(),
-            round: Round(DECIDED_ROUND_MIN | self.time.0),
+            round: self.round(),
             proposer: ValidatorId(0),
             time: Timestamp(0),
-            memo: DECISION.hash_value(self).0.into_iter().chain(self.accepts_loss.then_some(1)).collect(),
+            memo,
             batches: Vec::new(),
         })
     }
@@ -93,11 +119,22 @@ impl Proposal {
         let accepts_loss = self.round.is_decided() && self.memo.len() > size_of::<Digest>();
         if accepts_loss { self.id() } else { *parent }
     }
+
+    /// The least number that an account may be opened under after it. Releases up to 0.5.0 named none.
+    pub fn next_account(&self) -> u32 {
+        let named = self.memo.get(size_of::<Digest>()..).filter(|_| self.round.is_decided());
+        named.and_then(|bytes| bytes.try_into().ok()).map_or(0, u32::from_le_bytes).min(ACCOUNTS_MAX)
+    }
 }
 
 impl Round {
     /// Whether it is the round of a [`Decision`], whose proposal makes one block and ends the epoch.
     pub fn is_decided(self) -> bool {
         self.0 >= DECIDED_ROUND_MIN
+    }
+
+    /// That of the decision whose round it is, unless an older release made that. Every rank outranks those.
+    pub fn rank(self) -> Option<u64> {
+        self.0.checked_sub(RANKED_ROUND_MIN)
     }
 }

@@ -131,6 +131,18 @@ impl EpochChain {
         Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..self }
     }
 
+    /// This chain as it was at the start of the era that holds `epoch`, with no checkpoint.
+    pub fn before(&self, epoch: EpochNumber) -> Self {
+        let handoffs = Handoffs(self.handoffs.between(EpochNumber(1), epoch).to_vec());
+        Self {
+            network: self.network,
+            founding_operators: self.founding_operators.clone(),
+            epochs: self.epochs[..=handoffs.len()].to_vec(),
+            handoffs,
+            trusted_from: EpochNumber(0),
+        }
+    }
+
     /// The first epoch whose blocks are believed.
     pub fn trusted_from(&self) -> EpochNumber {
         self.trusted_from.max(EpochNumber(1))

@@ -65,6 +65,13 @@ impl Table {
 pub type Siblings = [Digest; 3];
 
 impl Account {
+    /// Stands under a number that a recovery has retired. No member holds it, and its key is no point on the curve.
+    pub const RETIRED: Self = {
+        let mut key = [0; 32];
+        key[0] = 2;
+        Self { member: ValidatorId(u16::MAX), key: PublicKey(key), balance: 0, frozen: true }
+    };
+
     /// The key, the member (little-endian), 1 if frozen or else 0, and a zero.
     pub fn holder_cell(&self) -> [u8; 36] {
         let mut cell = [0; 36];

@@ -13,6 +13,7 @@ SEAL = 0
 BLOCK_CLAIM = 2
 NAMES_PROTOCOL = 2
 FIRST_DECIDED_ROUND = 2**63
+FIRST_RANKED_ROUND = 2**63 + 2**62
 
 
 @dataclass(frozen=True)
@@ -109,6 +110,10 @@ class Header:
         return (self.next_epoch.number if self.next_epoch else self.epoch), self.height
 
 
+def read_signatures(reader: Reader) -> tuple[tuple[int, bytes], ...]:
+    return reader.listed(lambda item: (item.uint(2), item.take(64)))
+
+
 @dataclass(frozen=True)
 class Certificate:
     statement: bytes
@@ -125,7 +130,7 @@ class Certificate:
         require((kind, reader.uint(1)) == (SEAL, BLOCK_CLAIM), "the statement seals no block")
         claim = reader.uint(8), reader.digest(), Model.read(reader)
         statement = reader.since(start)
-        return cls(statement, round, *claim, reader.listed(lambda item: (item.uint(2), item.take(64))))
+        return cls(statement, round, *claim, read_signatures(reader))
 
 
 @dataclass(frozen=True)
@@ -143,6 +148,22 @@ class Handoff:
         """Whether it gives up every other block from its own height on. A later one has a higher round."""
         epoch = self.header.next_epoch
         return epoch is not None and epoch.begins_era() and self.certificate.round >= FIRST_DECIDED_ROUND
+
+
+@dataclass(frozen=True)
+class Decision:
+    """The members' decision to recover, with its approvals, which are unchecked."""
+
+    round: int
+    validator_keys: tuple[bytes, ...]
+    encoding: bytes
+    approvals: dict[int, bytes]
+
+    @classmethod
+    def decode(cls, encoding: bytes, approvals: bytes) -> Self:
+        start = Reader(encoding)
+        signed = decode(approvals, read_signatures)
+        return cls(FIRST_RANKED_ROUND | start.uint(8), start.listed(Reader.digest), encoding, dict(signed))
 
 
 @dataclass(frozen=True)

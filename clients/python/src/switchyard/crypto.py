@@ -19,6 +19,7 @@ SIGNATURES_KEPT = 1024
 class Purpose(IntEnum):
     SUBMISSION = 1
     STATEMENT = 2
+    DECISION = 8
     WITNESS = 32
 
 

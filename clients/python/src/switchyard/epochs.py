@@ -8,7 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Self
 
-from .chain import Certificate, Epoch, Finality, Handoff, Header
+from .chain import FIRST_RANKED_ROUND, Certificate, Decision, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import ProofError, decode, require, uint
 from .genesis import Genesis, Model, liars_max
@@ -23,7 +23,7 @@ class Epochs:
 
     def __init__(self, genesis: Genesis) -> None:
         self._validators = len(genesis.validator_keys)
-        self._origin = Header.of_genesis(genesis)
+        self._origin, self._founding_operators = Header.of_genesis(genesis), genesis.operator_keys
         self._epochs = [self._epoch_after(self._origin)]
         # The handoff at index `i` begins the epoch at index `i + 1`.
         self._handoffs: list[Handoff] = []
@@ -67,6 +67,32 @@ class Epochs:
         """The oldest first."""
         return [handoff for handoff in self._handoffs if handoff.is_recovery()]
 
+    def vouches_for(self, theirs: "Epochs", decision: Decision | None) -> bool:
+        """Whether more members than can lie stand behind their newest recovery, with keys that hold here.
+
+        So retired keys take nobody back, unless the `decision` shows that the members have gone back to them.
+        """
+        recovery, present, liars = theirs.recoveries()[-1], self.current(), liars_max(self._validators)
+
+        def keys_of(handoff: Handoff) -> tuple[bytes, ...]:
+            return theirs.get(handoff.header.epoch)[1].validator_keys
+
+        def is_sealed(handoff: Handoff) -> bool:
+            keys, seals = keys_of(handoff), handoff.certificate.signatures
+            return sum(keys[sealer] == present.validator_keys[sealer] for sealer, _ in seals) > liars
+
+        held = {handoff.header.hash for handoff in self._handoffs}
+        parting = next((handoff for handoff in theirs._handoffs if handoff.header.hash not in held), recovery)
+        if is_sealed(recovery) or is_sealed(parting):
+            return True
+        named = recovery.certificate.round, keys_of(recovery)
+        if decision is None or (decision.round, decision.validator_keys) != named:
+            return False
+        signed = signed_bytes(Purpose.DECISION, self._origin.parent, decision.encoding)
+        operators = enumerate(present.operator_keys or self._founding_operators)
+        approvals = ((key, decision.approvals.get(member)) for member, key in operators)
+        return sum(bool(approval and verifies(key, signed, approval)) for key, approval in approvals) > liars
+
     def upgrade(self) -> Header | None:
         """The last header of version 1, once a network that began in it has left it."""
         headers = (handoff.header for handoff in self._handoffs)
@@ -92,7 +118,7 @@ class Epochs:
 
     def extend(self, handoff: Handoff) -> None:
         header, newest = handoff.header, self._epochs[-1]
-        if header.epoch and self._opening(self._index_of(header.epoch + 1)) == header:
+        if handoff in self._handoffs:
             return
         self._check(header, handoff.certificate)
         epoch = self._epoch_after(header)
@@ -164,7 +190,10 @@ class Epochs:
         signers = [signer for signer, _ in certificate.signatures]
         ascending = all(a < b for a, b in pairwise([*signers, self._validators]))
         require(ascending, "the signers are repeated, unknown or out of order")
-        require(len(signers) >= self._signers_needed(epoch, needs), "the certificate has too few signatures")
+        is_ranked = certificate.round >= FIRST_RANKED_ROUND
+        least = Model.BYZANTINE.quorum(self._validators) if is_ranked else 0
+        needed = max(least, self._signers_needed(epoch, needs))
+        require(len(signers) >= needed, "the certificate has too few signatures")
         signed = signed_bytes(Purpose.STATEMENT, scope, certificate.statement)
         for signer, signature in certificate.signatures:
             require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")

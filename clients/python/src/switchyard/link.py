@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from google.protobuf.message import Message
 
-from .chain import Finality, Handoff
+from .chain import Decision, Finality, Handoff
 from .channel import Channel, call
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import ProofError, decode, require, uint
@@ -90,20 +90,22 @@ class Link:
         async with self._learning:
             if self._learnt_at > wanted_at:
                 return
-            began, handoffs = monotonic(), await self._handoffs()
-            self.proved.follow_recovery(handoffs)
+            began, (handoffs, decision) = monotonic(), await self._handoffs()
+            self.proved.follow_recovery(handoffs, decision)
             for handoff in handoffs:
                 if handoff.header.epoch >= self.proved.epochs.newest():
                     self.proved.extend(handoff)
             self._learnt_at = began
 
-    async def _handoffs(self) -> list[Handoff]:
+    async def _handoffs(self) -> tuple[list[Handoff], Decision | None]:
         handoffs: list[Handoff] = []
-        known = 1
+        known, decision = 1, None
         for _ in range(HANDOFF_PAGES_MAX):
             request = api.HandoffsRequest(known_epoch=known)
             reply = await call(self.channel, "GetHandoffs", request, api.HandoffsReply)
             handoffs += (decode(handoff, Handoff.read) for handoff in reply.handoffs)
+            if reply.decision:
+                decision = Decision.decode(reply.decision, reply.approvals)
             if not reply.handoffs or (known := handoffs[-1].header.epoch + 1) >= reply.epoch:
                 break
-        return handoffs
+        return handoffs, decision

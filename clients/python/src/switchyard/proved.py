@@ -2,10 +2,9 @@
 
 from collections import OrderedDict
 
-from .chain import Finality, Handoff
+from .chain import Decision, Finality, Handoff
 from .encoding import ProofError, require
 from .epochs import Epochs
-from .genesis import liars_max
 from .network import Network
 from .receipt import Sealed
 
@@ -29,7 +28,7 @@ class Proved:
         self.epochs.extend(handoff)
         self._note_new_epochs()
 
-    def follow_recovery(self, handoffs: list[Handoff]) -> None:
+    def follow_recovery(self, handoffs: list[Handoff], decision: Decision | None) -> None:
         """`handoffs` lead on from the genesis. If they hold a newer recovery, they replace what is known.
 
         The chain that it gave up may have had epochs of its own with the same numbers.
@@ -46,11 +45,7 @@ class Proved:
             # so nothing is believed that other keys have signed on the way from the genesis.
             epochs = self._recovered(Epochs(self._genesis), handoffs)
             epochs.pin()
-        # Keys that have been replaced must not be able to lead a client back to themselves.
-        recovery, present = epochs.recoveries()[-1], self.epochs.current().validator_keys
-        keys = epochs.get(recovery.header.epoch)[1].validator_keys
-        known = sum(keys[signer] == present[signer] for signer, _ in recovery.certificate.signatures)
-        require(known > liars_max(len(keys)), "its recovery is not sealed by the present validators")
+        require(self.epochs.vouches_for(epochs, decision), "its recovery is not that of the present members")
         self.epochs = epochs
         self._note_new_epochs()
 

@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
-use switchyard_client::{Client, checkpoint_text};
+use switchyard_client::checkpoint_text;
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -24,13 +24,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let (destination, client) = (Destination::reserve(&args.out)?, args.net.connect()?);
     let newest = client.latest_header().await?;
     client.epoch(newest.next_epoch.map_or(newest.epoch, |next| next.number)).await?;
-    save(&client, destination, &args.out)
+    save(client.epochs(), destination, &args.out)
 }
 
-/// Pins all that `client` has proved.
-pub fn save(client: &Client, destination: Destination, path: &Path) -> Result<Report, Failure> {
-    let epochs = EpochChain::from_checkpoint(&client.network().genesis, client.epochs().handoffs())
-        .expect("the client has proved them");
+/// Pins all of `epochs`.
+pub fn save(epochs: EpochChain, destination: Destination, path: &Path) -> Result<Report, Failure> {
+    let epochs = epochs.pinned();
     destination.write(&checkpoint_text(&epochs))?;
     let (first, fingerprint) = (epochs.trusted_from(), epochs.fingerprint());
     let text = format!(

@@ -35,7 +35,7 @@ impl Doomed {
         doomed
     }
 
-    fn await_height(&self, height: &Value) {
+    pub fn await_height(&self, height: &Value) {
         for validator in ALL {
             let read = self.run(&format!("balance 1 --validator {validator}")).done();
             assert!(number(&read["height"]) >= number(height));
@@ -58,13 +58,13 @@ impl Doomed {
         self.net.folder.run(line)
     }
 
-    fn pay(&self, amount: u64) -> Value {
+    pub fn pay(&self, amount: u64) -> Value {
         self.run(&format!("transfer --from 0 --to 1 --amount {amount} --name n{amount} --receipt r{amount}"))
             .done()
     }
 
     /// Returns the last payment's result.
-    fn pay_each(&self, amounts: Range<u64>) -> Value {
+    pub fn pay_each(&self, amounts: Range<u64>) -> Value {
         amounts.fold(Value::Null, |_, amount| self.pay(amount))
     }
 
@@ -78,7 +78,7 @@ impl Doomed {
         self.restore_and_recover(restored);
     }
 
-    fn restore_and_recover(&mut self, restored: &[u16]) {
+    pub fn restore(&mut self, restored: &[u16]) {
         let Net { processes, folder } = &mut self.net;
         for &validator in restored {
             let data = format!("validator-{validator}/data");
@@ -86,7 +86,11 @@ impl Doomed {
             copy(folder, &format!("backup-{validator}"), &data);
             processes.start(ValidatorId(validator)).unwrap();
         }
-        let (paid, time) = &self.backed_up;
+    }
+
+    fn restore_and_recover(&mut self, restored: &[u16]) {
+        self.restore(restored);
+        let (folder, (paid, time)) = (&self.net.folder, &self.backed_up);
         await_stall_from(folder, restored, paid);
         std::fs::remove_file(folder.path("decision.json")).ok();
         folder.run("recover propose decision.json --accept-loss").done();
@@ -107,7 +111,7 @@ impl Doomed {
     }
 
     /// Neither a look-up nor a rerun at validator 0 may say that the payment of 500 has settled.
-    fn assert_survivor_calls_nothing_settled(&self) {
+    pub fn assert_survivor_calls_nothing_settled(&self) {
         for read in ["receipt --from 0 --name n500", "balance 1 --height 2", "block 2"] {
             self.run(&format!("{read} --validator 0 --timeout 3")).fails(3, "know that its chain stands");
         }
@@ -121,11 +125,11 @@ impl Doomed {
         assert!(matches!(answer, Err(Error::Unknown { .. })), "{answer:?}");
     }
 
-    fn start_survivor(&self) -> Ran {
+    pub fn start_survivor(&self) -> Ran {
         Ran::of(self.net.folder.spawn("node --config validator-0/config.toml"))
     }
 
-    fn client(&self, runtime: &Runtime) -> Client {
+    pub fn client(&self, runtime: &Runtime) -> Client {
         let _inside = runtime.enter();
         Client::new(Network::load(&self.net.folder.path("")).unwrap(), Options::default()).unwrap()
     }

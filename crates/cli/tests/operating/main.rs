@@ -6,6 +6,7 @@ mod checkpoints;
 mod fixture;
 mod founding;
 mod given_up;
+mod losses;
 mod recovery;
 mod runbooks;
 mod short_genesis;

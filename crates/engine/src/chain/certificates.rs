@@ -14,14 +14,37 @@ pub struct Certificates {
     recent: VecDeque<Certificate>,
 }
 
+/// They certify other proposals at one sequence, or other blocks at one height.
+fn are_rivals(one: &Statement, other: &Statement) -> bool {
+    let rival_block = matches!((one.claim, other.claim),
+        (Claim::Block { height, hash, .. }, Claim::Block { height: its, hash: another, .. }) if height == its && hash != another);
+    rival_block || (one.slot.sequence == other.slot.sequence && one.subject != other.subject)
+}
+
+/// Whether `decided` is the seal of a decision that has given up what an earlier `seal` of its epoch certifies.
+pub fn gives_up(decided: &Statement, seal: &Statement) -> bool {
+    let is_other_end = seal.slot.round.is_decided() && seal.claim != decided.claim;
+    decided.slot.round.is_decided()
+        && decided.slot.round > seal.slot.round
+        && (is_other_end || seal.slot.sequence >= decided.slot.sequence || are_rivals(decided, seal))
+}
+
 impl Certificates {
-    /// One that certifies another proposal at the seal's sequence, or another block at its height.
     pub fn rival_of(&self, seal: &Statement) -> Option<&Certificate> {
-        self.ahead.values().chain(&self.recent).find(|Certificate { statement: known, .. }| {
-            let rival_block = matches!((known.claim, seal.claim),
-                (Claim::Block { height, hash, .. }, Claim::Block { height: its, hash: other, .. }) if height == its && hash != other);
-            rival_block || (known.slot.sequence == seal.slot.sequence && known.subject != seal.subject)
-        })
+        self.ahead.values().chain(&self.recent).find(|known| are_rivals(&known.statement, seal))
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Certificate> {
+        self.ahead.values()
+    }
+
+    pub fn take_waiting(&mut self) -> impl Iterator<Item = Certificate> + use<> {
+        std::mem::take(&mut self.ahead).into_values()
+    }
+
+    /// The anchor's, unless that was committed before this start.
+    pub fn newest_committed(&self) -> Option<&Certificate> {
+        self.recent.back()
     }
 
     /// False if so many lower ones are waiting that it is not kept.

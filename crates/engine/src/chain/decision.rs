@@ -20,6 +20,8 @@ pub enum Objection {
     HigherSeal { height: Height },
     #[error("its proposal does not lead to the block that it names")]
     OtherBlock,
+    #[error("this validator knows of a recovery that it does not take into account")]
+    LaterRecovery,
 }
 
 impl Chain {

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use switchyard_types::*;
 
-use self::certificates::Certificates;
+use self::certificates::{Certificates, gives_up};
+pub use self::decision::Objection;
 pub use self::seals::Sealed;
 use self::seals::Seals;
 use self::tree::{Backing, Node, Stage, Tree};
@@ -84,16 +85,44 @@ impl Chain {
         now: Time,
         certificate: &Verified<Certificate>,
     ) -> Result<(), Box<Certificate>> {
-        let Statement { slot, subject, .. } = certificate.statement;
-        if let Some(rival) = self.certificates.rival_of(&certificate.statement) {
+        let seal = &certificate.statement;
+        if self.certificates.waiting().any(|waiting| gives_up(&waiting.statement, seal)) {
+            return Ok(());
+        }
+        self.forget_certificates_if(|waiting| gives_up(seal, waiting));
+        if let Some(rival) = self.certificates.rival_of(seal) {
             return Err(Box::new(rival.clone()));
         }
+        self.await_commit(now, certificate);
+        Ok(())
+    }
+
+    /// Lets go of the uncommitted certificates that a recovery has given up. What they made final is a mere fork again.
+    pub fn forget_certificates_if(&mut self, is_given_up: impl Fn(&Statement) -> bool) {
+        if self.certificates.waiting().any(|waiting| is_given_up(&waiting.statement)) {
+            self.tree.forget_finality();
+            for kept in self.certificates.take_waiting().filter(|waiting| !is_given_up(&waiting.statement)) {
+                self.await_commit(self.last_commit, &kept);
+            }
+        }
+    }
+
+    fn await_commit(&mut self, now: Time, certificate: &Certificate) {
+        let Statement { slot, subject, .. } = certificate.statement;
         if self.tree.is_ahead_in_window(slot.sequence) && self.certificates.add(certificate) {
             let signers = certificate.signatures.iter().map(|(signer, _)| *signer).collect();
             self.tree.want(now, subject, slot.sequence, Backing::Certificate, signers);
             self.stirred = true;
         }
-        Ok(())
+    }
+
+    /// Why to stop, now that `rival` certifies a chain without the anchor. Only a decision may do that.
+    pub fn halt_for(&self, rival: &Certificate) -> Halt {
+        if rival.statement.slot.round.is_decided() {
+            return Halt::Stranded { height: self.tip.height };
+        }
+        let certificates = self.certificates.newest_committed().into_iter().chain([rival]).cloned().collect();
+        Halt::Fork { epoch: self.position().epoch, certificates }
     }
 
     /// Logs and executes the proposals that have become ready, and returns them, parents first. Also says
@@ -187,8 +216,13 @@ impl Chain {
         pool: &mut Pool,
         outbox: &mut Outbox,
     ) -> Result<Option<Arc<Commit>>, Halt> {
-        if self.tree.has_final_rival_of_anchor() {
-            return Err(Halt::Stranded { height: self.tip.height });
+        if let Some(rival) = self.tree.final_rival_of_anchor() {
+            let certifies = |its: &&Certificate| self.tree.descends(its.statement.subject, rival);
+            let newest = self.certificates.waiting().filter(certifies).last();
+            let certificate = newest.or(self.certificates.waiting().last());
+            return Err(
+                certificate.map_or(Halt::Stranded { height: self.tip.height }, |its| self.halt_for(its))
+            );
         }
         let Some(Statement { subject, claim, .. }) = self.certificates.lowest() else { return Ok(None) };
         let Some(newest) = self.newest_after(subject).cloned() else { return Ok(None) };

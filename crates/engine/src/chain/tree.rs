@@ -178,11 +178,17 @@ impl Tree {
         self.ancestry(id).any(|node| node.proposal.id() == ancestor)
     }
 
-    /// Whether a certified proposal follows another than the anchor at the anchor's sequence.
-    pub fn has_final_rival_of_anchor(&self) -> bool {
+    /// A certified proposal that follows another than the anchor at the anchor's sequence.
+    pub fn final_rival_of_anchor(&self) -> Option<ProposalId> {
         let next = self.unready.iter().take_while(|(sequence, _)| *sequence == self.anchor.sequence.next());
-        next.map(|(_, id)| &self.nodes[id])
-            .any(|node| node.is_final() && node.proposal.parent != self.anchor.id)
+        next.map(|(_, id)| *id)
+            .find(|id| self.nodes[id].is_final() && self.nodes[id].proposal.parent != self.anchor.id)
+    }
+
+    pub fn forget_finality(&mut self) {
+        self.nodes.values_mut().for_each(|node| node.backing = node.backing.min(Backing::Quorum));
+        self.wants.retain(|_, want| !want.is_final());
+        (self.final_reach, self.trail) = (self.anchor.sequence, Trail::new(&self.anchor));
     }
 
     pub fn child_of(&self, id: ProposalId) -> Option<&Node> {

@@ -5,7 +5,7 @@ use crate::budget::{Budget, CAP_BYTES_DEFAULT};
 use crate::chain::tree::Backing;
 use crate::wire::{Circle, Heartbeat, Plan, Position};
 
-const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+pub(super) const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
 const NOW: Time = Time(0);
 const ME: ValidatorId = ValidatorId(0);
 const LEADER: ValidatorId = ValidatorId(1);

@@ -27,8 +27,8 @@ impl Core {
         proposals: Vec<Proposal>,
         certificate: Option<Certificate>,
     ) {
-        if let Some(certificate) =
-            certificate.filter(|quorum| self.afford(from, 0, std::slice::from_ref(quorum)))
+        if let Some(certificate) = certificate
+            .filter(|quorum| self.is_guided_by(from) && self.afford(from, 0, std::slice::from_ref(quorum)))
         {
             match votes::check_quorum(self.chain.epochs.current(), &mut self.epoch.tally, certificate) {
                 Ok(certificate) => {
@@ -50,16 +50,17 @@ impl Core {
     }
 
     pub(super) fn on_certificate(&mut self, certificate: Verified<Quorum>) {
-        if certificate.statement.slot.kind != SEAL {
+        let (Statement { slot, subject, .. }, own) = (certificate.statement, self.chain.position());
+        if slot.kind != SEAL || self.lineages.rules_out(own, &certificate.statement) {
             return;
         }
-        let Slot { round, sequence, .. } = certificate.statement.slot;
-        if round.is_decided() && sequence <= self.chain.tree.anchor.sequence {
-            return self.halt(Halt::Stranded { height: self.chain.tip.height });
-        }
         self.look_for_own_seal(&certificate);
-        if let Err(rival) = self.chain.take_certificate(self.now, &certificate) {
-            self.halt_on_fork([*rival, certificate.into_inner()]);
+        let is_past = slot.round.is_decided() && slot.sequence <= own.sequence;
+        let is_rival = slot.sequence == own.sequence && subject != self.chain.tree.anchor.id;
+        match self.chain.take_certificate(self.now, &certificate) {
+            Err(rival) if !slot.round.is_decided() => self.halt_on_fork([*rival, certificate.into_inner()]),
+            taken if taken.is_err() || is_past || is_rival => self.halt(self.chain.halt_for(&certificate)),
+            _ => {}
         }
     }
 
@@ -75,7 +76,7 @@ impl Core {
                 self.keep_evidence(vote(first, one), vote(second, other));
             }
         }
-        self.halt(Halt::Fork { epoch: self.epoch_number(), certificates: Box::new(certificates) });
+        self.halt(Halt::Fork { epoch: self.epoch_number(), certificates: certificates.into() });
     }
 
     /// Readies and commits what it can. False if there was nothing to look at.
@@ -157,6 +158,7 @@ impl Core {
         let epoch = self.chain.epochs.current();
         tracing::info!(epoch = %epoch.config.number, protocol = epoch.config.protocol, height = %epoch.first_height, "new epoch");
         self.epoch = EpochState::new(epoch.committee());
+        self.lineages.start_epoch(&self.chain.epochs);
         self.guard.start_epoch();
         self.outbox.start_epoch();
         self.fetcher.committed(self.now, true);

@@ -87,6 +87,7 @@ impl Core {
             Message::Request(request) => self.on_request(from, request),
             Message::Pruned => self.fetcher.take_pruned(from, &self.chain),
             Message::Hello { nonce } => self.on_hello(from, nonce),
+            Message::Recovery(handoffs) => self.on_recovery(from, &handoffs),
             Message::Report(report) => self.on_report(from, *report),
             Message::Probe { nonce } => self.on_probe(from, nonce),
             Message::Sealed { nonce, height, era } => self.on_sealed(from, nonce, height, era),

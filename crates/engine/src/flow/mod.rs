@@ -13,6 +13,9 @@ mod readmission;
 mod relaying;
 mod restart;
 mod serving;
+mod standing;
+#[cfg(test)]
+mod standing_tests;
 mod status;
 mod upgrade;
 mod upkeep;

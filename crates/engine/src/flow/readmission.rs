@@ -1,16 +1,11 @@
 //! Earning the right to sign: by peers' reports, by a rejoin, or by the members' decision.
 
-use std::time::Duration;
-
 use super::*;
-use crate::peers::{Peer, heartbeat_interval};
 use crate::sync::lineage::is_on_another_chain;
-use crate::wire::{Heartbeat, Position, Report};
+use crate::wire::Report;
 
 /// A report is for operators to read, so a peer cannot make it large.
 const REPORT_TEXT_BYTES_MAX: usize = 1 << 10;
-/// Members need longer than this to restore their disks and to decide on a recovery.
-const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 impl Core {
     pub(super) fn follow(&mut self, reason: String) {
@@ -69,47 +64,6 @@ impl Core {
         }
     }
 
-    /// Halts if a recovery has given up this chain. A peer on another chain is neither a voter nor ahead.
-    pub(super) fn compare_chains(&mut self, from: ValidatorId, heartbeat: &mut Heartbeat) {
-        let own = (&self.chain.epochs, self.chain.position());
-        let is_on_this_chain = self.lineages.take(from, (heartbeat.position, heartbeat.lineage), own);
-        if !is_on_this_chain {
-            (heartbeat.position, heartbeat.voting) = (Position::default(), false);
-        }
-        // The echo dates a heartbeat that has waited in a socket while this process was frozen.
-        let shares = is_on_this_chain && !self.lineages.has_later_recovery(from);
-        self.peers[from].shared_chain = heartbeat.echo.filter(|echo| shares && *echo <= self.now);
-        if self.lineages.is_stranded(self.peers.committee()) {
-            self.halt(Halt::Stranded { height: self.chain.tip.height });
-        }
-    }
-
-    /// The only peers to catch up from, if not all will do. Just after a start there are none, until so many have
-    /// been heard that one of them took part in any recovery.
-    pub(super) fn guides(&self) -> Option<ValidatorSet> {
-        let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
-        if wary && self.heard().count() <= epoch.committee().size() - epoch.quorum() {
-            return Some(ValidatorSet::default());
-        }
-        self.lineages.guides(epoch.committee(), wary)
-    }
-
-    /// The peers that have said where they are, and are not known to be on another chain.
-    fn heard(&self) -> impl Iterator<Item = ValidatorId> {
-        self.peers.others().filter(|&peer| self.peers[peer].position != Position::default())
-    }
-
-    /// Whether so many validators now share its chain that one of them would have taken part in any later recovery.
-    pub(super) fn is_chain_confirmed(&self) -> bool {
-        let epoch = self.chain.epochs.current();
-        let silence_max = CONFIRMING_SILENCE_MAX + heartbeat_interval(epoch.committee());
-        let shares = |peer: &Peer| {
-            peer.linked_since.is_some() && peer.shared_chain.is_some_and(|then| self.now - then < silence_max)
-        };
-        let sharing = self.peers.others().filter(|&peer| shares(&self.peers[peer]));
-        1 + sharing.count() > epoch.committee().size() - epoch.quorum()
-    }
-
     /// Stops this validator from voting if `certificate` shows that its disk has lost a seal. Peers forget marks
     /// when they restart, but not certificates.
     pub(super) fn look_for_own_seal(&mut self, certificate: &Verified<Certificate>) {
@@ -130,6 +84,7 @@ impl Core {
     fn start_voting(&mut self) {
         tracing::info!(height = %self.chain.tip.height, epoch = %self.epoch_number(), "voting");
         self.recovery.start_voting(self.now);
+        self.lineages.remembers = true;
         self.timers.heartbeat = self.now;
     }
 
@@ -181,7 +136,8 @@ impl Core {
     pub fn on_decision(&mut self, decision: Verified<Decision>) {
         let decision = self.chain.follow_up(decision);
         self.recovery.take_decision(&decision);
-        match self.chain.take_decision(self.now, &decision, &mut self.mempool.pool) {
+        let ranked = self.rank_decision(&decision);
+        match ranked.and_then(|()| self.chain.take_decision(self.now, &decision, &mut self.mempool.pool)) {
             Ok(()) => self.seal_decision(),
             Err(objection) => tracing::warn!(%objection, "refusing the members' decision"),
         }

@@ -2,31 +2,132 @@
 //!
 //! Both may have a block at one height, and an epoch with one number. But a recovery begins an era, so of two
 //! validators on different chains, the one in the later epoch can rule the other's position out. The chain with
-//! the later recovery stands. A peer's word alone decides nothing: it takes more peers than can lie.
+//! the later recovery stands. That is learnt from its handoffs, which one peer can show, or from what the validator
+//! remembers beside its mark. Where they do not fit a frame, it takes the word of more peers than can lie.
 
+use std::time::Duration;
+
+use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 
+use crate::Map;
 use crate::wire::{Lineage, Position};
+
+const PROOF_REPEAT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Lineages {
     /// Each peer whose last position is on another chain, with that position.
     strays: Vec<(ValidatorId, Position)>,
-    /// The peers whose chains hold a recovery that this validator's lacks.
-    recovered: ValidatorSet,
+    /// The peers whose chains hold a recovery that this validator's lacks, by their word, with its round.
+    recovered: Map<ValidatorId, Option<Round>>,
     /// Those of them whose chains lack this validator's newest block.
     disowning: ValidatorSet,
+    /// The chain with the latest recovery that is proved, if this validator's own lacks that.
+    later: Option<EpochChain>,
+    /// The round of the latest decision by which the members give up whatever they cannot find.
+    loss_accepted: Option<Round>,
+    /// The members have given it a decision, and so have chosen a chain.
+    has_decision: bool,
+    /// Whether each peer that has been heard calls itself a witness.
+    witnesses: Map<ValidatorId, bool>,
+    /// It has its record from beside the mark, whatever became of its data.
+    pub remembers: bool,
+    next_request: Map<ValidatorId, Time>,
 }
 
 pub fn is_on_another_chain(epochs: &EpochChain, position: Position) -> bool {
     epochs.rules_out(position.era, position.epoch, position.height)
 }
 
+/// What proves the newest recovery to a peer in `era`, as far as it fits a frame.
+pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
+    let known = if epochs.has_era(era) { era.first } else { EpochNumber(1) };
+    let newest = epochs.handoffs().recoveries().next_back().map(|newest| newest.header.epoch);
+    let mut bytes = 0;
+    let fits = |handoff: &&Handoff| {
+        let is_first = bytes == 0;
+        bytes += encode(handoff).len();
+        Some(handoff.header.epoch) <= newest && (is_first || bytes <= BATCH_BYTES_MAX)
+    };
+    epochs.handoffs().after(known).iter().take_while(fits).cloned().collect()
+}
+
 impl Lineages {
+    /// Takes a chain that has been checked, if it stands in place of `own` and of any that was taken before.
+    pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain) {
+        if own.gives_way_to(&theirs, None) && theirs.newest_recovery() > self.newest_recovery(own) {
+            self.later = Some(theirs);
+        }
+    }
+
+    pub fn start_epoch(&mut self, own: &EpochChain) {
+        self.later.take_if(|later| own.later_recoveries(later).next().is_none());
+        self.recovered.retain(|_, its| *its > own.newest_recovery());
+    }
+
+    /// The latest that is proved, on any chain.
+    pub fn newest_recovery(&self, own: &EpochChain) -> Option<Round> {
+        self.later.as_ref().unwrap_or(own).newest_recovery()
+    }
+
+    pub fn lacks_recovery(&self) -> bool {
+        self.later.is_some()
+    }
+
+    pub fn take_decision(&mut self, decision: &Decision) {
+        self.has_decision = true;
+        self.loss_accepted = self.loss_accepted.max(decision.accepts_loss.then(|| decision.round()));
+    }
+
+    /// Whether a validator that remembers nothing has heard all that could tell it of a recovery.
+    pub fn is_informed(&self, epoch: &Epoch) -> bool {
+        let (size, witnesses) = (epoch.committee().size(), self.witnesses.values().filter(|is| **is).count());
+        self.has_decision
+            || self.later.is_some()
+            || witnesses > size - epoch.quorum()
+            || self.witnesses.len() + 1 == size
+    }
+
+    /// The later chain, unless the members have decided to do without it, or an honest peer holds a later one still.
+    fn standing(&self) -> Option<&EpochChain> {
+        let (later, round) = self.later.as_ref().map(|later| (later, later.newest_recovery()))?;
+        let beyond = self.recovered.values().filter(|its| **its > round).count();
+        (round > self.loss_accepted && beyond <= later.current().committee().liars_max()).then_some(later)
+    }
+
+    pub fn is_given_up(&self, position: Position) -> bool {
+        self.standing().is_some_and(|standing| is_on_another_chain(standing, position))
+    }
+
+    /// Whether a validator at `own` would leave the chain that stands by this certificate.
+    pub fn rules_out(&self, own: Position, seal: &Statement) -> bool {
+        !self.is_given_up(own)
+            && self.standing().is_some_and(|standing| standing.rules_out_seal(own.epoch, seal))
+    }
+
+    /// Whether `peer` names a recovery that is later than any that is proved.
+    pub fn lacks_proof_from(&self, peer: ValidatorId, own: &EpochChain) -> bool {
+        self.recovered.get(&peer).is_some_and(|its| *its > self.newest_recovery(own))
+    }
+
+    pub fn lacks_any_proof(&self, own: &EpochChain) -> bool {
+        self.recovered.keys().any(|&peer| self.lacks_proof_from(peer, own))
+    }
+
+    pub fn take_turn_to_ask(&mut self, now: Time, peer: ValidatorId, own: &EpochChain) -> bool {
+        let is_due =
+            self.lacks_proof_from(peer, own) && self.next_request.get(&peer).is_none_or(|next| now >= *next);
+        if is_due {
+            self.next_request.insert(peer, now + PROOF_REPEAT);
+        }
+        is_due
+    }
+
     /// What to tell `peer`.
-    pub fn lineage_for(&self, peer: ValidatorId, epochs: &EpochChain) -> Lineage {
+    pub fn lineage_for(&self, peer: ValidatorId, epochs: &EpochChain, is_witness: bool) -> Lineage {
         let disowns = self.strays.iter().find(|(stray, _)| *stray == peer).map(|(_, position)| *position);
-        Lineage { recovery: epochs.newest_recovery(), disowns }
+        Lineage { recovery: epochs.newest_recovery(), disowns, is_witness }
     }
 
     /// Takes what a heartbeat says. False if its sender is on another chain.
@@ -42,29 +143,38 @@ impl Lineages {
             lineage.disowns.is_some_and(|ruled_out| ruled_out.era == own.era && ruled_out <= own);
         self.strays.retain(|(stray, _)| *stray != peer);
         self.strays.extend(is_stray.then_some((peer, position)));
-        self.recovered.remove(peer);
+        self.recovered.remove(&peer);
         self.disowning.remove(peer);
+        self.witnesses.insert(peer, lineage.is_witness);
         if !epochs.has_era(position.era) && lineage.recovery > epochs.newest_recovery() {
-            self.recovered.insert(peer);
+            self.recovered.insert(peer, lineage.recovery);
             if is_stray || is_disowned {
                 self.disowning.insert(peer);
             }
         }
-        !is_stray && !is_disowned
+        // Validators that are all on a chain that was given up may still level with each other, for a decision.
+        let is_given_up = lineage.recovery < self.newest_recovery(epochs)
+            && self.is_given_up(position)
+            && !self.is_given_up(own);
+        !is_stray && !is_disowned && !is_given_up
     }
 
-    /// Whether a recovery has given up this validator's newest block.
-    pub fn is_stranded(&self, committee: Committee) -> bool {
-        self.disowning.len() > committee.liars_max()
+    /// Whether a recovery has given up this validator's newest block. If nobody holds that recovery any more, the
+    /// members may yet go back to this chain.
+    pub fn is_stranded(&self, committee: Committee, own: Position) -> bool {
+        let is_held = |later: &EpochChain| self.recovered.values().any(|its| *its <= later.newest_recovery());
+        self.is_given_up(own) && self.standing().is_some_and(is_held)
+            || self.disowning.len() > committee.liars_max()
     }
 
     pub fn has_later_recovery(&self, peer: ValidatorId) -> bool {
-        self.recovered.contains(peer)
+        self.recovered.contains_key(&peer)
     }
 
     /// The only peers that a laggard may follow, if a recovery lies ahead: the others might lead it onto the chain
     /// that was given up. While it is `wary`, one peer's word for a recovery is enough.
     pub fn guides(&self, committee: Committee, wary: bool) -> Option<ValidatorSet> {
-        Some(self.recovered).filter(|peers| peers.len() > if wary { 0 } else { committee.liars_max() })
+        let needed = if wary { 1 } else { committee.liars_max() + 1 };
+        (self.recovered.len() >= needed).then(|| self.recovered.keys().copied().collect())
     }
 }

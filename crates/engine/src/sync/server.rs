@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use switchyard_types::*;
 
+use super::lineage::proof_of_recovery;
 use crate::budget::{REQUESTS_BYTES_PER_PEER_MAX, SERVING_BYTES_MAX};
 use crate::chain::Chain;
 use crate::mempool::Mempool;
@@ -48,6 +49,7 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
             let held = mempool.manifests().get(origin, digest).cloned();
             Some(held.map(|batches| Message::FetchedManifest { origin, batches }).into_iter().collect())
         }
+        Request::Recovery { era } => Some(vec![Message::Recovery(proof_of_recovery(&chain.epochs, era))]),
         Request::Stretch { epoch, after } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
         // A decision has ended the epoch short of where the asker is, which the certificate shows it.
         Request::Stretch { epoch, after } => {

@@ -23,7 +23,7 @@ struct Kind {
 pub struct Guard {
     me: ValidatorId,
     key: SecretKey,
-    public_key: PublicKey,
+    pub public_key: PublicKey,
     network: NetworkId,
     kinds: [Kind; KINDS_MAX as usize],
 }

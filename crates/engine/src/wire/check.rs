@@ -39,6 +39,9 @@ impl Message {
             Self::Proposals { certificate, .. } => {
                 members(committee, certificate.iter().flat_map(signers_of))
             }
+            Self::Recovery(handoffs) => {
+                members(committee, handoffs.iter().flat_map(|its| signers_of(&its.certificate)))
+            }
             Self::Evidence(evidence) => members(committee, [evidence.first.signer, evidence.second.signer]),
             Self::Piece(piece) => members(committee, [piece.label.author]),
             Self::Lacking { label, .. } => members(committee, [label.author]),

@@ -106,7 +106,7 @@ fn state(
     Ok(AccountState { member: member.0.into(), key: Bytes::copy_from_slice(&key.0), balance, frozen, proof })
 }
 
-async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {
+pub(super) async fn finality(context: &Arc<Context>, height: Height) -> Result<Bytes, Refusal> {
     if let Some(finality) = context.view.recent_finality(height) {
         return Ok(finality.bytes.clone());
     }

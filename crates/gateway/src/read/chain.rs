@@ -35,16 +35,34 @@ pub fn block_reply(stored: &StoredBlock) -> BlockReply {
 }
 
 pub async fn handoffs(
-    context: &Context,
+    context: &Arc<Context>,
     caller: &Caller,
     request: HandoffsRequest,
 ) -> Result<HandoffsReply, Refusal> {
     let _turn = context.turns.handoffs.turn(context, 1).await?;
     // In this order, the handoffs reach as far as the height.
     let (height, kept) = (context.view.height(), context.view.handoffs());
+    let memory = &context.sources.memory;
+    let kept = if request.remembered { Arc::new(memory.handoffs()) } else { kept };
+    let count = |context: &Context| Ok(context.sources.reader.ledger().read().accounts());
+    let accounts = match request.remembered {
+        true => context.read(Source::Ledger, count).await?.max(memory.accounts()),
+        false => 0,
+    };
+    let finality = match request.header.map(Height) {
+        Some(height) => super::accounts::finality(context, height).await?,
+        None => Bytes::new(),
+    };
     let page =
         kept.after(EpochNumber(request.known_epoch)).chunks(REPLY_HANDOFFS_MAX).next().unwrap_or_default();
-    let held = caller.reserve_reply(borsh::object_length(page).expect("counting cannot fail")).await;
+    let approved = page.iter().rev().find_map(Handoff::recovery).and_then(|round| memory.decision(round));
+    let (decision, approvals) =
+        approved.map(|its| (encode(&its.motion), encode(&its.approvals))).unwrap_or_default();
+    let bytes = borsh::object_length(page).expect("counting cannot fail")
+        + decision.len()
+        + approvals.len()
+        + finality.len();
+    let held = caller.reserve_reply(bytes).await;
     let _held =
         held.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the handoffs"))?;
     let handoffs = page.iter().map(|handoff| encode(handoff).into()).collect();
@@ -55,6 +73,10 @@ pub async fn handoffs(
         height: height.0,
         newest_recovery: newest_recovery.unwrap_or_default().into(),
         unconfirmed: !context.is_confirmed(),
+        decision: decision.into(),
+        approvals: approvals.into(),
+        finality,
+        accounts,
     })
 }
 

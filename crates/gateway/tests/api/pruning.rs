@@ -84,7 +84,10 @@ async fn no_number_in_a_request_makes_a_validator_panic() {
             assert_orderly(api.get_block(BlockRequest { height: number }).await, number);
             assert_orderly(api.get_accounts(accounts(&[small, 1], Some(number))).await, number);
             assert_orderly(api.get_accounts(accounts(&[1], Some(number))).await, number);
-            assert_orderly(api.get_handoffs(HandoffsRequest { known_epoch: number }).await, number);
+            assert_orderly(
+                api.get_handoffs(HandoffsRequest { known_epoch: number, ..Default::default() }).await,
+                number,
+            );
             assert_orderly(
                 api.get_height_at(HeightAtRequest { time_us: number, close: false }).await,
                 number,

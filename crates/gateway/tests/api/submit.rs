@@ -50,8 +50,12 @@ async fn a_batch_cut_short_by_a_switch_is_answered_in_two_epochs() {
 
     stream.assert_proves(&validator.chain, &before[0], &own[0]);
     stream.assert_proves(&validator.chain, &after[0], &own[1]);
-    let handoffs =
-        validator.api().get_handoffs(HandoffsRequest { known_epoch: 1 }).await.unwrap().into_inner();
+    let handoffs = validator
+        .api()
+        .get_handoffs(HandoffsRequest { known_epoch: 1, ..Default::default() })
+        .await
+        .unwrap()
+        .into_inner();
     assert_eq!(handoffs.handoffs, [encode(&validator.chain.epochs.handoffs()[0])]);
     assert_eq!(validator.submit(&own[0]).await.unwrap().handoffs.len(), 0);
     assert_eq!(validator.submit(&own[1]).await.unwrap().handoffs.len(), 1);

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use switchyard_api::*;
 use switchyard_engine::{Input, Room};
 use switchyard_gateway::{Config, Gateway, Health, Sources, StartError, Tls};
+use switchyard_replica::{Disks, Memory, MemoryDisk};
 use switchyard_types::*;
 use tokio::sync::{mpsc, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -65,6 +66,8 @@ impl Validator {
             genesis: chain.genesis.clone(),
             key: SecretKey::from_seed(&[7; 32]),
             reader: chain.replica.reader.clone(),
+            memory: Memory::open(&Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()), &chain.genesis)
+                .into(),
             engine: Box::new(move |input| drop(engine.send(input))),
             status: Box::new(|| None),
             health: Box::new(move || Health { unconfirmed: unconfirmed.load(Relaxed), ..Health::default() }),

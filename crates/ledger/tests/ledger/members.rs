@@ -1,6 +1,8 @@
 //! New operator keys, and the end of an epoch by the members' decision.
 
+use std::sync::Arc;
 use switchyard_ledger::EPOCH_SPAN_MIN;
+
 use switchyard_types::*;
 
 use crate::chain::*;
@@ -76,7 +78,9 @@ fn the_proposal_of_a_decision_makes_one_block_and_ends_the_epoch() {
         let decision = Decision {
             epoch: header.epoch,
             base,
-            time: chain.now,
+            rank: 1,
+            validators: Vec::new(),
+            undone: Undone::default(),
             starts: Vec::new(),
             accepts_loss: false,
             trusts_answers: false,
@@ -89,4 +93,51 @@ fn the_proposal_of_a_decision_makes_one_block_and_ends_the_epoch() {
         assert_eq!(next.validators, first.validators);
         assert_eq!(next.era != first.era, version == FormatVersion::V2);
     }
+}
+
+#[test]
+fn an_accepted_loss_retires_account_numbers_but_not_one_of_an_older_release() {
+    let mut chain = Chain::new(4);
+    let Tip { header, anchor } = chain.tip();
+    let (sequence, height, block) = (anchor.sequence, header.height, header.hash());
+    let base = Frontier { round: Round(0), sequence, proposal: anchor.id, height, block };
+    let (validators, starts) = Default::default();
+    let (epoch, undone) = (header.epoch, Undone { next_account: 20_000, ..Undone::default() });
+    let closing = Decision {
+        rank: 1,
+        validators,
+        epoch,
+        base,
+        starts,
+        accepts_loss: true,
+        trusts_answers: true,
+        undone,
+    }
+    .proposal();
+    let older = Proposal::new(ProposalContent { memo: vec![1; 33], ..ProposalContent::clone(&closing) });
+    let mut commit = |proposal: &Proposal, is_final| {
+        let execution = Arc::new(chain.ledger.execute(proposal, &[]));
+        let statement = Statement {
+            slot: Slot { kind: SEAL, round: proposal.round, sequence },
+            subject: proposal.id(),
+            claim: Claim::None,
+        };
+        let steps =
+            vec![Step { proposal: proposal.clone(), batches: Vec::new(), execution: execution.clone() }];
+        if is_final {
+            chain.ledger.commit(&Commit {
+                epoch,
+                steps,
+                certificate: Quorum { statement, signatures: Vec::new() },
+            });
+        }
+        execution.headers[0].clone()
+    };
+    let [before, _, undone] = [&older, &closing, &older].map(|proposal| commit(proposal, false));
+    assert_eq!(before, undone);
+    commit(&closing, true);
+    assert_eq!(
+        [4, 19_999, 20_000].map(|id| chain.ledger.account(AccountId(id))),
+        [Some(Account::RETIRED), Some(Account::RETIRED), None]
+    );
 }

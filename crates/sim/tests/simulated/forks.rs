@@ -237,5 +237,5 @@ fn a_validator_halts_when_a_certified_chain_passes_its_newest_block_by() {
     let certificate = Some(Quorum { statement, signatures });
     cluster.inject(1, id(0), &Message::Proposals { epoch, proposals, certificate });
     cluster.expect("it halts", SOON, |cluster| !cluster.machines[0].is_running());
-    assert!(cluster.machines[0].failure.as_ref().unwrap().contains("without this validator's block"));
+    assert!(cluster.machines[0].failure.as_ref().unwrap().contains("two conflicting certificates"));
 }

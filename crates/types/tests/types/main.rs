@@ -5,4 +5,5 @@ mod certificates;
 mod decoders;
 mod merkle;
 mod network;
+mod standing;
 mod succession;

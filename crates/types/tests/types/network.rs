@@ -2,7 +2,7 @@
 
 use switchyard_types::*;
 
-const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 4, opening_balance: 100 };
+pub const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 4, opening_balance: 100 };
 
 pub struct Network {
     pub genesis: Genesis,

@@ -1,30 +1,44 @@
 //! What the validators of a stalled network say and can prove, and what follows for a decision.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::Client;
 use switchyard_engine::{EngineStatus, Phase, Turn};
-use switchyard_harness::survey::{View, survey};
+use switchyard_harness::survey::View;
 use switchyard_types::*;
 
+use super::chains::{self, Answer};
 use crate::failure::Failure;
 use crate::report::Report;
 
-/// A validator that takes longer to answer counts as down.
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+/// So many account numbers are retired beyond the highest that a validator remembers, for those that none does.
+const ACCOUNTS_UNSEEN: u32 = 1 << 16;
+/// The word of fewer validators than can lie retires no more than this.
+const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
+/// In microseconds. A rank that is further ahead than this could leave no room for later ones.
+const RANK_LEAD_MAX: u64 = 366 * 24 * 3600 * 1_000_000;
 
 pub struct Findings {
     /// The highest block whose certificate some validator has shown.
     pub certified: Header,
     /// The slot of that certificate, unless the block ends its epoch.
     slot: Option<Slot>,
+    /// The epochs of its chain, and the validator that showed them.
+    pub epochs: EpochChain,
+    holder: ValidatorId,
     /// Those of the epoch that follows that block.
     signers: Signers,
-    /// One that claims a height which it cannot prove is left out.
+    /// Of the validators on that chain.
     views: Vec<View>,
+    /// Those that answer, and may hold more, but have not proved what they say.
+    unproved: Vec<ValidatorId>,
+    /// The validators on a chain that was given up.
+    strays: Vec<ValidatorId>,
+    /// Epochs that are proved, and whose blocks no validator holds.
+    lost: Option<EpochChain>,
+    /// The most accounts that each validator has known of, the highest first.
+    accounts: Vec<u32>,
     /// The blocks of the user's receipts that are not known to lie at or before `certified`.
     receipted: Vec<Header>,
 }
@@ -40,30 +54,52 @@ enum Risk {
     Open,
 }
 
-/// What the validators say of themselves, the highest first.
-pub async fn views(client: &Client, without: &[ValidatorId]) -> Vec<View> {
-    let mut views: Vec<_> = survey(client, ANSWER_WAIT_MAX).await.into_iter().flatten().collect();
-    views.retain(|view| !without.contains(&view.validator));
-    views.sort_by_key(|view| Reverse(view.engine.height));
-    views
-}
-
 impl Findings {
     pub async fn gather(client: &Client, without: &[ValidatorId]) -> Result<Self, Failure> {
-        let mut views = views(client, without).await;
-        for View { validator, engine, .. } in &views {
-            let holder = client.only(*validator).with_timeout(ANSWER_WAIT_MAX);
-            let Ok((certified, finality)) = holder.header(engine.height).await else { continue };
-            let finality = finality.filter(|_| certified.next_epoch.is_none());
-            let slot = finality.map(|finality| finality.certificate.statement.slot);
-            let signers = client
-                .epoch(certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number))
-                .await?;
-            views.retain(|view| view.engine.height <= certified.height);
+        let (answers, mut unproved) = chains::answers(client, without).await;
+        let checkpoint = client.network().checkpoint.as_ref();
+        let standing = chains::on_standing_chain(&answers, checkpoint);
+        let those = |stands| {
+            answers.iter().zip(&standing).filter(move |(_, its)| **its == stands).map(|(answer, _)| answer)
+        };
+        for Answer { view: View { validator: holder, engine, .. }, chain, .. } in those(true) {
+            let Some((certified, certificate)) =
+                chains::header(client, (*holder, chain), engine.height).await
+            else {
+                continue;
+            };
+            let slot = certificate.filter(|_| certified.next_epoch.is_none()).map(|its| its.statement.slot);
+            let epoch = certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number);
+            let Ok(signers) = chain.signers(epoch) else { continue };
+            let mut views: Vec<_> = those(true).map(|answer| answer.view.clone()).collect();
+            unproved.extend(
+                views.extract_if(.., |view| view.engine.height > certified.height).map(|view| view.validator),
+            );
+            unproved.sort();
             views.sort_by_key(|view| view.validator);
-            return Ok(Self { certified, slot, signers, views, receipted: Vec::new() });
+            let strays = those(false).map(|answer| answer.view.validator).collect::<BTreeSet<_>>();
+            let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]);
+            let mut accounts: Vec<_> = answers.iter().map(|answer| answer.accounts).collect();
+            accounts.sort_unstable_by(|a, b| b.cmp(a));
+            return Ok(Self {
+                certified,
+                slot,
+                epochs: chain.clone(),
+                holder: *holder,
+                signers,
+                views,
+                unproved,
+                strays: strays.into_iter().collect(),
+                lost: chains::lost(chain, known.chain(checkpoint)),
+                accounts,
+                receipted: Vec::new(),
+            });
         }
-        Err(Failure::not_now("unavailable", "no validator answers with a block that it can prove"))
+        let hint = if those(false).next().is_some() { ", under this folder's checkpoint.json" } else { "" };
+        Err(Failure::not_now(
+            "unavailable",
+            format!("no validator answers with a block that it can prove{hint}"),
+        ))
     }
 
     /// Takes the proofs of receipts that have been checked. The last block of each stands for those before it.
@@ -71,10 +107,10 @@ impl Findings {
         for Finality { mut headers, certificate } in proofs {
             let block = headers.pop().expect("a proof that has been checked has a header");
             let is_certified = block.height <= self.certified.height
-                && match client.header(block.height).await {
-                    Ok((header, _)) => header == block,
+                && match chains::header(client, (self.holder, &self.epochs), block.height).await {
+                    Some((header, _)) => header == block,
                     // The block may be pruned. Handoffs never are, and they tell whether a recovery gave it up.
-                    Err(_) => unpinned_epochs(client).check_header(&block, &certificate).is_ok(),
+                    None => self.epochs.check_header(&block, &certificate).is_ok(),
                 };
             self.receipted.extend((!is_certified).then_some(block));
         }
@@ -97,13 +133,69 @@ impl Findings {
         self.views.iter().filter_map(|view| self.frontier_of(view)).collect()
     }
 
-    /// `accepts_loss` is recorded unless the answers rule a loss out.
-    pub fn draft(&self, time: Timestamp, accepts_loss: bool) -> Decision {
+    /// `accepts_loss` is recorded unless the answers rule a loss out. `next_account` is the least that the user asks for.
+    pub fn draft(&self, accepts_loss: bool, next_account: u32) -> Decision {
         let starts = self.views.iter().map(|view| (view.validator, view.engine.start)).collect();
         let base = self.frontiers().pop_last().expect("one of them proved that height");
         let trusts_answers = self.risk(base) != Risk::RuledOut;
         let accepts_loss = accepts_loss && trusts_answers;
-        Decision { epoch: self.signers.epoch, base, time, starts, accepts_loss, trusts_answers }
+        let mut undone = self.undone();
+        undone.next_account = (undone.next_account + ACCOUNTS_UNSEEN).max(next_account).min(ACCOUNTS_MAX);
+        Decision {
+            rank: self.next_rank(),
+            validators: self.signers.keys.to_vec(),
+            epoch: self.signers.epoch,
+            base,
+            starts,
+            accepts_loss,
+            trusts_answers,
+            undone: if accepts_loss { undone } else { Undone::default() },
+        }
+    }
+
+    fn newest_recovery(&self) -> Option<Round> {
+        self.epochs.newest_recovery().max(self.lost.as_ref().and_then(EpochChain::newest_recovery))
+    }
+
+    /// Above that of every recovery that is proved. It is also no less than the validators' time, which is all that can
+    /// put it after a recovery of which no trace is left.
+    fn next_rank(&self) -> u64 {
+        let mut times: Vec<_> = self.views.iter().map(|view| view.engine.network_time.0).collect();
+        times.sort_unstable();
+        times[times.len() / 2].max(self.newest_recovery().and_then(Round::rank).map_or(0, |rank| rank + 1))
+    }
+
+    fn undone(&self) -> Undone {
+        let committee = self.signers.committee();
+        let sure =
+            self.accounts.get(committee.liars_max()).or(self.accounts.last()).copied().unwrap_or_default();
+        let known =
+            self.accounts.first().map_or(0, |most| sure.saturating_add(ACCOUNTS_ON_HEARSAY_MAX).min(*most));
+        let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
+            let differs = |member: &ValidatorId| {
+                self.lost
+                    .as_ref()
+                    .is_some_and(|lost| keys(lost)[member.index()] != keys(&self.epochs)[member.index()])
+            };
+            committee.validators().filter(differs).collect()
+        };
+        Undone {
+            next_account: known.min(ACCOUNTS_MAX),
+            validator_keys: replaced(|epochs| &epochs.current().keys),
+            operator_keys: replaced(EpochChain::operators),
+            switch: self.certified.pending_switch.clone(),
+        }
+    }
+
+    /// The last block of the lost epochs, unless it is the base itself and no recovery.
+    fn lost_block(&self, base: Frontier) -> Option<Height> {
+        let last = self.lost.as_ref()?.handoffs().last()?;
+        (last.header.hash() != base.block || last.recovery().is_some()).then_some(last.header.height)
+    }
+
+    /// The validators that cannot seal, since they run with other keys than those of the epoch.
+    fn unlisted(&self) -> Vec<ValidatorId> {
+        self.those(|view| view.engine.key.is_some_and(|key| key != self.signers.keys[view.validator.index()]))
     }
 
     /// How validators whose frontiers count say that the fault model changes there.
@@ -124,7 +216,7 @@ impl Findings {
     fn sealers_needed(&self, base: Frontier) -> usize {
         match self.turns().any(|(frontier, _)| frontier == base) {
             true => self.signers.sealers_needed(FaultModel::Byzantine),
-            false => self.signers.quorum(),
+            false => self.signers.committee().quorum(FaultModel::Byzantine),
         }
     }
 
@@ -149,7 +241,9 @@ impl Findings {
             .those(|view| own_disks.contains(&view.validator) && self.frontier_of(view).is_none_or(is_kept));
         // A sealed block may be the last of a crash epoch, and liars may have had the next.
         let has_no_liars = self.signers.model == FaultModel::Crash && base.height == self.certified.height;
-        if own_disks.len() <= outside_a_quorum || self.receipt_left_out(base).is_some() {
+        if own_disks.len() <= outside_a_quorum
+            || self.receipt_left_out(base).or(self.lost_block(base)).is_some()
+        {
             Risk::Open
         } else if has_no_liars || witnesses.len() > outside_a_quorum + committee.liars_max() {
             Risk::RuledOut
@@ -163,7 +257,7 @@ impl Findings {
     }
 
     fn silent(&self) -> Vec<ValidatorId> {
-        let answered = self.those(|_| true);
+        let answered = [self.those(|_| true), self.strays.clone()].concat();
         self.signers.committee().validators().filter(|validator| !answered.contains(validator)).collect()
     }
 
@@ -177,21 +271,22 @@ impl Findings {
         self.signers.epoch
     }
 
-    /// Whether an empty block has ended an epoch just after the decision's base.
-    pub async fn has_carried_out(&self, client: &Client, Decision { base, .. }: &Decision) -> bool {
-        let is_last = |header: Header| {
-            header.parent == base.block && header.next_epoch.is_some() && header.entries == 0
+    /// Whether an empty block has ended an epoch just after the decision's base. One that accepts loss makes its own.
+    pub fn has_carried_out(&self, decision: &Decision) -> bool {
+        let is_its = |handoff: &Handoff| {
+            (handoff.header.parent, handoff.header.entries) == (decision.base.block, 0)
+                && (!decision.accepts_loss || handoff.recovery() == Some(decision.round()))
         };
-        self.certified.height > base.height
-            && client.header(base.height.next()).await.is_ok_and(|(header, _)| is_last(header))
+        self.certified.height > decision.base.height && self.epochs.handoffs().iter().any(is_its)
     }
 
     /// Refuses a decision that is needless, would drop a block, or could not end the stall.
     pub fn require_sound(&self, decision: &Decision) -> Result<(), Failure> {
         let (height, quorum, base) =
             (self.certified.height, self.sealers_needed(decision.base), decision.base);
-        let readmitted =
-            self.those(|view| decision.starts.contains(&(view.validator, view.engine.start))).len();
+        let unlisted = self.unlisted();
+        let is_named = |view: &View| decision.starts.contains(&(view.validator, view.engine.start));
+        let readmitted = self.those(|view| is_named(view) && !unlisted.contains(&view.validator)).len();
         // Once the decision is under way, its own proposal is the furthest.
         let closing = decision.proposal().id();
         let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
@@ -201,6 +296,13 @@ impl Findings {
                 "not_stalled",
                 "a quorum of validators votes, so there is nothing to recover from",
             ))
+        } else if !self.unproved.is_empty() {
+            let message = format!(
+                "these validators answer, and may hold later blocks, but have shown no proof of their chains: {}. Try again \
+                 once they run this release and answer promptly, or go --without them",
+                list(&self.unproved)
+            );
+            Err(Failure::not_now("unproved", message).with("validators", self.unproved.clone()))
         } else if decision.epoch != self.signers.epoch
             || base.height < height
             || base.height == height && base.block != self.certified.hash()
@@ -209,6 +311,12 @@ impl Findings {
                 "a validator holds a higher certificate, for block {height}: propose another decision"
             );
             Err(Failure::refused("higher_certificate", message).with("height", height))
+        } else if Some(decision.round()) <= self.newest_recovery() {
+            let message = "it was drafted before a recovery that is now known: propose another decision";
+            Err(Failure::refused("higher_certificate", message).with("height", height))
+        } else if !self.bears_out(decision) {
+            let message = "it misstates the keys, the time, or what a loss undoes: propose another decision";
+            Err(Failure::refused("not_borne_out", message))
         } else if !left_out.is_empty() {
             let message = format!(
                 "these validators have sealed more than the decision keeps, and it may have receipts: {}. Propose \
@@ -218,14 +326,36 @@ impl Findings {
             );
             Err(Failure::refused("higher_seal", message).with("validators", left_out))
         } else if readmitted < quorum {
-            let message = format!(
+            let mut message = format!(
                 "{readmitted} validators would vote, and it takes {quorum}. Start more, on empty disks if need be, and \
                  then propose a decision. One that restarts after that is not readmitted by it"
             );
-            Err(Failure::not_now("not_enough_validators", message))
+            if !unlisted.is_empty() {
+                message += &format!(
+                    "\nThese run with a key that epoch {} does not list, as when the backups are older than their keys: \
+                     {}. Start each with the validator key that it had at block {height}, and replace that again afterwards",
+                    self.signers.epoch,
+                    list(&unlisted)
+                );
+            }
+            if !self.strays.is_empty() {
+                message += &format!(
+                    "\nThese hold a chain that a recovery gave up: {}. Move the data of each away, and start it again",
+                    list(&self.strays)
+                );
+            }
+            Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
         } else {
             Ok(())
         }
+    }
+
+    fn bears_out(&self, Decision { rank, validators, accepts_loss, undone, .. }: &Decision) -> bool {
+        let known = self.undone();
+        let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
+        validators[..] == self.signers.keys[..]
+            && *rank <= self.next_rank() + RANK_LEAD_MAX
+            && (!accepts_loss || *undone == expected)
     }
 
     /// A validator that says that it has sealed the decision no longer shows whether its disk is its own. Only a
@@ -286,7 +416,7 @@ impl Findings {
 
     pub fn report(&self, &Decision { base, .. }: &Decision) -> Report {
         let json = json!({
-            "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(),
+            "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(), "given_up": self.strays,
             "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
         });
         Report::new(self.describe(base), json)
@@ -299,6 +429,14 @@ impl Findings {
             format!("proved      block {height} has the highest certificate that any validator shows\n");
         text += &self.seals();
         text += &format!("own disks   {}\nno answer   {}\n", list(&self.own_disks()), list(&self.silent()));
+        if !self.strays.is_empty() {
+            text += &format!("given up    {}\n", list(&self.strays));
+        }
+        if let Some(height) = self.lost_block(base) {
+            text += &format!(
+                "lost        an epoch ended with a block {height} that no validator holds any more\n"
+            );
+        }
         if let Some(height) = self.receipt_left_out(base) {
             return text
                 + &format!(
@@ -322,21 +460,12 @@ impl Findings {
     }
 }
 
-/// The epochs that the client has proved, under which a block from before its checkpoint can be checked too.
-fn unpinned_epochs(client: &Client) -> EpochChain {
-    let mut epochs = EpochChain::new(&client.network().genesis);
-    for handoff in client.epochs().handoffs().iter() {
-        epochs.extend(handoff).expect("the client has proved them in this order");
-    }
-    epochs
-}
-
 /// Whether a laggard's seal lies beyond a certificate that it lacks. One of an earlier round is on a fork that lost.
 fn extends(seal: Frontier, certified: Slot) -> bool {
     seal.round >= certified.round && seal.sequence > certified.sequence
 }
 
-fn list(validators: &[ValidatorId]) -> String {
+pub fn list(validators: &[ValidatorId]) -> String {
     match validators {
         [] => "none".into(),
         _ => validators.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
@@ -364,20 +493,26 @@ mod tests {
             certified: Header { height: Height(9), ..genesis.header() },
             slot: Some(Slot { kind: SEAL, round: Round(2), sequence: Sequence(9) }),
             signers: EpochChain::new(&genesis).signers(EpochNumber(1)).unwrap(),
+            epochs: EpochChain::new(&genesis),
+            holder: ValidatorId(0),
             views,
+            unproved: Vec::new(),
+            strays: Vec::new(),
+            lost: None,
+            accounts: vec![1],
             receipted: Vec::new(),
         }
     }
 
     fn risk_of(findings: &Findings) -> Risk {
-        findings.risk(findings.draft(Timestamp(0), false).base)
+        findings.risk(findings.draft(false, 0).base)
     }
 
     #[test]
     fn a_decision_keeps_a_higher_seal_behind_an_older_certificate_unless_its_fork_has_lost() {
         let base_with_a_laggards_seal_in = |round| {
             let views = vec![view(0, 9, 0, 9), view(1, 8, round, 10)];
-            findings(4, FaultModel::Byzantine, views).draft(Timestamp(0), false).base.height
+            findings(4, FaultModel::Byzantine, views).draft(false, 0).base.height
         };
         assert_eq!([1, 2, 3].map(base_with_a_laggards_seal_in), [9, 10, 10].map(Height));
     }
@@ -448,16 +583,41 @@ mod tests {
                         (Some(turn), Phase::Following { reason: String::new() });
                 }
                 let findings = findings(7, FaultModel::Crash, views);
-                findings.require_sound(&findings.draft(Timestamp(0), true)).is_ok()
+                findings.require_sound(&findings.draft(true, 0)).is_ok()
             };
             assert_eq!([5, 6].map(is_sound), [false, true]);
         }
     }
 
     #[test]
+    fn a_validator_that_has_not_proved_its_height_is_not_passed_over() {
+        let following = |validator| {
+            let mut view = view(validator, 9, 0, 9);
+            view.engine.phase = Phase::Following { reason: String::new() };
+            view
+        };
+        let mut findings = findings(4, FaultModel::Byzantine, (0..3).map(following).collect());
+        findings.views.iter_mut().for_each(|view| view.engine.frontier.block = findings.certified.hash());
+        assert!(findings.require_sound(&findings.draft(true, 0)).is_ok());
+        findings.unproved.push(ValidatorId(3));
+        assert!(findings.require_sound(&findings.draft(true, 0)).is_err());
+    }
+
+    #[test]
+    fn one_validators_word_retires_few_account_numbers_and_that_of_two_any() {
+        let next_with = |accounts: [u32; 3]| {
+            let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+            findings.accounts = accounts.into();
+            findings.draft(true, 0).undone.next_account - ACCOUNTS_UNSEEN
+        };
+        let claims = [[500, 100, 100], [u32::MAX, 100, 100], [9_000_000, 9_000_000, 100]];
+        assert_eq!(claims.map(next_with), [500, 100 + ACCOUNTS_ON_HEARSAY_MAX, 9_000_000]);
+    }
+
+    #[test]
     fn a_decision_must_state_the_risk_that_the_answers_leave() {
         let findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9), view(1, 9, 0, 9)]);
-        let decision = findings.draft(Timestamp(0), false);
+        let decision = findings.draft(false, 0);
         assert!(decision.trusts_answers && findings.require_risk_taken(&decision).is_ok());
         assert!(findings.require_risk_taken(&Decision { trusts_answers: false, ..decision }).is_err());
     }
@@ -465,7 +625,7 @@ mod tests {
     #[test]
     fn a_liar_that_says_it_has_sealed_the_decision_hides_no_risk() {
         let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
-        let decision = findings.draft(Timestamp(0), false);
+        let decision = findings.draft(false, 0);
         findings.views[0].engine.frontier.proposal = decision.proposal().id();
         assert!(findings.require_risk_taken(&decision).is_err());
         assert!(findings.require_fit_to_send(&decision).is_ok());

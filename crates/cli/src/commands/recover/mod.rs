@@ -1,3 +1,4 @@
+mod chains;
 mod findings;
 
 use std::io::{IsTerminal, stderr, stdin};
@@ -6,11 +7,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use switchyard_client::{Client, Options, now};
+use switchyard_client::{Client, Options};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
-use self::findings::Findings;
+use self::findings::{Findings, list};
 use super::{checkpoint, verify};
 use crate::failure::Failure;
 use crate::options::NetOptions;
@@ -38,6 +39,9 @@ enum Step {
         /// they accept it
         #[arg(long)]
         accept_loss: bool,
+        /// Retire the free account numbers below this, if a member has seen higher ones than the decision would retire
+        #[arg(long, value_name = "N", requires = "accept_loss")]
+        next_account: Option<u32>,
         #[command(flatten)]
         asking: Asking,
     },
@@ -75,18 +79,10 @@ impl Asking {
         Ok(Findings::gather(client, &self.without).await?.with_receipts(client, proofs).await)
     }
 
-    /// A client that can prove the block at `height` and what follows it. The folder's checkpoint may pin later
-    /// epochs, which the recovery is about to give up, so only its handoffs from before that block are kept.
-    fn reaching_back(&self, client: &Client, height: Height) -> Result<Client, Failure> {
+    /// A client that believes `epochs`. The folder's checkpoint may pin others, which the recovery is about to give up.
+    fn on_chain(&self, client: &Client, epochs: &EpochChain) -> Result<Client, Failure> {
         let mut network = client.network().clone();
-        network.checkpoint = network.checkpoint.map(|pinned| {
-            let mut kept = Handoffs::default();
-            kept.extend(
-                pinned.handoffs().iter().take_while(|handoff| handoff.header.height < height).cloned(),
-            );
-            EpochChain::from_checkpoint(&network.genesis, &kept)
-                .expect("the checkpoint was proved in this order")
-        });
+        network.checkpoint = Some(epochs.clone());
         Ok(Client::new(network, Options { only: self.net.validator, timeout: self.net.timeout })?)
     }
 }
@@ -114,8 +110,9 @@ impl Business for Decision {
             "It keeps every block that has a receipt"
         };
         format!(
-            "end epoch {epoch} after block {height} ({block}), and go on with {} validators. {loss}",
-            starts.len()
+            "end epoch {epoch} after block {height} ({block}), and go on with {} validators. {loss}{}",
+            starts.len(),
+            undone_text(self)
         )
     }
 
@@ -133,26 +130,50 @@ impl Business for Decision {
     }
 
     fn to_json(&self) -> Value {
-        let Self { epoch, base, accepts_loss, trusts_answers, .. } = self;
+        let Self { epoch, base, accepts_loss, trusts_answers, undone, .. } = self;
         json!({
             "epoch": epoch, "height": base.height, "block": base.block, "accepts_loss": accepts_loss,
-            "trusts_answers": trusts_answers,
+            "trusts_answers": trusts_answers, "undone": accepts_loss.then_some(undone),
         })
     }
 }
 
+/// A line for each thing beside payments that the decision takes back, with no line break after the last.
+fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
+    let Undone { next_account, validator_keys, operator_keys, switch } = undone;
+    if !accepts_loss {
+        return String::new();
+    }
+    let mut text = format!(
+        "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
+         orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay"
+    );
+    for (kind, members) in [("validator", validator_keys), ("operator", operator_keys)] {
+        if !members.is_empty() {
+            text += &format!(
+                "\nkeys        the replaced {kind} keys of these members are back in force: {}",
+                list(members)
+            );
+        }
+    }
+    if let Some(Switch { protocol, height, .. }) = switch {
+        text += &format!(
+            "\nswitch      the one to {protocol} at block {height} is pending, even if it was cancelled later"
+        );
+    }
+    text
+}
+
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, asking } => {
+        Step::Propose { file, accept_loss, next_account, asking } => {
             let client = asking.net.connect()?;
-            let views = findings::views(&client, &asking.without).await;
-            let client = asking
-                .reaching_back(&client, views.first().map(|view| view.engine.height).unwrap_or_default())?;
             let findings = asking.findings(&client).await?;
-            let decision = findings.draft(now(), accept_loss);
+            let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
             findings.require_risk_taken(&decision)?;
             let found = findings.report(&decision);
+            let client = asking.on_chain(&client, &findings.epochs)?;
             let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
             Ok(report.followed_by(found))
         }
@@ -160,7 +181,6 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
-            let client = asking.reaching_back(&client, file.motion.base.height)?;
             let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
             findings.require_risk_taken(&file.motion)?;
@@ -172,31 +192,35 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let approved = MotionFile::<Decision>::load_all(&files, genesis)?.into_approved(genesis)?;
-            let client = asking.reaching_back(&client, approved.motion.base.height)?;
             let path = checkpoint.unwrap_or_else(|| files[0].with_extension("checkpoint.json"));
             let destination = Destination::reserve(&path)?;
-            let recovered = submit(&client, &approved, &asking).await?;
-            Ok(checkpoint::save(&client, destination, &path)?.followed_by(recovered))
+            let findings = submit(&client, &approved, &asking).await?;
+            let recovered = recovered(&approved.motion, findings.epoch());
+            Ok(checkpoint::save(findings.epochs, destination, &path)?.followed_by(recovered))
         }
     }
 }
 
-async fn submit(client: &Client, approved: &Approved<Decision>, asking: &Asking) -> Result<Report, Failure> {
+async fn submit(
+    client: &Client,
+    approved: &Approved<Decision>,
+    asking: &Asking,
+) -> Result<Findings, Failure> {
     let (decision, deadline) = (&approved.motion, Instant::now() + asking.net.timeout);
     let mut findings = asking.findings(client).await?;
-    if findings.has_carried_out(client, decision).await {
+    if findings.has_carried_out(decision) {
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
         findings.require_fit_to_send(decision)?;
-        approved.check(client.network_id(), client.epochs().operators()).map_err(|error| {
+        approved.check(client.network_id(), findings.epochs.operators()).map_err(|error| {
             Failure::refused(
                 Outcome::NotApproved.name(),
                 format!("the members' present keys do not approve it: {error}"),
             )
         })?;
     }
-    while !(findings.has_carried_out(client, decision).await && findings.has_quorum()) {
+    while !(findings.has_carried_out(decision) && findings.has_quorum()) {
         let hasty = client.with_timeout(DELIVERY_INTERVAL);
         let answers = join_all(client.validators().map(|validator| hasty.recover(validator, approved))).await;
         if Instant::now() > deadline {
@@ -213,7 +237,15 @@ async fn submit(client: &Client, approved: &Approved<Decision>, asking: &Asking)
         sleep(DELIVERY_INTERVAL).await;
         findings = Findings::gather(client, &asking.without).await.unwrap_or(findings);
     }
-    let (epoch, height) = (findings.epoch(), decision.base.height);
-    let text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
-    Ok(Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height})))
+    Ok(findings)
+}
+
+fn recovered(decision: &Decision, epoch: EpochNumber) -> Report {
+    let height = decision.base.height;
+    let mut text = format!("the network goes on in epoch {epoch}, with every block up to {height}");
+    if decision.accepts_loss {
+        text += &undone_text(decision);
+        text += "\nGive those orders and motions again before clients return: see \"Accepting a loss\" in docs/runbooks.md";
+    }
+    Report::new(text, json!({"status": "recovered", "epoch": epoch, "height": height}))
 }

@@ -139,6 +139,7 @@ pub fn sample_status() -> EngineStatus {
             block: Digest::ZERO,
         },
         turn: None,
+        key: None,
         start: Digest::ZERO,
         phase: Phase::Voting,
         chain_confirmed: true,

@@ -1,0 +1,226 @@
+//! What must outlast an accepted loss: the order of recoveries, account numbers, and the knowledge of replaced keys.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use switchyard_api::{Cause, Refusal, Span};
+use switchyard_types::*;
+use tokio::runtime::Runtime;
+
+use crate::fixture::*;
+use crate::given_up::{ALL, Doomed};
+use crate::recovery::{approve, await_stall_from};
+
+fn start(doomed: &mut Doomed, validators: &[u16]) {
+    validators.iter().for_each(|&validator| doomed.net.processes.start(ValidatorId(validator)).unwrap());
+}
+
+fn wipe(doomed: &Doomed, validator: u16) {
+    fs::remove_dir_all(doomed.net.folder.path(format!("validator-{validator}/data"))).unwrap();
+}
+
+fn await_answers(doomed: &Doomed, validators: &[u16]) {
+    let answers =
+        |status: &Value, validator: &u16| status["validators"][usize::from(*validator)]["answered"] == true;
+    doomed.net.folder.await_status(|status| validators.iter().all(|validator| answers(status, validator)));
+}
+
+/// The file beside the mark is written in the background. Its handoffs and its count follow a preamble and a checksum.
+fn await_noted(doomed: &Doomed, validators: &[u16], is_noted: impl Fn(&Handoffs, u32) -> bool) {
+    let noted = |validator: &u16| {
+        let bytes = fs::read(doomed.net.folder.path(format!("validator-{validator}/epochs"))).ok()?;
+        let (handoffs, accounts) = borsh::BorshDeserialize::deserialize(&mut bytes.get(52..)?).ok()?;
+        Some(is_noted(&handoffs, accounts))
+    };
+    doomed.net.folder.await_status(|_| validators.iter().all(|validator| noted(validator) == Some(true)));
+}
+
+fn await_noted_recovery(doomed: &Doomed, validators: &[u16]) {
+    await_noted(doomed, validators, |handoffs, _| handoffs.recoveries().next().is_some());
+}
+
+fn decide(doomed: &Doomed, file: &str) -> Value {
+    let proposed = doomed.run(&format!("recover propose {file} --accept-loss")).done();
+    approve(&doomed.net.folder, &format!("recover approve {file}"));
+    doomed.run(&format!("recover submit {file}")).done();
+    proposed
+}
+
+/// Validator 0 holds a long chain that a recovery gave up, and only validator 1 the short one that stands.
+fn after_a_second_disaster() -> (Doomed, Value) {
+    let mut doomed = Doomed::start();
+    doomed.pay(500);
+    doomed.await_height(&doomed.pay_each(2..12)["height"]);
+    doomed.recover(&[1, 2, 3]);
+    let height = doomed.pay(700)["height"].clone();
+    doomed.run("balance 1 --validator 1").done();
+    await_noted_recovery(&doomed, &[1, 2, 3]);
+    doomed.net.processes.kill_all();
+    [2, 3].into_iter().for_each(|validator| wipe(&doomed, validator));
+    (doomed, height)
+}
+
+#[test]
+fn empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first() {
+    for are_new_machines in [false, true] {
+        let (mut doomed, height) = after_a_second_disaster();
+        for validator in [2, 3].into_iter().filter(|_| are_new_machines) {
+            fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).unwrap();
+        }
+        let survivor = doomed.net.folder.spawn("node --config validator-0/config.toml");
+        start(&mut doomed, &[2, 3]);
+        doomed.net.folder.await_status(|status| status["validators"][0]["answered"] == true);
+        let read = doomed.run("receipt --from 0 --name n500 --validator 0 --timeout 3");
+        start(&mut doomed, &[1]);
+        Ran::of(survivor).fails(2, "without this validator's block");
+        read.fails(3, "know that its chain stands");
+
+        await_stall_from(&doomed.net.folder, &[1, 2, 3], &height);
+        decide(&doomed, "second.json");
+        assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
+    }
+}
+
+#[test]
+fn a_given_up_chain_comes_back_only_by_an_accepted_loss_and_is_not_served_until_then() {
+    let (mut doomed, _) = after_a_second_disaster();
+    start(&mut doomed, &[0, 2, 3]);
+    await_answers(&doomed, &[0, 2, 3]);
+    let runtime = Runtime::new().unwrap();
+    let mut api = doomed.client(&runtime).api(ValidatorId(0)).unwrap();
+    let status =
+        runtime.block_on(api.follow_commits(Span { from_height: 1, ..Span::default() })).unwrap_err();
+    assert_eq!(Refusal::from_status(&status).unwrap().cause(), Cause::Behind);
+
+    doomed.run("recover propose second.json").fails(3, "that no validator holds any more");
+    decide(&doomed, "second.json");
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1566);
+}
+
+/// The validators that hold the two chains have no link, so none of them learns which stands.
+#[test]
+fn a_decision_is_drafted_on_the_chain_with_the_later_recovery_although_another_is_longer() {
+    let (mut doomed, height) = after_a_second_disaster();
+    cut_off_validator_0(&doomed);
+    start(&mut doomed, &ALL);
+    let is_level = |status: &Value| {
+        let rows = status["validators"].as_array().unwrap();
+        rows[0]["answered"] == true
+            && rows[1..]
+                .iter()
+                .all(|row| row["height"].as_u64() >= height.as_u64() && row["height"] == rows[1]["height"])
+    };
+    doomed.net.folder.await_status(is_level);
+    assert_eq!(decide(&doomed, "second.json")["given_up"], json!([0]));
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
+}
+
+/// It gets a key that no peer knows.
+fn cut_off_validator_0(doomed: &Doomed) {
+    fs::remove_file(doomed.net.folder.path("validator-0/validator.key")).unwrap();
+    doomed.run("keygen --out validator-0/validator.key").done();
+}
+
+#[test]
+fn a_survivor_that_hears_no_peer_still_shows_a_recovery_its_blocks() {
+    let mut doomed = Doomed::start();
+    let height = doomed.pay_each(2..4)["height"].clone();
+    doomed.await_height(&height);
+    doomed.net.processes.kill_all();
+    cut_off_validator_0(&doomed);
+    start(&mut doomed, &[0]);
+    doomed.restore(&[1, 2, 3]);
+    await_answers(&doomed, &ALL);
+    let proposed = doomed.run("recover propose decision.json --accept-loss").done();
+    assert!(number(&proposed["certified_height"]) + 1 >= number(&height), "{proposed}");
+    assert_eq!(proposed["no_answer"], json!([]));
+}
+
+#[test]
+fn a_recovery_outranks_one_from_the_future_that_only_the_validators_remember() {
+    let mut doomed = Doomed::start();
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    doomed.run("recover propose first.json --accept-loss").done();
+    let mut first: Value = serde_json::from_str(&doomed.net.folder.read("first.json")).unwrap();
+    first["motion"]["rank"] = json!(number(&first["motion"]["rank"]) + 24 * 3600 * 1_000_000);
+    doomed.net.folder.write("first.json", &first.to_string());
+    approve(&doomed.net.folder, "recover approve first.json");
+    doomed.run("recover submit first.json").done();
+    doomed.await_height(&doomed.pay(500)["height"]);
+    await_noted_recovery(&doomed, &ALL);
+    doomed.recover(&[1, 2, 3]);
+    start(&mut doomed, &[0]);
+    doomed.net.folder.await_status(|_| doomed.net.folder.path("validator-0/data/given-up").exists());
+}
+
+#[test]
+fn no_account_number_is_given_out_twice_in_two_recoveries_from_one_backup() {
+    let mut doomed = Doomed::start();
+    let mut given = Vec::new();
+    for (round, holder) in ["alice", "bob", "carol"].into_iter().enumerate() {
+        if round > 0 {
+            doomed.recover(&ALL);
+        }
+        let key = doomed.run(&format!("keygen --out {holder}.key")).done()["public_key"].clone();
+        let opened =
+            doomed.run(&format!("account open --member 1 --public-key {}", key.as_str().unwrap())).done();
+        for undone in &given {
+            let wages = doomed.run(&format!("transfer --from 0 --to {undone} --amount 5"));
+            assert_eq!((wages.exit, &wages.json["status"]), (1, &json!("frozen")), "{wages:?}");
+        }
+        given.push(number(&opened["account"]));
+        await_noted(&doomed, &ALL, |_, accounts| u64::from(accounts) > number(&opened["account"]));
+    }
+    assert!(given.is_sorted_by(|a, b| a < b), "{given:?}");
+    assert_eq!(doomed.run("audit").done()["valid"], true);
+}
+
+#[test]
+fn replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_to_them() {
+    let (mut doomed, runtime) = (Doomed::start(), Runtime::new().unwrap());
+    let folder = &doomed.net.folder;
+    for member in 0..3 {
+        let (key, old) =
+            (folder.path(format!("validator-{member}/validator.key")), folder.path(format!("{member}.old")));
+        folder.run(&format!("keygen --out {member}.key")).done();
+        folder.await_status(|_| {
+            folder
+                .run(&format!("validator rekey --member {member} --new-key {member}.key --accept-stall"))
+                .exit
+                == 0
+        });
+        await_noted(&doomed, &[3], |handoffs, _| {
+            handoffs.iter().filter(|its| its.begins_era()).count() > member.into()
+        });
+        doomed.net.processes.kill(ValidatorId(member));
+        fs::rename(&key, old).unwrap();
+        fs::rename(folder.path(format!("{member}.key")), key).unwrap();
+        doomed.net.processes.start(ValidatorId(member)).unwrap();
+        folder.await_status(|status| status["voters"] == 4);
+    }
+    let client = doomed.client(&runtime);
+    let balance = || runtime.block_on(client.account(AccountId(1), None)).unwrap().1.balance;
+    doomed.pay(500);
+    assert_eq!(balance(), 1501);
+
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_answers(&doomed, &ALL);
+    doomed.run("recover propose decision.json --accept-loss").fails(3, "older than their keys: 0, 1, 2");
+    for member in 0..3 {
+        doomed.net.processes.kill(ValidatorId(member));
+        let folder = &doomed.net.folder;
+        fs::rename(
+            folder.path(format!("{member}.old")),
+            folder.path(format!("validator-{member}/validator.key")),
+        )
+        .unwrap();
+    }
+    start(&mut doomed, &[0, 1, 2]);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    assert_eq!(decide(&doomed, "decision.json")["undone"]["validator_keys"], json!([0, 1, 2]));
+    assert_eq!(balance(), 1001);
+}

@@ -1,0 +1,118 @@
+//! Keeps this validator on the chain that stands: whom it follows, when it serves, and when it halts.
+
+use std::time::Duration;
+
+use super::*;
+use crate::chain::Objection;
+use crate::peers::{Peer, heartbeat_interval};
+use crate::wire::{Heartbeat, Position, Request};
+
+/// Members need longer than this to restore their disks and to decide on a recovery.
+const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
+
+impl Core {
+    pub fn on_remembered(&mut self, epochs: EpochChain) {
+        self.lineages.remembers = true;
+        self.learn_chain(epochs);
+    }
+
+    pub fn remembers(&self) -> bool {
+        self.lineages.remembers
+    }
+
+    /// Takes a peer's proof of the recovery that it names.
+    pub(super) fn on_recovery(&mut self, from: ValidatorId, handoffs: &[Handoff]) {
+        let own = &self.chain.epochs;
+        let news = handoffs.iter().skip_while(|handoff| own.holds(handoff));
+        let checks = news.map(|handoff| handoff.certificate.signatures.len()).sum();
+        if self.lineages.lacks_proof_from(from, own) && self.peers.afford_checks(self.now, from, checks) {
+            // An honest peer may be answering for an era that this validator has left.
+            own.branch(handoffs).into_iter().for_each(|theirs| self.learn_chain(theirs));
+        }
+    }
+
+    fn learn_chain(&mut self, theirs: EpochChain) {
+        self.lineages.learn(&self.chain.epochs, theirs);
+        let own = self.chain.position();
+        self.chain.forget_certificates_if(|seal| self.lineages.rules_out(own, seal));
+        self.leave_if_given_up();
+    }
+
+    fn leave_if_given_up(&mut self) {
+        if self.lineages.is_stranded(self.peers.committee(), self.chain.position()) {
+            self.halt(Halt::Stranded { height: self.chain.tip.height });
+        } else if self.lineages.is_given_up(self.chain.position()) && !self.is_following() {
+            self.follow("a recovery has given up its newest block".into());
+        }
+    }
+
+    /// Halts if a recovery has given up this chain. A peer on another chain is neither a voter nor ahead.
+    pub(super) fn compare_chains(&mut self, from: ValidatorId, heartbeat: &mut Heartbeat) {
+        let (epochs, own) = (&self.chain.epochs, self.chain.position());
+        let is_on_this_chain =
+            self.lineages.take(from, (heartbeat.position, heartbeat.lineage), (epochs, own));
+        if !is_on_this_chain {
+            (heartbeat.position, heartbeat.voting) = (Position::default(), false);
+        }
+        if self.lineages.take_turn_to_ask(self.now, from, epochs) {
+            self.outbox.send_to(from, &Message::Request(Request::Recovery { era: own.era }));
+        }
+        // The echo dates a heartbeat that has waited in a socket while this process was frozen.
+        let shares =
+            is_on_this_chain && heartbeat.lineage.is_witness && !self.lineages.has_later_recovery(from);
+        self.peers[from].shared_chain = heartbeat.echo.filter(|echo| shares && *echo <= self.now);
+        self.leave_if_given_up();
+    }
+
+    /// The only peers to catch up from, if not all will do. Just after a start there are none, until so many have
+    /// been heard that one of them took part in any recovery, and that is proved. One that remembers nothing waits
+    /// for that however long it takes.
+    pub(super) fn guides(&self) -> Option<ValidatorSet> {
+        let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
+        let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
+        let is_lost = self.is_following() && !self.lineages.remembers && !self.lineages.is_informed(epoch);
+        if is_lost || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs)) {
+            return Some(ValidatorSet::default());
+        }
+        self.lineages.guides(epoch.committee(), wary)
+    }
+
+    /// Whether a certificate that `from` passes on may lead this validator anywhere.
+    pub(super) fn is_guided_by(&self, from: ValidatorId) -> bool {
+        self.may_sign() || self.guides().is_none_or(|guides| guides.contains(from))
+    }
+
+    /// The peers that have said where they are, and are not known to be on another chain.
+    fn heard(&self) -> impl Iterator<Item = ValidatorId> {
+        self.peers.others().filter(|&peer| self.peers[peer].position != Position::default())
+    }
+
+    /// One that has lost both its data and its record may have taken part in a recovery without knowing it.
+    pub(super) fn is_witness(&self) -> bool {
+        (self.lineages.remembers || !self.is_following()) && !self.lineages.lacks_recovery()
+    }
+
+    /// Whether so many witnesses now share its chain that one of them would have taken part in any later recovery.
+    pub(super) fn is_chain_confirmed(&self) -> bool {
+        let epoch = self.chain.epochs.current();
+        let silence_max = CONFIRMING_SILENCE_MAX + heartbeat_interval(epoch.committee());
+        let shares = |peer: &Peer| {
+            peer.linked_since.is_some() && peer.shared_chain.is_some_and(|then| self.now - then < silence_max)
+        };
+        let sharing = self.peers.others().filter(|&peer| shares(&self.peers[peer]));
+        let witnesses = usize::from(self.is_witness()) + sharing.count();
+        !self.lineages.lacks_recovery() && witnesses > epoch.committee().size() - epoch.quorum()
+    }
+
+    /// A decision comes after every recovery that is known, and gives one up only if it accepts loss.
+    pub(super) fn rank_decision(&mut self, decision: &Decision) -> Result<(), Objection> {
+        let (round, newest) = (Some(decision.round()), self.lineages.newest_recovery(&self.chain.epochs));
+        // One whose base ends an epoch may make two recoveries in its round.
+        let is_later = round > newest || round == newest && !self.lineages.lacks_recovery();
+        if !is_later || self.lineages.lacks_recovery() && !decision.accepts_loss {
+            return Err(Objection::LaterRecovery);
+        }
+        self.lineages.take_decision(decision);
+        Ok(())
+    }
+}

@@ -1,0 +1,160 @@
+//! What a validator makes of the certificates and the claims that a recovery leaves behind.
+
+use super::batches_tests::{KEYS, laggard};
+use super::*;
+use crate::wire::{Heartbeat, Lineage, Position};
+
+const PEERS: [ValidatorId; 3] = [ValidatorId(1), ValidatorId(2), ValidatorId(3)];
+const LATER: Time = Time(5_000_000);
+
+fn decision(core: &Core, rank: u64, accepts_loss: bool) -> Decision {
+    let (validators, starts, undone) = Default::default();
+    let (epoch, base) = (core.epoch_number(), core.frontier());
+    Decision { rank, validators, epoch, base, starts, accepts_loss, trusts_answers: true, undone }
+}
+
+/// Of a block that `mark` tells apart from its rivals, with the proposal `subject`.
+fn certify(core: &Core, (round, height): (Round, u64), subject: ProposalId, mark: u8) -> Handoff {
+    let epoch = core.chain.epochs.current();
+    let mut next = EpochConfig { number: epoch.epoch.next(), ..epoch.config.clone() };
+    next.begin_era(&Digest([mark; 32]));
+    let header = Header {
+        height: Height(height),
+        epoch: epoch.epoch,
+        state_root: Digest([mark; 32]),
+        next_epoch: round.is_decided().then(|| next.into()),
+        ..core.chain.tip.clone()
+    };
+    let slot = Slot { kind: SEAL, round, sequence: Sequence(height) };
+    let statement = Statement { slot, subject, claim: epoch.claim_of(&header) };
+    let seal = |peer| (peer, epoch.sign(peer, &KEYS.key(TestKey::Validator(peer)), statement).signature);
+    Handoff { header, certificate: Quorum { statement, signatures: PEERS.map(seal).into() } }
+}
+
+fn block(core: &Core, height: u64, mark: u8) -> Certificate {
+    certify(core, (Round(0), height), Digest([mark; 32]), mark).certificate
+}
+
+/// One that ends the first epoch with block 1.
+fn recovery(core: &Core, rank: u8) -> Handoff {
+    certify(core, (decision(core, rank.into(), true).round(), 1), Digest([rank; 32]), rank)
+}
+
+fn push(core: &mut Core, proposals: Vec<Proposal>, certificate: Certificate) {
+    core.on_proposals(PEERS[0], proposals, Some(certificate));
+    core.advance_chain();
+}
+
+fn hear(core: &mut Core, peer: ValidatorId, position: Position, lineage: Lineage) {
+    let heartbeat = Heartbeat { position, lineage, echo: Some(core.now), ..Heartbeat::default() };
+    core.on_frame(peer, &Message::Heartbeat(heartbeat.into()).encode());
+}
+
+fn hear_of(core: &mut Core, peer: ValidatorId, recovery: &Handoff) {
+    let (next, height) = (Epoch::after(&recovery.header).unwrap(), recovery.header.height);
+    let position = Position { epoch: next.epoch, sequence: Sequence(0), height, era: next.era() };
+    hear(core, peer, position, Lineage { recovery: recovery.recovery(), disowns: None, is_witness: true });
+}
+
+fn hear_witness(core: &mut Core, peer: ValidatorId, is_witness: bool) {
+    hear(core, peer, core.chain.position(), Lineage { is_witness, ..Lineage::default() });
+}
+
+/// It has committed block 1 before this start.
+fn survivor() -> Core {
+    let mut core = laggard(Height(1));
+    (core.now, core.chain.tip.height) = (LATER, Height(1));
+    (core.chain.tree.anchor.id, core.chain.tree.anchor.sequence) = (Digest([100; 32]), Sequence(1));
+    core
+}
+
+fn halt_of(core: &mut Core) -> Option<Halt> {
+    let mut outputs = Vec::new();
+    core.stagger.pass(core.now, false, &mut core.outbox, &mut outputs);
+    outputs.into_iter().find_map(|output| if let Output::Halt(halt) = output { Some(halt) } else { None })
+}
+
+fn wanted(core: &Core) -> Vec<ProposalId> {
+    core.chain.tree.wants.keys().copied().collect()
+}
+
+#[test]
+fn a_decision_displaces_an_uncommitted_certificate_that_it_gave_up_in_either_order() {
+    let core = laggard(Height(1));
+    let standing = recovery(&core, 9).certificate;
+    for given_up in [block(&core, 1, 1), block(&core, 2, 2), recovery(&core, 8).certificate] {
+        for order in [[&given_up, &standing], [&standing, &given_up]] {
+            let mut core = laggard(Height(1));
+            order.into_iter().for_each(|certificate| push(&mut core, Vec::new(), certificate.clone()));
+            assert!(!core.halted);
+            assert_eq!(wanted(&core), [standing.statement.subject]);
+        }
+    }
+}
+
+#[test]
+fn a_laggard_takes_no_certificate_that_a_recovery_which_it_remembers_gave_up() {
+    let mut core = laggard(Height(1));
+    let (given_up, standing) = (block(&core, 1, 1), recovery(&core, 9));
+    core.on_remembered(core.chain.epochs.branch(&[standing]).unwrap());
+    push(&mut core, Vec::new(), given_up.clone());
+    assert_eq!(wanted(&core), []);
+
+    for (rank, accepts_loss) in [(8, true), (9, true), (10, false)] {
+        assert!(core.rank_decision(&decision(&core, rank, accepts_loss)).is_err());
+    }
+    core.rank_decision(&decision(&core, 10, true)).unwrap();
+    push(&mut core, Vec::new(), given_up.clone());
+    assert_eq!(wanted(&core), [given_up.statement.subject]);
+}
+
+#[test]
+fn one_peers_proof_of_a_recovery_halts_a_survivor_and_its_word_does_not() {
+    let mut core = survivor();
+    let (standing, mut unsealed) = (recovery(&core, 9), recovery(&core, 9));
+    unsealed.certificate.signatures.pop();
+    hear_of(&mut core, PEERS[0], &standing);
+    core.on_recovery(PEERS[0], &[unsealed]);
+    assert!(!core.halted);
+    core.on_recovery(PEERS[0], &[standing]);
+    assert!(matches!(halt_of(&mut core), Some(Halt::Stranded { .. })));
+}
+
+#[test]
+fn a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer() {
+    let mut core = survivor();
+    hear_witness(&mut core, PEERS[0], false);
+    assert!(!core.is_chain_confirmed());
+    hear_witness(&mut core, PEERS[1], true);
+    assert!(core.is_chain_confirmed());
+
+    let mut core = survivor();
+    core.follow("its disk is empty".into());
+    hear_witness(&mut core, PEERS[0], true);
+    assert!(!core.is_witness() && !core.is_chain_confirmed() && !core.is_guided_by(PEERS[0]));
+    hear_witness(&mut core, PEERS[1], true);
+    assert!(core.is_chain_confirmed() && core.is_guided_by(PEERS[0]));
+}
+
+#[test]
+fn a_certified_rival_of_the_newest_block_is_a_fork_unless_a_decision_certifies_it() {
+    let halt_for = |round, height| {
+        let mut core = survivor();
+        let (parent, sequence, time) = (Digest([1; 32]), Sequence(2), Timestamp(0));
+        let (proposer, memo, batches) = (PEERS[0], Vec::new(), Vec::new());
+        let child = Proposal::new(ProposalContent { parent, sequence, round, proposer, time, memo, batches });
+        let rival =
+            certify(&core, (round, height), if height == 2 { child.id() } else { parent }, 1).certificate;
+        push(&mut core, vec![child], rival.clone());
+        (halt_of(&mut core), rival)
+    };
+    for height in [1, 2] {
+        let (halt, rival) = halt_for(Round(0), height);
+        assert!(
+            matches!(&halt, Some(Halt::Fork { certificates, .. }) if *certificates == [rival]),
+            "{halt:?}"
+        );
+        let (halt, _) = halt_for(decision(&survivor(), 9, true).round(), height);
+        assert!(matches!(halt, Some(Halt::Stranded { .. })), "{halt:?}");
+    }
+}

@@ -1,0 +1,125 @@
+//! What a validator keeps beside its mark, so that it outlasts the data. A lost or restored disk then takes no recovery,
+//! replaced key or account number with it into the next recovery.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use switchyard_store::{Disk, Disks, Preamble, StoreError};
+use switchyard_types::*;
+
+const FILE: &str = "epochs";
+const DRAFT: &str = "epochs.draft";
+/// Several may be under way at once, and any of them may be the one that is certified.
+const DECISIONS_MAX: usize = 4;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Stored {
+    handoffs: Handoffs,
+    accounts: u32,
+    /// The highest rank comes last.
+    decisions: Vec<Approved<Decision>>,
+}
+
+#[derive(Default)]
+struct Kept {
+    /// None until the validator has voted. Before that it may lack a recovery that it took part in.
+    epochs: Option<EpochChain>,
+    stored: Stored,
+    is_unsaved: bool,
+}
+
+pub struct Memory {
+    disk: Arc<dyn Disk>,
+    network: NetworkId,
+    kept: Mutex<Kept>,
+}
+
+impl Memory {
+    /// A file that cannot be read counts as none.
+    pub fn open(disks: &Disks, genesis: &Genesis) -> Self {
+        let kept = read(&*disks.mark, genesis).unwrap_or_default();
+        Self { disk: disks.mark.clone(), network: genesis.id(), kept: Mutex::new(kept) }
+    }
+
+    /// The furthest that this validator has been on the chain with the latest recovery.
+    pub fn epochs(&self) -> Option<EpochChain> {
+        self.kept.lock().epochs.clone()
+    }
+
+    pub fn handoffs(&self) -> Handoffs {
+        self.kept.lock().stored.handoffs.clone()
+    }
+
+    /// The most that any of its chains has had.
+    pub fn accounts(&self) -> u32 {
+        self.kept.lock().stored.accounts
+    }
+
+    pub fn decision(&self, round: Round) -> Option<Approved<Decision>> {
+        self.kept.lock().stored.decisions.iter().find(|kept| kept.motion.round() == round).cloned()
+    }
+
+    pub fn note_epochs(&self, own: EpochChain) {
+        let mut kept = self.kept.lock();
+        let is_further = |old: &EpochChain| {
+            own.later_recoveries(old).next().is_none()
+                && (old.later_recoveries(&own).next().is_some() || own.current().epoch > old.current().epoch)
+        };
+        if kept.epochs.as_ref().is_none_or(is_further) {
+            (kept.stored.handoffs, kept.is_unsaved) = (own.handoffs().clone(), true);
+            kept.epochs = Some(own);
+        }
+    }
+
+    pub fn note_accounts(&self, count: u32) {
+        let mut kept = self.kept.lock();
+        kept.is_unsaved |= count > kept.stored.accounts;
+        kept.stored.accounts = kept.stored.accounts.max(count);
+    }
+
+    /// Its approvals must have been checked.
+    pub fn note_decision(&self, approved: Approved<Decision>) {
+        let Kept { stored: Stored { decisions, .. }, is_unsaved, .. } = &mut *self.kept.lock();
+        if let Err(place) = decisions.binary_search_by_key(&approved.motion.rank, |kept| kept.motion.rank) {
+            decisions.insert(place, approved);
+            decisions.drain(..decisions.len().saturating_sub(DECISIONS_MAX));
+            *is_unsaved = true;
+        }
+    }
+
+    /// Writes whatever is new, and waits for the disk. After a failure the next call tries again.
+    pub fn save(&self) -> Result<(), StoreError> {
+        let stored = {
+            let mut kept = self.kept.lock();
+            if kept.epochs.is_none() || !std::mem::take(&mut kept.is_unsaved) {
+                return Ok(());
+            }
+            encode(&kept.stored)
+        };
+        let write = || {
+            let file = self.disk.draft(DRAFT, &self.network)?;
+            file.write(
+                Preamble::BYTES as u64,
+                &[&crc32fast::hash(&stored).to_le_bytes()[..], &stored].concat(),
+            )?;
+            self.disk.publish(&*file, DRAFT, FILE)
+        };
+        write().inspect_err(|_| {
+            self.kept.lock().is_unsaved = true;
+            // An old file would vouch for a chain that may have been given up since.
+            self.disk.remove(FILE).ok();
+        })
+    }
+}
+
+fn read(disk: &dyn Disk, genesis: &Genesis) -> Option<Kept> {
+    let file = disk.open(FILE).ok()??;
+    let bytes = file.read(0, file.size().ok()? as usize).ok()?;
+    let (checksum, stored) = bytes.get(Preamble::BYTES..)?.split_first_chunk()?;
+    let is_sound = Preamble::check(&bytes, &genesis.id(), FILE).ok()?
+        && *checksum == crc32fast::hash(stored).to_le_bytes();
+    let stored: Stored = borsh::from_slice(is_sound.then_some(stored)?).ok()?;
+    let epochs = EpochChain::new(genesis).branch(&stored.handoffs).ok()?;
+    Some(Kept { epochs: Some(epochs), stored, is_unsaved: false })
+}
