@@ -80,7 +80,7 @@ fn samples() -> Vec<Message> {
 fn heartbeat(position: Position, mark: SignedMark, overdue: BatchId) -> Message {
     Message::Heartbeat(Box::new(Heartbeat {
         position,
-        lineage: Lineage { recovery: Some(Round(29)), disowns: Some(position), is_witness: true },
+        lineage: Lineage { recovery: Some(Round(29)), disowns: Some(position), attests: true },
         voting: true,
         cramped: false,
         mark: Some(mark),

@@ -58,8 +58,7 @@ impl Core {
             self.outbox.send_to(from, &Message::Request(Request::Recovery { era: own.era }));
         }
         // The echo dates a heartbeat that has waited in a socket while this process was frozen.
-        let shares =
-            is_on_this_chain && heartbeat.lineage.is_witness && !self.lineages.has_later_recovery(from);
+        let shares = is_on_this_chain && heartbeat.lineage.attests && !self.lineages.has_later_recovery(from);
         self.peers[from].shared_chain = heartbeat.echo.filter(|echo| shares && *echo <= self.now);
         self.leave_if_given_up();
     }
@@ -88,11 +87,11 @@ impl Core {
     }
 
     /// One that has lost both its data and its record may have taken part in a recovery without knowing it.
-    pub(super) fn is_witness(&self) -> bool {
+    pub(super) fn attests(&self) -> bool {
         (self.lineages.remembers || !self.is_following()) && !self.lineages.lacks_recovery()
     }
 
-    /// Whether so many witnesses now share its chain that one of them would have taken part in any later recovery.
+    /// Whether so many validators now attest its chain that one of them would have taken part in any later recovery.
     pub(super) fn is_chain_confirmed(&self) -> bool {
         let epoch = self.chain.epochs.current();
         let silence_max = CONFIRMING_SILENCE_MAX + heartbeat_interval(epoch.committee());
@@ -100,8 +99,8 @@ impl Core {
             peer.linked_since.is_some() && peer.shared_chain.is_some_and(|then| self.now - then < silence_max)
         };
         let sharing = self.peers.others().filter(|&peer| shares(&self.peers[peer]));
-        let witnesses = usize::from(self.is_witness()) + sharing.count();
-        !self.lineages.lacks_recovery() && witnesses > epoch.committee().size() - epoch.quorum()
+        let attesters = usize::from(self.attests()) + sharing.count();
+        !self.lineages.lacks_recovery() && attesters > epoch.committee().size() - epoch.quorum()
     }
 
     /// A decision comes after every recovery that is known, and gives one up only if it accepts loss.

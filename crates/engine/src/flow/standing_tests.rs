@@ -53,11 +53,11 @@ fn hear(core: &mut Core, peer: ValidatorId, position: Position, lineage: Lineage
 fn hear_of(core: &mut Core, peer: ValidatorId, recovery: &Handoff) {
     let (next, height) = (Epoch::after(&recovery.header).unwrap(), recovery.header.height);
     let position = Position { epoch: next.epoch, sequence: Sequence(0), height, era: next.era() };
-    hear(core, peer, position, Lineage { recovery: recovery.recovery(), disowns: None, is_witness: true });
+    hear(core, peer, position, Lineage { recovery: recovery.recovery(), disowns: None, attests: true });
 }
 
-fn hear_witness(core: &mut Core, peer: ValidatorId, is_witness: bool) {
-    hear(core, peer, core.chain.position(), Lineage { is_witness, ..Lineage::default() });
+fn hear_attestation(core: &mut Core, peer: ValidatorId, attests: bool) {
+    hear(core, peer, core.chain.position(), Lineage { attests, ..Lineage::default() });
 }
 
 /// It has committed block 1 before this start.
@@ -123,16 +123,16 @@ fn one_peers_proof_of_a_recovery_halts_a_survivor_and_its_word_does_not() {
 #[test]
 fn a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer() {
     let mut core = survivor();
-    hear_witness(&mut core, PEERS[0], false);
+    hear_attestation(&mut core, PEERS[0], false);
     assert!(!core.is_chain_confirmed());
-    hear_witness(&mut core, PEERS[1], true);
+    hear_attestation(&mut core, PEERS[1], true);
     assert!(core.is_chain_confirmed());
 
     let mut core = survivor();
     core.follow("its disk is empty".into());
-    hear_witness(&mut core, PEERS[0], true);
-    assert!(!core.is_witness() && !core.is_chain_confirmed() && !core.is_guided_by(PEERS[0]));
-    hear_witness(&mut core, PEERS[1], true);
+    hear_attestation(&mut core, PEERS[0], true);
+    assert!(!core.attests() && !core.is_chain_confirmed() && !core.is_guided_by(PEERS[0]));
+    hear_attestation(&mut core, PEERS[1], true);
     assert!(core.is_chain_confirmed() && core.is_guided_by(PEERS[0]));
 }
 

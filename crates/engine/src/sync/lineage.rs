@@ -29,8 +29,8 @@ pub struct Lineages {
     loss_accepted: Option<Round>,
     /// The members have given it a decision, and so have chosen a chain.
     has_decision: bool,
-    /// Whether each peer that has been heard calls itself a witness.
-    witnesses: Map<ValidatorId, bool>,
+    /// Whether each peer that has been heard attests its chain.
+    attesters: Map<ValidatorId, bool>,
     /// It has its record from beside the mark, whatever became of its data.
     pub remembers: bool,
     next_request: Map<ValidatorId, Time>,
@@ -82,11 +82,11 @@ impl Lineages {
 
     /// Whether a validator that remembers nothing has heard all that could tell it of a recovery.
     pub fn is_informed(&self, epoch: &Epoch) -> bool {
-        let (size, witnesses) = (epoch.committee().size(), self.witnesses.values().filter(|is| **is).count());
+        let (size, attesters) = (epoch.committee().size(), self.attesters.values().filter(|is| **is).count());
         self.has_decision
             || self.later.is_some()
-            || witnesses > size - epoch.quorum()
-            || self.witnesses.len() + 1 == size
+            || attesters > size - epoch.quorum()
+            || self.attesters.len() + 1 == size
     }
 
     /// The later chain, unless the members have decided to do without it, or an honest peer holds a later one still.
@@ -125,9 +125,9 @@ impl Lineages {
     }
 
     /// What to tell `peer`.
-    pub fn lineage_for(&self, peer: ValidatorId, epochs: &EpochChain, is_witness: bool) -> Lineage {
+    pub fn lineage_for(&self, peer: ValidatorId, epochs: &EpochChain, attests: bool) -> Lineage {
         let disowns = self.strays.iter().find(|(stray, _)| *stray == peer).map(|(_, position)| *position);
-        Lineage { recovery: epochs.newest_recovery(), disowns, is_witness }
+        Lineage { recovery: epochs.newest_recovery(), disowns, attests }
     }
 
     /// Takes what a heartbeat says. False if its sender is on another chain.
@@ -145,7 +145,7 @@ impl Lineages {
         self.strays.extend(is_stray.then_some((peer, position)));
         self.recovered.remove(&peer);
         self.disowning.remove(peer);
-        self.witnesses.insert(peer, lineage.is_witness);
+        self.attesters.insert(peer, lineage.attests);
         if !epochs.has_era(position.era) && lineage.recovery > epochs.newest_recovery() {
             self.recovered.insert(peer, lineage.recovery);
             if is_stray || is_disowned {

@@ -1,0 +1,19 @@
+# A given-up disk and an empty one bore each other out
+
+**Found by** a model that read the code, and shown on real validators by one testing the operator's tools.
+
+**How it showed.** A validator that had missed a recovery was started beside one whose disk had died. The second copied the first one's chain. `receipt` then called
+an undone payment settled, and both halted once the others returned. `FollowCommits` served such a chain even from a validator that heard nobody.
+
+**Cause.** A validator served once it heard so many peers that one must have sealed any recovery. But that one may have lost the disk that said so.
+
+**Fix.** Only a validator that would remember a recovery counts: one with its own disk, or with its file `epochs`. One that remembers nothing also copies nothing,
+until it has heard enough of those, or every peer, or a decision. `FollowCommits` is guarded as the other reads are.
+
+**Tests.** `empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first`,
+`a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer`.
+
+**Cost.** A lone validator can no longer be audited. If most machines are new, nothing is served until the members have recovered.
+
+**What is left.** A liar that sealed the recovery can still attest the old chain. Together with all 16 that missed it, that misleads a client which reaches only them.
+Ruling it out would take a quorum for every read, and so no reads in any stall.
