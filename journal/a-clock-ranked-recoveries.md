@@ -8,7 +8,7 @@
 **Cause.** A decision's round was the time on the machine that ran `recover propose`.
 
 **Fix.** A decision has a rank, above that of every recovery that a validator holds or remembers beside its mark, or that the drafter's checkpoint pins. Validators refuse
-one that is not, and so does `show`. Any two decisions share more than f sealers, so one of them usually remembers. Ranks lie above all the rounds of older releases, whatever their clocks said.
+one that is not, and so does `show`. Any two decisions share a sealer, which remembers unless it has lost its whole machine. Ranks lie above all the rounds of older releases, whatever their clocks said.
 
 A clock is left in one place. If every mark is lost as well, nothing can prove that an earlier recovery happened. So the rank is also at least the median of the validators'
 times. The drafter's clock has no part.

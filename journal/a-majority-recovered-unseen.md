@@ -7,10 +7,12 @@ went on calling an undone payment settled.
 
 **Cause.** The decision ended a crash epoch, so a majority sealed it. The three were in a Byzantine epoch, and took themselves to be too many to have all missed a recovery.
 
-**Fix.** A decision takes a Byzantine quorum of seals in any epoch. Its round says so, which lets the recoveries of older releases verify as they did.
+**Fix.** A recovery may go back into any epoch, so a validator counts against the smallest quorum that its chain has ever had. Clients rest on that, since only
+a validator that is sure of its chain is their witness.
 
-The finder's script had four of seven recover. It was changed to require that four are refused, and then to recover with five.
+**What we built first, and took out.** A decision took a Byzantine quorum of seals in any epoch. That is as safe, but a `raft` majority could no longer recover, as it can in release
+0.5.0, and it did nothing about recoveries that older releases had made. The members' approvals take a Byzantine quorum either way.
 
-**Test.** `a_recovery_in_a_crash_epoch_takes_a_byzantine_quorum_unless_an_older_release_made_it`.
+**Test.** `a_chain_that_once_ran_raft_is_borne_out_only_by_more_than_a_majority_leaves_out`.
 
-**Cost.** A recovery under `raft` needs 33 of 49 validators running, not 25. They may run on empty disks, and 33 members had to approve it already.
+**Cost.** On a network that has ever run `raft`, a validator serves old blocks in a stall only while it hears 24 peers, not 16.

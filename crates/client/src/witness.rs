@@ -21,8 +21,12 @@ impl Link {
         let testimony = self.api.clone().witness(request).await?.into_inner();
         self.check_identity(testimony.validator)?;
         self.chain.learn_epoch(EpochNumber(testimony.epoch), &self.api).await?;
-        let (network, key) = self.chain.key_of(self.validator);
-        if !testimony.is_signed_by(&key, &network, &question) {
+        let is_signed = || {
+            let (network, key) = self.chain.key_of(self.validator);
+            testimony.is_signed_by(&key, &network, &question)
+        };
+        // A recovery may have brought back its earlier key.
+        if !(is_signed() || self.chain.take_recovery(&self.api).await.is_ok() && is_signed()) {
             return Err(Setback::unreachable("its answer is not signed with that validator's current key"));
         }
         if testimony.refused {

@@ -11,18 +11,19 @@ pub async fn recover(context: &Context, request: RecoverRequest) -> Result<Recov
     let approved: Approved<Decision> = borsh::from_slice(&request.decision)
         .map_err(|error| context.refusal(Cause::Malformed, error.to_string()))?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
-    if handoffs.epoch() >= *epoch && context.view.height() > base.height {
-        return Err(context.refusal(Cause::Conflict, "this validator holds a higher certificate"));
-    }
+    let is_past = context.view.height() > base.height;
     let decision =
         approved.clone().into_verified(&context.network, &handoffs.operators(&context.sources.genesis));
-    // A laggard may be holding back from the decision's chain until it learns that the members have chosen that.
+    // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| {
         context.sources.memory.note_decision(approved.clone());
         (context.sources.engine)(Input::Decision(decision));
     });
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));
+    }
+    if is_past {
+        return Err(context.refusal(Cause::Conflict, "this validator holds a higher certificate"));
     }
     let unapproved =
         |error| context.refusal(Cause::Unauthorised, format!("the decision is not approved: {error}"));

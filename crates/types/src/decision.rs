@@ -14,7 +14,7 @@ const DECISION: HashDomain = HashDomain::new("switchyard 2 decision");
 const START: HashDomain = HashDomain::new("switchyard 2 start");
 /// Decisions have the rounds from here on, which no protocol reaches.
 const DECIDED_ROUND_MIN: u64 = 1 << 63;
-/// Those from here on take a Byzantine quorum of seals in any epoch. Releases up to 0.5.0 used the rounds below.
+/// Releases up to 0.5.0 used the rounds below this, by whatever the drafter's clock said.
 const RANKED_ROUND_MIN: u64 = DECIDED_ROUND_MIN + (1 << 62);
 
 /// The furthest that a validator has come: its highest seal that may yet be certified, or else its newest

@@ -163,6 +163,11 @@ impl EpochChain {
         spans.map(|(kept, end)| within(end) - within(kept.config.number)).sum()
     }
 
+    /// The fewest that could seal a recovery which gives up blocks of this chain. It may go back into any epoch.
+    pub fn least_quorum(&self) -> usize {
+        self.epochs.iter().map(|epoch| epoch.quorum()).min().expect("there is always a first epoch")
+    }
+
     pub fn network(&self) -> &NetworkId {
         &self.network
     }

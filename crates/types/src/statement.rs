@@ -147,10 +147,6 @@ impl Signers {
     pub fn signers_needed(&self, statement: &Statement) -> usize {
         let committee = self.committee();
         match statement.claim {
-            // Those who miss a recovery are then too few to bear each other out, whatever epoch they are in.
-            Claim::Block { needs, .. } if statement.slot.round.rank().is_some() => {
-                self.sealers_needed(needs).max(committee.quorum(FaultModel::Byzantine))
-            }
             Claim::Block { needs, .. } => self.sealers_needed(needs),
             Claim::Panel(panel) if statement.slot.kind != SEAL => committee.panel_quorum(panel.len()),
             _ => self.quorum(),

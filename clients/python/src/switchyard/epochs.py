@@ -8,7 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Self
 
-from .chain import FIRST_RANKED_ROUND, Certificate, Decision, Epoch, Finality, Handoff, Header
+from .chain import Certificate, Decision, Epoch, Finality, Handoff, Header
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import ProofError, decode, require, uint
 from .genesis import Genesis, Model, liars_max
@@ -190,10 +190,7 @@ class Epochs:
         signers = [signer for signer, _ in certificate.signatures]
         ascending = all(a < b for a, b in pairwise([*signers, self._validators]))
         require(ascending, "the signers are repeated, unknown or out of order")
-        is_ranked = certificate.round >= FIRST_RANKED_ROUND
-        least = Model.BYZANTINE.quorum(self._validators) if is_ranked else 0
-        needed = max(least, self._signers_needed(epoch, needs))
-        require(len(signers) >= needed, "the certificate has too few signatures")
+        require(len(signers) >= self._signers_needed(epoch, needs), "the certificate has too few signatures")
         signed = signed_bytes(Purpose.STATEMENT, scope, certificate.statement)
         for signer, signature in certificate.signatures:
             require(verifies(epoch.validator_keys[signer], signed, signature), f"signature {signer} is wrong")

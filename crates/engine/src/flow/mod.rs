@@ -61,6 +61,8 @@ pub struct EpochState {
     panel_heard: Time,
     /// Of the newest commit.
     last_proposer: Option<ValidatorId>,
+    /// The proposal that made the last block before it, as long as this validator has signed nothing since.
+    opened_by: Option<ProposalId>,
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
     pub events: VecDeque<Event>,
@@ -76,6 +78,7 @@ impl EpochState {
             panel: None,
             panel_heard: Time(0),
             last_proposer: None,
+            opened_by: None,
             saved_module: None,
             events: VecDeque::new(),
         }

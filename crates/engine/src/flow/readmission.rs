@@ -103,10 +103,18 @@ impl Core {
     /// `commit` has ended an epoch.
     pub(super) fn rejoin_if_named(&mut self, commit: &Commit) {
         if self.recovery.is_readmitted(commit, self.chain.epochs.current()) {
-            self.pass_serial(self.peers.network_time(self.now).0);
-            self.start_voting();
-            self.outbox.want_checkpoint();
+            self.readmit();
+        } else if self.is_following() {
+            let last = commit.steps.iter().rfind(|step| !step.execution.headers.is_empty());
+            self.epoch.opened_by = last.map(|step| step.proposal.id());
         }
+    }
+
+    fn readmit(&mut self) {
+        self.epoch.opened_by = None;
+        self.pass_serial(self.peers.network_time(self.now).0);
+        self.start_voting();
+        self.outbox.want_checkpoint();
     }
 
     /// Makes the marks to come outrank those that a lost disk has signed, on this chain or one that was given up.
@@ -134,7 +142,15 @@ impl Core {
     }
 
     pub fn on_decision(&mut self, decision: Verified<Decision>) {
+        // The others may have certified it before it reached this validator.
+        let is_named = decision.starts.contains(&(self.me(), start_id(self.config.nonce)));
+        if is_named && self.epoch.opened_by == Some(decision.proposal().id()) {
+            return self.readmit();
+        }
         let decision = self.chain.follow_up(decision);
+        if decision.epoch < self.epoch_number() {
+            return;
+        }
         self.recovery.take_decision(&decision);
         let ranked = self.rank_decision(&decision);
         match ranked.and_then(|()| self.chain.take_decision(self.now, &decision, &mut self.mempool.pool)) {

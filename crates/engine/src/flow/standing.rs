@@ -69,7 +69,8 @@ impl Core {
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
         let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
-        let is_lost = self.is_following() && !self.lineages.remembers && !self.lineages.is_informed(epoch);
+        let is_lost =
+            self.is_following() && !self.lineages.remembers && !self.lineages.is_informed(&self.chain.epochs);
         if is_lost || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs)) {
             return Some(ValidatorSet::default());
         }
@@ -100,7 +101,8 @@ impl Core {
         };
         let sharing = self.peers.others().filter(|&peer| shares(&self.peers[peer]));
         let attesters = usize::from(self.attests()) + sharing.count();
-        !self.lineages.lacks_recovery() && attesters > epoch.committee().size() - epoch.quorum()
+        !self.lineages.lacks_recovery()
+            && attesters > epoch.committee().size() - self.chain.epochs.least_quorum()
     }
 
     /// A decision comes after every recovery that is known, and gives one up only if it accepts loss.

@@ -81,11 +81,12 @@ impl Lineages {
     }
 
     /// Whether a validator that remembers nothing has heard all that could tell it of a recovery.
-    pub fn is_informed(&self, epoch: &Epoch) -> bool {
-        let (size, attesters) = (epoch.committee().size(), self.attesters.values().filter(|is| **is).count());
+    pub fn is_informed(&self, own: &EpochChain) -> bool {
+        let (size, attesters) =
+            (own.current().committee().size(), self.attesters.values().filter(|is| **is).count());
         self.has_decision
             || self.later.is_some()
-            || attesters > size - epoch.quorum()
+            || attesters > size - own.least_quorum()
             || self.attesters.len() + 1 == size
     }
 

@@ -1,6 +1,6 @@
 //! Which of two chains stands.
 
-use switchyard_types::FaultModel::{Byzantine, Crash};
+use switchyard_types::FaultModel::Byzantine;
 use switchyard_types::*;
 
 use crate::network::*;
@@ -30,17 +30,6 @@ fn rekeyed(network: &Network, validators: u8) -> EpochChain {
         .for_each(|its| next.validators[usize::from(its)] = SecretKey::from_seed(&[its; 32]).public_key());
     next.begin_era(&header.parent);
     network.epochs().branch(&[Handoff { certificate: seal(&network.epoch, &header, 3), header }]).unwrap()
-}
-
-#[test]
-fn a_recovery_in_a_crash_epoch_takes_a_byzantine_quorum_unless_an_older_release_made_it() {
-    let network = Network::new(49, Crash);
-    let verifies = |round, sealers| network.epochs().extend(&recovery(&network, round, sealers)).is_ok();
-    assert_eq!([32, 33].map(|sealers| verifies(decision(&network, 1).round(), sealers)), [false, true]);
-    assert_eq!(
-        [24, 25].map(|sealers| verifies(Round(1 << 63 | network.genesis.time.0), sealers)),
-        [false, true]
-    );
 }
 
 #[test]

@@ -212,12 +212,11 @@ impl Findings {
         }
     }
 
-    /// How many validators must seal a decision on `base`.
+    /// How many validators must seal a decision on `base`. Too few must be left to bear out a chain that it gives up.
     fn sealers_needed(&self, base: Frontier) -> usize {
-        match self.turns().any(|(frontier, _)| frontier == base) {
-            true => self.signers.sealers_needed(FaultModel::Byzantine),
-            false => self.signers.committee().quorum(FaultModel::Byzantine),
-        }
+        let is_turning = self.turns().any(|(frontier, _)| frontier == base);
+        let next = if is_turning { FaultModel::Byzantine } else { self.signers.model };
+        self.signers.sealers_needed(next).max(self.lost.as_ref().map_or(0, EpochChain::least_quorum))
     }
 
     /// A disk that went back with its mark is a fault that a crash epoch has no room for. So there it counts
