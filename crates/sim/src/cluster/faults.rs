@@ -13,6 +13,7 @@ use crate::*;
 pub struct Backup {
     data: MemoryDisk,
     mark: MemoryDisk,
+    epochs: MemoryDisk,
 }
 
 impl Cluster {
@@ -150,6 +151,7 @@ impl Cluster {
 
     pub fn wipe_mark(&mut self, machine: MachineId) {
         self.harm(machine, "mark is wiped").mark_disk.wipe();
+        self.machines[machine].epochs_disk.wipe();
     }
 
     pub fn flip_byte(&mut self, machine: MachineId) {
@@ -179,8 +181,8 @@ impl Cluster {
     }
 
     pub fn back_up(&mut self, machine: MachineId) -> Backup {
-        let Machine { data_disk, mark_disk, .. } = &self.machines[machine];
-        Backup { data: data_disk.backup(), mark: mark_disk.backup() }
+        let Machine { data_disk, mark_disk, epochs_disk, .. } = &self.machines[machine];
+        Backup { data: data_disk.backup(), mark: mark_disk.backup(), epochs: epochs_disk.backup() }
     }
 
     pub fn restore_data(&mut self, machine: MachineId, backup: &Backup) {
@@ -191,6 +193,7 @@ impl Cluster {
     pub fn restore_all(&mut self, machine: MachineId, backup: &Backup) {
         self.restore_data(machine, backup);
         self.machines[machine].mark_disk = backup.mark.backup();
+        self.machines[machine].epochs_disk = backup.epochs.backup();
     }
 
     /// Passes all that the machine sends through `liar`, whenever the fault model allows lies.
@@ -202,13 +205,20 @@ impl Cluster {
 
     /// Starts a second machine with the same key and a copy of the disks. It runs until a crash epoch begins.
     pub fn twin(&mut self, machine: MachineId) -> MachineId {
-        let (twin, Backup { data, mark }) = (self.machines.len(), self.back_up(machine));
+        let (twin, Backup { data, mark, epochs }) = (self.machines.len(), self.back_up(machine));
         self.log(Detail::Events, format_args!("{twin} is {machine}'s twin"));
         let Machine { validator, ref key, ref opening_accounts, forgetful, damaged, .. } =
             self.machines[machine];
         self.witness.faulty.insert(validator);
         let blank = Machine::new(validator, key.clone(), opening_accounts);
-        self.machines.push(Machine { data_disk: data, mark_disk: mark, forgetful, damaged, ..blank });
+        self.machines.push(Machine {
+            data_disk: data,
+            mark_disk: mark,
+            epochs_disk: epochs,
+            forgetful,
+            damaged,
+            ..blank
+        });
         self.mend_disk(twin);
         self.restart(twin);
         twin

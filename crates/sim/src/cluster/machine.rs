@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use switchyard_engine::wire::Request;
 use switchyard_engine::{Engine, Input, LedgerJob};
-use switchyard_replica::{Chores, DownloadInput, Executor, MemoryDisk, Reader, Writer};
+use switchyard_replica::{Chores, DownloadInput, Executor, Memory, MemoryDisk, Reader, Writer};
 use switchyard_types::*;
 
 use super::door::Door;
@@ -23,6 +23,8 @@ pub struct Machine {
     pub opening_accounts: Vec<Account>,
     pub data_disk: MemoryDisk,
     pub mark_disk: MemoryDisk,
+    /// Holds the other file beside the mark, which is lost and restored with it.
+    pub(super) epochs_disk: MemoryDisk,
     /// Its wall clock less the true time.
     pub skew_us: i64,
     /// Its disk finishes nothing before this.
@@ -61,6 +63,9 @@ pub(super) struct Process {
     pub writer: Writer,
     pub reader: Reader,
     pub chores: Chores,
+    pub memory: Memory,
+    /// The newest epoch that it has noted there.
+    pub remembered: EpochNumber,
     /// Its monotonic clock starts here.
     pub started: Time,
     pub vouched: bool,
@@ -127,6 +132,7 @@ impl Machine {
             opening_accounts: accounts.to_vec(),
             data_disk: MemoryDisk::new(),
             mark_disk: MemoryDisk::new(),
+            epochs_disk: MemoryDisk::new(),
             skew_us: 0,
             disk_hung_until: Time(0),
             vouched: false,
