@@ -43,6 +43,23 @@ def test_no_block_is_shown_that_only_the_liar_says_stands(network: Network, clie
             reader.block_hash(heights[0])
 
 
+def test_the_rest_of_a_blocks_credits_are_not_handed_out_on_an_old_word(
+    network: Network, client: Client
+) -> None:
+    height = client.submit(
+        client.sign(network.genesis.test_account_key(10), [Transfer(10, 11, 1)] * 2)
+    ).height
+    hooks: dict[int, Hooks] = {validator: {} for validator in HONEST}
+    with fronted(network, hooks) as misled, Client(misled, LIAR, timeout_seconds=3) as reader:
+        feed = reader.credits(height, account=11)
+        next(feed)
+        for its_hooks in hooks.values():
+            its_hooks["Witness"] = refusing(api.CAUSE_BEHIND)
+        time.sleep(1.1)
+        with pytest.raises(Unanswered):
+            next(feed)
+
+
 def test_a_follower_leaves_a_validator_that_drips_true_blocks(network: Network, client: Client) -> None:
     heights = [client.submit(pay(client, network, Transfer(5, 6, 1))).height for _ in range(200)]
 

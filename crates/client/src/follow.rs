@@ -149,6 +149,18 @@ impl Follower {
         }
     }
 
+    /// Fails if the block of `header`, which was read last, no longer stands. It is for a caller that has waited for
+    /// something else since, and is about to act on that block.
+    pub async fn confirm(&self, header: &Header) -> Result<(), Error> {
+        loop {
+            let asking = self.client.asking();
+            self.trail.require_kept(&self.client, header.height).await?;
+            if self.client.stands(header.height, Some(header.time), asking).await? {
+                return Ok(());
+            }
+        }
+    }
+
     async fn fetch(&mut self) -> Result<Served, Error> {
         let (mut served_at, mut must_exist) = (Instant::now(), self.until.is_some());
         loop {

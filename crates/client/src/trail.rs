@@ -96,7 +96,7 @@ impl Trail {
     }
 
     /// Fails if the chains part at `height` or before.
-    async fn require_kept(&self, client: &Client, height: Height) -> Result<(), Error> {
+    pub async fn require_kept(&self, client: &Client, height: Height) -> Result<(), Error> {
         let standing = client.shared.chain.recoveries();
         let Some(parting) = self.parting(&standing).filter(|parting| *parting <= height) else {
             return Ok(());

@@ -1,7 +1,7 @@
 """Signs, submits and reads, and checks every answer."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Iterable, Iterator
 from contextlib import aclosing, suppress
 from typing import Self
 from uuid import UUID
@@ -187,21 +187,21 @@ class AsyncClient:
     ) -> AsyncGenerator[Credit, None]:
         """Each settled transfer to `account`, or to any account of `member`, as its block becomes final."""
         async with aclosing(
-            self.credits_by_block(from_height, until_height, account, member, last_block)
+            self.runs_of_credits(from_height, until_height, account, member, last_block)
         ) as blocks:
             async for credits in blocks:
                 for credit in credits:
                     yield credit
 
-    async def credits_by_block(
+    async def runs_of_credits(
         self,
         from_height: int,
         until_height: int | None,
         account: int | None,
         member: int | None,
         last_block: bytes | None,
-    ) -> AsyncGenerator[list[Credit], None]:
-        """As `credits`, with a list for each block that has any."""
+    ) -> AsyncGenerator[Iterator[Credit], None]:
+        """As `credits`, for `Client`, which takes many at once. Each run must be read to its end."""
         feed = Feed(self._reader(account), self._witnesses(), self._genesis, account, member)
         async with aclosing(feed.run(from_height, until_height, last_block)) as blocks:
             async for credits in blocks:

@@ -75,12 +75,12 @@ class Client:
         last_block: bytes | None = None,
     ) -> Iterator[Credit]:
         # The event loop closes the generator once it is dropped.
-        blocks = self._connected().credits_by_block(from_height, until_height, account, member, last_block)
+        runs = self._connected().runs_of_credits(from_height, until_height, account, member, last_block)
 
-        async def next_block() -> list[Credit] | None:
-            return await anext(blocks, None)
+        async def next_run() -> Iterator[Credit] | None:
+            return await anext(runs, None)
 
-        while credits := _run(next_block()):
+        while credits := _run(next_run()):
             yield from credits
 
     def _connected(self) -> AsyncClient:

@@ -1,16 +1,19 @@
 """Picks the settled transfers to an account or a member out of whole blocks."""
 
-from collections.abc import AsyncGenerator
+from collections import deque
+from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing
 from dataclasses import dataclass
+from time import monotonic
 from uuid import UUID
 
 from .accounts import read_account
 from .bookmark import Bookmark
 from .encoding import account_number, whole
+from .errors import Refused
 from .follow import Block, Follower
 from .genesis import Genesis
-from .standing import Standing
+from .standing import RECOVERY_MIN_US, Standing
 from .submission import Transfer
 from .validators import Validators
 
@@ -28,6 +31,11 @@ class Credit:
     """Its block's hash and the recoveries before it, which `credits` takes as `last_block`."""
 
 
+def _until(end: float, credits: deque[Credit]) -> Iterator[Credit]:
+    while credits and monotonic() < end:
+        yield credits.popleft()
+
+
 class Feed:
     def __init__(
         self, reads: Validators, standing: Standing, genesis: Genesis, account: int | None, member: int | None
@@ -43,15 +51,25 @@ class Feed:
 
     async def run(
         self, height: int, until: int | None, last_block: bytes | None
-    ) -> AsyncGenerator[list[Credit], None]:
+    ) -> AsyncGenerator[Iterator[Credit], None]:
+        """Runs of credits. Each must be read to its end before the next is asked for."""
         for bound in (height, 0 if until is None else until):
             whole(bound, 64, "a height")
         last = None if last_block is None else Bookmark.decode(last_block)
         await self._check_claim()
-        async with aclosing(Follower(self._reads, self._standing, height, last).blocks(until)) as blocks:
+        follower = Follower(self._reads, self._standing, height, last)
+        async with aclosing(follower.blocks(until)) as blocks:
             async for block in blocks:
-                if credits := await self._credits_in(block):
-                    yield credits
+                try:
+                    credits = deque(await self._credits_in(block))
+                except Refused:
+                    # A recovery may have undone a payee's account.
+                    await follower.confirm(block)
+                    raise
+                # Looking up payees may outlast a recovery, and so may the caller's work on earlier credits.
+                while credits:
+                    await follower.confirm(block)
+                    yield _until(monotonic() + RECOVERY_MIN_US / 1e6, credits)
 
     async def _credits_in(self, block: Block) -> list[Credit]:
         header, bookmark, credits = block.header, block.bookmark().encode(), []

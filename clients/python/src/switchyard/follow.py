@@ -105,6 +105,14 @@ class Follower:
                 # Suspects too, since nothing else would ask them again, and only a liar might be left.
                 first = random.choice(self._reads.all)
 
+    async def confirm(self, block: Block) -> None:
+        """Raises `GivenUp` if the block that was yielded last no longer stands."""
+        while True:
+            recovery = self._proved.recovery_round
+            await self._require_kept(block.header.height)
+            if await self._standing.holds(*_place(block.header), recovery):
+                return
+
     def _has_turn(self) -> bool:
         return self._idled < IDLING_MAX_SECONDS and self._waited < TURN_MAX_SECONDS
 
@@ -185,7 +193,7 @@ class Follower:
     async def _check(self, link: Link, reply: api.BlockReply, signed: bool) -> Block:
         height = self._height
         header = await self._standing.checked(lambda: _final_header(link, reply, height, signed), _place)
-        block = decode(reply.block, Block.read)
+        recovery, block = self._proved.recovery_round, decode(reply.block, Block.read)
         require(block.header == header and block.is_whole(), f"block {height} differs from what is certified")
         if header.next_epoch and not header.entries:
             # It may itself be the block of a recovery.
@@ -197,16 +205,21 @@ class Follower:
         elif self._last_block != header.parent and (self._has_begun or self._last_block != header.hash):
             await self._look_for_recovery(link)
             raise ProofError(f"block {height} does not follow block {self._last_block.hex()}")
+        if recovery != self._proved.recovery_round:
+            return await self._check(link, reply, signed)
         passed = (r.header for r in self._proved.epochs.recoveries() if r.header.height <= height)
         return replace(block, recoveries=tuple(map(Landmark.of, passed)))
 
     async def _look_for_recovery(self, link: Link) -> None:
-        """The two chains part at the first recovery that only one of them has."""
         await link.learn_epochs()
+        await self._require_kept(self._height)
+
+    async def _require_kept(self, height: int) -> None:
+        """The two chains part at the first recovery that only one of them has."""
         standing = {Landmark.of(r.header): r.header.parent for r in self._proved.epochs.recoveries()}
         if set(standing) <= set(self._passed):
             return
-        if (parting := min(set(standing) ^ set(self._passed))).height <= self._height:
+        if (parting := min(set(standing) ^ set(self._passed))).height <= height:
             kept = standing.get(parting) or await block_hash(self._reads, self._standing, parting.height - 1)
             passed = tuple(own for own in self._passed if own.height < parting.height)
             raise GivenUp(parting.height - 1, Bookmark(kept, passed).encode())

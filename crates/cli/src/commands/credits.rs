@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 
 use serde_json::{Value, json};
-use switchyard_client::{Bookmark, Client, Error, FinalBlock, Holder, Movement, Proofs};
+use switchyard_client::{Bookmark, Cause, Client, Error, FinalBlock, Holder, Movement, Proofs};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -71,7 +71,12 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
         let movements = entries.iter().flat_map(|entry| Movement::all_in(entry, &header));
         let credits =
             payees.keep_credits(movements.filter(|movement| movement.outcome.is_success()).collect());
-        let credits = credits.await.map_err(resumable)?;
+        let credits = credits.await;
+        // Looking up payees may outlast a recovery, which may have undone their accounts too.
+        if credits.as_ref().map_or_else(|error| error.is_refusal(Cause::NotFound), |some| !some.is_empty()) {
+            follower.confirm(&header).await.map_err(resumable)?;
+        }
+        let credits = credits.map_err(resumable)?;
         let objects = credits.iter().map(|credit| as_json(credit, &block));
         match (json, args.until_height) {
             (false, _) => print(&as_csv(&credits, &block))?,

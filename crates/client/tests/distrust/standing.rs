@@ -74,3 +74,14 @@ async fn a_streams_certificates_prove_nothing_once_a_recovery_has_given_their_bl
     let end = net.client.submit(&net.payment(5, name()), None).await;
     assert!(end.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }
+
+#[tokio::test]
+async fn a_follower_that_has_waited_learns_that_its_last_block_was_given_up() {
+    let net = three_blocks(&[]);
+    let mut follower = net.client.follow(Height(1));
+    let header = follower.next().await.unwrap().block.header;
+    follower.confirm(&header).await.unwrap();
+    net.chain.lock().give_up_all();
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    assert!(matches!(follower.confirm(&header).await, Err(Error::GivenUp { kept_height: Height(0), .. })));
+}
