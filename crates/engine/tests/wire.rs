@@ -33,7 +33,7 @@ fn samples() -> Vec<Message> {
     vec![
         Message::Vote { epoch, statement: statement(Claim::None), signature, mark },
         Message::Note { epoch, note, mark: Some(mark) },
-        Message::Batch(batch.clone()),
+        Message::Batch(batch.clone(), Rank { number: 40, after: Some(batch.id()) }),
         heartbeat(position, mark, batch.id()),
         Message::Request(Request::Stretch { epoch, after: sequence }),
         Message::Request(Request::Batches { epoch, sequence, batches: vec![batch.id()] }),
@@ -49,7 +49,7 @@ fn samples() -> Vec<Message> {
         Message::Probe { nonce },
         Message::Sealed { nonce, height, era },
         Message::Stored(vec![16]),
-        Message::Fetched(batch.clone()),
+        Message::Fetched(batch.clone(), Rank::default()),
         Message::Evidence(Box::new(Equivocation {
             epoch,
             first: vote,
@@ -68,7 +68,7 @@ fn samples() -> Vec<Message> {
             circles,
         })),
         Message::Pong { nonce: 22 },
-        Message::Spread(batch.clone()),
+        Message::Spread(batch.clone(), Rank::default()),
         Message::Manifest(vec![batch.id()]),
         Message::Request(Request::Manifest { origin: signer, digest: subject }),
         Message::FetchedManifest { origin: signer, batches: vec![batch.id()] },

@@ -19,7 +19,7 @@ pub fn redeal(deal: &Deal, network: &NetworkId, key: &SecretKey, versions: Vec<V
     let Some((_, delay, messages)) = versions.first() else { return versions };
     let Some((Message::Note { note, mark, .. }, rest)) = messages.split_last() else { return versions };
     let batch =
-        |message: &Message| if let Message::Batch(batch) = message { Some(batch.clone()) } else { None };
+        |message: &Message| if let Message::Batch(batch, _) = message { Some(batch.clone()) } else { None };
     let is_shared = versions.iter().all(|(_, its_delay, its)| (its_delay, its) == (delay, messages));
     let batches =
         rest.iter().map(batch).collect::<Option<_>>().filter(|_| is_shared && !note.proposals.is_empty());

@@ -83,6 +83,11 @@ impl Reader {
             bytes <= FETCH_BYTES_MAX
         };
         let count = asked.iter().take(limits::PROPOSAL_BATCHES_MAX).take_while(fits).count();
-        Ok(self.history.batches(point, &asked[..count])?.into_iter().map(Message::Fetched).collect())
+        Ok(self
+            .history
+            .batches(point, &asked[..count])?
+            .into_iter()
+            .map(|batch| Message::Fetched(batch, Rank::default()))
+            .collect())
     }
 }

@@ -84,8 +84,8 @@ impl Display for Brief<'_, Message> {
         match self.0 {
             Message::Vote { epoch, statement, .. } => write!(f, "e{epoch} vote {}", Brief(statement)),
             Message::Note { epoch, note, .. } => write!(f, "e{epoch} note {}", Brief(note)),
-            Message::Batch(batch) => write!(f, "batch {}", Brief(&batch.id().digest)),
-            Message::Fetched(batch) => write!(f, "fetched batch {}", Brief(&batch.id().digest)),
+            Message::Batch(batch, _) => write!(f, "batch {}", Brief(&batch.id().digest)),
+            Message::Fetched(batch, _) => write!(f, "fetched batch {}", Brief(&batch.id().digest)),
             Message::Heartbeat(beat) => {
                 write!(
                     f,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::mempool::pool::Arrival;
 use crate::tuning::{LINK_SETTLED, WITHHELD_SLACK};
+use crate::wire::Rank;
 
 /// Further behind its peers than this, a validator sends its clients elsewhere.
 const BEHIND_BLOCKS: u64 = 200;
@@ -44,11 +45,11 @@ impl Core {
         }
     }
 
-    pub(super) fn on_fetched(&mut self, from: ValidatorId, batch: Batch) {
+    pub(super) fn on_fetched(&mut self, from: ValidatorId, batch: Batch, rank: Rank) {
         let id = batch.id();
         if !self.mempool.pool.is_pinned(id) {
             self.counters.batches_fetched +=
-                u64::from(self.mempool.add_reported(&self.outlook(), &batch, from));
+                u64::from(self.mempool.add_reported(&self.outlook(), &batch, from, rank));
         } else if self.mempool.pool.get(id).is_none() {
             self.counters.batches_fetched += 1;
             // A laggard names nobody, and a search of its backlog for each batch would keep it behind.
@@ -71,9 +72,15 @@ impl Core {
         }
     }
 
-    pub(super) fn on_spread(&mut self, from: ValidatorId, batch: Batch) {
+    pub(super) fn on_origins_batch(&mut self, source: ValidatorId, batch: Batch, rank: Rank) {
         let id = batch.id();
-        self.on_batch(from, batch, Some(from));
+        self.on_batch(source, batch, Some(source));
+        self.mempool.pool.rank(BatchRef { id, source }, rank);
+    }
+
+    pub(super) fn on_spread(&mut self, from: ValidatorId, batch: Batch, rank: Rank) {
+        let id = batch.id();
+        self.on_origins_batch(from, batch, rank);
         self.mempool.pool.get_mut(id).into_iter().for_each(|held| held.spread_by = Some(from));
     }
 

@@ -3,7 +3,7 @@
 use super::*;
 use crate::budget::{Budget, CAP_BYTES_DEFAULT};
 use crate::chain::tree::Backing;
-use crate::wire::{Circle, Heartbeat, Plan, Position};
+use crate::wire::{Circle, Heartbeat, Plan, Position, Rank};
 
 pub(super) const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
 const NOW: Time = Time(0);
@@ -80,7 +80,7 @@ fn passes_to_take_backlog(core: &mut Core) -> usize {
     tree.passes.set(0);
     for batch in batches {
         let id = batch.id();
-        core.on_frame(LEADER, &Message::Fetched(batch).encode());
+        core.on_frame(LEADER, &Message::Fetched(batch, Rank::default()).encode());
         assert!(core.mempool.pool.get(id).is_some());
     }
     core.chain.tree.passes.get()

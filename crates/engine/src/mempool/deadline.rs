@@ -87,7 +87,7 @@ pub struct Missed {
 
 pub struct Deadline {
     validators: usize,
-    leader: Option<ValidatorId>,
+    pub leader: Option<ValidatorId>,
     round: Round,
     /// The leader answers for no time before this.
     pub began: Time,

@@ -32,7 +32,7 @@ use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
 use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
-use crate::wire::{Heartbeat, Holdings, Overdue, Request};
+use crate::wire::{Heartbeat, Holdings, Overdue, Rank, Request};
 use crate::{Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
@@ -91,6 +91,8 @@ pub struct Mempool {
     pipeline: Window,
     /// For this validator's unproposed batches. Only its own backlog narrows it, so liars cannot.
     own_window: Window,
+    /// How much longer they take if the leader must fetch them. That is no queue, and must not narrow the window.
+    pub detour: Duration,
     rations: Rations,
     pub load: Load,
 }
@@ -108,6 +110,7 @@ impl Mempool {
             reports: Reports::new(committee),
             pipeline: Window::new(PIPELINE_BYTES_MIN),
             own_window: Window::new(OWN_BYTES_MIN),
+            detour: Duration::ZERO,
             rations: Rations::new(committee),
             load: Load::default(),
         }
@@ -166,7 +169,7 @@ impl Mempool {
     }
 
     /// Takes a reported batch that the leader has fetched. It displaces its origin's others if need be.
-    pub fn add_reported(&mut self, outlook: &Outlook, batch: &Batch, from: ValidatorId) -> bool {
+    pub fn add_reported(&mut self, outlook: &Outlook, batch: &Batch, from: ValidatorId, rank: Rank) -> bool {
         let mut lacking = self.reports.vouched(batch.id(), outlook);
         lacking.retain(|&named| !self.pool.is_queued(named));
         for &named in &lacking {
@@ -176,6 +179,7 @@ impl Mempool {
             if self.reports.is_available(named, outlook) {
                 self.pool.mark_newest_available(named);
             }
+            self.pool.rank(named, rank);
         }
         !lacking.is_empty()
     }
@@ -217,7 +221,7 @@ impl Mempool {
         self.load.commit(outlook.now, step.proposal.batch_bytes(), own_bytes);
         let unproposed = self.pool.queue(self.me).find(|queued| !self.pool.is_pinned(queued.id));
         let own_wait = unproposed.map_or(Duration::ZERO, |oldest| outlook.now - oldest.since);
-        self.own_window.commit(outlook.now, own_bytes, own_wait, outlook.trip + QUEUEING_MAX);
+        self.own_window.commit(outlook.now, own_bytes, own_wait, outlook.trip + self.detour + QUEUEING_MAX);
         self.pipeline.commit(
             outlook.now,
             step.proposal.batch_bytes(),
@@ -238,12 +242,13 @@ impl Mempool {
         self.quarantine.take_names(from, heartbeat.withholders);
     }
 
-    /// Weighs what the `live` validators have said. True if a batch has become available.
+    /// Weighs what the `live` validators have said. True if a further batch may be proposed.
     pub fn review(&mut self, outlook: &Outlook, live: ValidatorSet) -> bool {
         self.quarantine.take_names(self.me, self.quarantine.named(outlook.now));
         self.quarantine.review(outlook.now, live, &self.pool);
         self.reports.count(live, |id| self.pool.committed_after(id));
         self.pool.mark_available(|batch| self.reports.is_available(batch, outlook))
+            | self.pool.release(outlook.now, outlook.round_trip)
     }
 
     pub fn manifests(&self) -> &Manifests {
@@ -274,6 +279,8 @@ impl Mempool {
                     false => self.reports.is_reported_by_origin(BatchRef { id: queued.id, source }),
                 }
         };
+        // A leader may have a batch's rank from a liar, and its own report may be needed to make the batch available.
+        let leads = self.deadline.leader == Some(self.me);
         let mut overdue = self.reports.merge(
             (self.me, outlook.network_time),
             self.committee.validators().map(|source| {
@@ -281,20 +288,33 @@ impl Mempool {
                 let is_kept_out = move |queued: &Queued| {
                     quarantine.applies(source, queued.id, queued.since) && !pool.is_pinned(queued.id)
                 };
-                // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.
-                let mut late: Vec<_> =
-                    self.pool.queue(source).filter(|queued| is_late(source, queued)).collect();
-                if source != self.me {
-                    late.sort_by_cached_key(|queued| {
-                        self.reports.rank_at_origin(BatchRef { id: queued.id, source })
-                    });
+                let mut due: Vec<(&Queued, bool)> = Vec::new();
+                for queued in self.pool.queue(source) {
+                    // So a batch becomes available no sooner than the one before it.
+                    let is_met = |before| {
+                        due.iter().rev().any(|(its, _)| its.id == before)
+                            || progress.proposed.contains(&before)
+                            || self.pool.committed_after(before).is_some()
+                    };
+                    let is_late = is_late(source, queued);
+                    if (is_late || is_kept_out(queued))
+                        && (source == self.me
+                            || leads
+                            || queued.available
+                            || queued.rank.after.is_none_or(is_met))
+                    {
+                        due.push((queued, is_late));
+                    }
                 }
-                let kept_out = self
-                    .pool
-                    .queue(source)
-                    .filter(move |queued| is_kept_out(queued) && !is_late(source, queued));
-                let checked =
-                    late.into_iter().chain(kept_out).filter(|queued| self.pool.checked(queued.id).is_some());
+                // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.
+                due.sort_by_cached_key(|&(queued, is_late)| {
+                    let batch = BatchRef { id: queued.id, source };
+                    (!is_late, (is_late && source != self.me).then(|| self.reports.rank_at_origin(batch)))
+                });
+                let checked = due
+                    .into_iter()
+                    .map(|(queued, _)| queued)
+                    .filter(|queued| self.pool.checked(queued.id).is_some());
                 let report = move |queued: &Queued| Overdue {
                     batch: BatchRef { id: queued.id, source },
                     available: queued.available,

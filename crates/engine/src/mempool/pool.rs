@@ -2,19 +2,25 @@
 //!
 //! A batch is *loose*, and counts against the share of each validator that sent it, until a proposal *pins* it;
 //! then it counts against the proposals' room. A pinned batch is taken from anybody, since its id proves it.
+//!
+//! Each origin's batches are proposed in the order of their [`Rank`]s, however they arrive. One waits for the batch
+//! before it. A lying origin could name one that never comes, and the leader would owe what it does not propose. So a
+//! batch that has been available for a round trip waits no longer.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::*;
 
 use super::manifests;
 use crate::tuning::LOOSE_LIFETIME;
+use crate::wire::Rank;
 use crate::{Map, Set};
 
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 /// What a batch costs beside its bytes, so that tiny ones cannot outgrow a share.
-const OVERHEAD_BYTES: usize = 256;
+const OVERHEAD_BYTES: usize = 384;
 /// A pinned batch uses no share, so it joins only this many queues: its proposer's and its origin's.
 const PINNED_ORIGINS_MAX: usize = 2;
 /// It also joins any queue that is this short or fits a manifest, or liars could take those places and keep it from
@@ -38,13 +44,18 @@ pub struct Queued {
     pub since: Time,
     /// A quorum is known to hold the batch.
     pub available: bool,
+    pub rank: Rank,
+    /// When it was first found to be available.
+    available_since: Option<Time>,
+    /// It waits for no other batch, and none is put before it.
+    is_released: bool,
     /// Lower turns are checked and proposed first.
     turn: u64,
 }
 
 #[derive(Clone, Default)]
 struct Share {
-    /// In order of arrival.
+    /// In the order of their ranks, or else of arrival.
     queue: VecDeque<Queued>,
     loose_bytes: usize,
 }
@@ -174,10 +185,55 @@ impl Pool {
             // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
             let turn = self.last_turn(origin).max(self.turn_served) + cost(id) as u64;
             let share = &mut self.shares[origin.index()];
-            share.queue.push_back(Queued { id, since: now, available: false, turn });
+            share.queue.push_back(Queued {
+                id,
+                since: now,
+                available: false,
+                rank: Rank::default(),
+                available_since: None,
+                is_released: false,
+                turn,
+            });
             share.loose_bytes += if pinned { 0 } else { cost(id) };
         }
         arrival
+    }
+
+    /// Moves a batch that has just come to its place in its origin's queue. The turns stay where they are.
+    pub fn rank(&mut self, batch: BatchRef, rank: Rank) {
+        let queue = &mut self.shares[batch.source.index()].queue;
+        let found = queue.iter().rposition(|queued| queued.id == batch.id).filter(|_| rank.number > 0);
+        let Some(mut place) = found else { return };
+        queue[place].rank = rank;
+        let is_earlier =
+            |queued: &Queued| queued.is_released || (1..=rank.number).contains(&queued.rank.number);
+        let later = queue.range(..place).rev().take_while(|queued| !is_earlier(queued));
+        let steps = (1..).zip(later).filter(|(_, queued)| queued.rank.number > 0).last();
+        for _ in 0..steps.map_or(0, |(steps, _)| steps) {
+            (queue[place - 1].turn, queue[place].turn) = (queue[place].turn, queue[place - 1].turn);
+            queue.swap(place - 1, place);
+            place -= 1;
+        }
+    }
+
+    /// What its origin said of it.
+    pub fn rank_of(&self, id: BatchId) -> Rank {
+        let mut queued = self.origins(id).iter().flat_map(|origin| self.queue(origin));
+        queued.find(|queued| queued.id == id).map(|queued| queued.rank).unwrap_or_default()
+    }
+
+    /// Releases each batch that has been available for `patience`, and all before it. True if any was waiting.
+    pub fn release(&mut self, now: Time, patience: Duration) -> bool {
+        let mut is_news = false;
+        for share in &mut self.shares {
+            let mut is_due = false;
+            for queued in share.queue.iter_mut().rev().take_while(|queued| !queued.is_released) {
+                is_due |= queued.available && now - *queued.available_since.get_or_insert(now) >= patience;
+                queued.is_released = is_due;
+                is_news |= is_due && queued.rank.after.is_some();
+            }
+        }
+        is_news
     }
 
     /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available.
@@ -312,7 +368,11 @@ impl Pool {
     ) -> Vec<BatchRef> {
         let next = |source: ValidatorId, from: usize, taken: &Set<BatchId>| {
             let rest = (from..).zip(self.shares[source.index()].queue.range(from..));
-            let mut rest = rest.filter(|(_, queued)| !taken.contains(&queued.id) && eligible(source, queued));
+            let is_met = |before| taken.contains(&before) || self.committed.contains_key(&before);
+            let is_free = |queued: &Queued| queued.is_released || queued.rank.after.is_none_or(is_met);
+            let mut rest = rest.filter(|(_, queued)| {
+                !taken.contains(&queued.id) && is_free(queued) && eligible(source, queued)
+            });
             let (place, queued) = rest.next().filter(|(_, queued)| self.checked(queued.id).is_some())?;
             Some((queued.turn, source, place, queued.id))
         };

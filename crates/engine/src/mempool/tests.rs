@@ -139,7 +139,7 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     // The follower has also heard the liar, which tells the leader nothing.
     hear(&mut leader, &[ORIGIN, OTHER], named, true);
     assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0))).into_keys()), [ORIGIN, OTHER]);
-    assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER));
+    assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER, Rank::default()));
     leader.pool.get_mut(named.id).unwrap().checked = true;
     hear(&mut leader, &[], named, true);
     assert_eq!(leader.select(Set::default(), 0, None), [named]);
@@ -344,7 +344,7 @@ fn whatever_a_manifest_makes_owed_the_leader_fetches_and_proposes_despite_a_riva
     leader.take_manifest(LIAR, vec![batch(999, 100).id()], Some(Time(0)));
     assert_eq!(Vec::from_iter(leader.asks(&now).values().map(Vec::len)), [500, 500]);
     for batch in &batches {
-        assert!(leader.add_reported(&now, batch, OTHER));
+        assert!(leader.add_reported(&now, batch, OTHER, Rank::default()));
         leader.pool.get_mut(batch.id()).unwrap().checked = true;
     }
     hear_holdings(&mut leader, &[], &[]);
@@ -378,7 +378,7 @@ fn the_batches_of_a_manifest_do_not_displace_each_other_from_a_full_share() {
     decoys.find(|decoy| leader.add(Time(0), decoy.clone(), LIAR, Some(LIAR)) == Arrival::NoRoom);
     hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings);
     leader.take_manifest(LIAR, batches.iter().map(Batch::id).collect(), None);
-    batches.iter().for_each(|batch| assert!(leader.add_reported(&now, batch, OTHER)));
+    batches.iter().for_each(|batch| assert!(leader.add_reported(&now, batch, OTHER, Rank::default())));
     assert_eq!(batches.iter().filter(|batch| leader.pool.get(batch.id()).is_some()).count(), 500);
 }
 

@@ -40,8 +40,7 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
                 batches
                     .iter()
                     .filter_map(|&id| mempool.pool.checked(id))
-                    .cloned()
-                    .map(Message::Fetched)
+                    .map(|batch| Message::Fetched(batch.clone(), mempool.pool.rank_of(batch.id())))
                     .collect(),
             )
         }

@@ -56,9 +56,9 @@ impl Message {
                 (asked_bytes <= FETCH_BYTES_MAX).then_some(()).ok_or(Unsound::LongRequest)
             }
             Self::Request(_)
-            | Self::Batch(_)
-            | Self::Spread(_)
-            | Self::Fetched(_)
+            | Self::Batch(..)
+            | Self::Spread(..)
+            | Self::Fetched(..)
             | Self::Manifest(_)
             | Self::Pruned
             | Self::Hello { .. }

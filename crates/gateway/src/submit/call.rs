@@ -146,7 +146,14 @@ impl<'a> Entrance<'a> {
         let held = held.ok_or_else(|| context.refusal(Cause::Busy, BUSY))?;
         // A slice of the request would keep all of it alive, whatever else it holds.
         let submission = Bytes::copy_from_slice(&submission);
-        Ok(Ticket { number, submission, held, replies: self.replies.clone() })
+        Ok(Ticket {
+            stream: self.stream,
+            number,
+            submission,
+            held,
+            replies: self.replies.clone(),
+            hold: None,
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use switchyard_api::Cause;
 use switchyard_engine::Input;
 use switchyard_types::*;
 
-use super::door::Cut;
+use super::door::{Cut, Hold};
 use super::junk::is_suspect;
 use super::ticket::Ticket;
 use super::{BEHIND, BUSY, Junk};
@@ -47,15 +47,34 @@ impl Intake {
         }
     }
 
-    /// Refuses the malformed. Returns those that a block could include, and those that look like junk.
+    /// Refuses the malformed. Returns those that a block could include now, and those that look like junk.
+    ///
+    /// The stream keeps its order. What follows a suspect waits at the door for the verdict. A suspect that follows an
+    /// order waits there for the order's answer, since the order may open its account or change its key.
     fn sort(&self, run: Vec<Ticket>) -> (Vec<Ticket>, Vec<Ticket>) {
         let (mut sound, mut suspects) = (Vec::with_capacity(run.len()), Vec::new());
-        for ticket in run {
-            match read_whole(&ticket.submission).map(|submission| is_suspect(&self.context, &submission)) {
-                Ok(false) => sound.push(ticket),
-                Ok(true) => suspects.push(ticket),
-                Err(error) => self.refuse(ticket, &error),
+        let (mut hold, mut follows_suspect, mut follows_order) = (None, false, false);
+        for mut ticket in run {
+            let submission = match read_whole(&ticket.submission) {
+                Ok(submission) => submission,
+                Err(error) => {
+                    self.refuse(ticket, &error);
+                    continue;
+                }
+            };
+            let is_suspect = is_suspect(&self.context, &submission);
+            let is_order = !matches!(submission.content.action, Action::Transfers(_));
+            let must_wait = if is_suspect { follows_order } else { follows_suspect };
+            if must_wait {
+                self.context.door.put_back(ticket);
+            } else {
+                if is_suspect || is_order {
+                    let new = || Hold::new(&self.context, ticket.stream);
+                    ticket.hold = Some(hold.get_or_insert_with(new).clone());
+                }
+                if is_suspect { suspects.push(ticket) } else { sound.push(ticket) }
             }
+            (follows_suspect, follows_order) = (follows_suspect || is_suspect, follows_order || is_order);
         }
         (sound, suspects)
     }

@@ -1,7 +1,8 @@
 //! Answers submissions that no block could or should include, without having them ordered and stored.
 //!
 //! The intake goes by this validator's own state, which may lag. So the verdict waits for a state that holds all
-//! that any validator had acknowledged, such as the opening of the payer's account.
+//! that any validator had acknowledged, such as the opening of the payer's account. Meanwhile the rest of the
+//! suspect's stream is held at the door, so that a suspect that is cleared keeps its place.
 
 use std::sync::Arc;
 
@@ -57,16 +58,13 @@ async fn run(context: Arc<Context>, retries: Retries, mut received: UnboundedRec
             }
             Err(refusal) => Err(refusal),
         };
-        let mut cleared = Vec::new();
-        for (place, (ticket, _held)) in suspects.drain(..).enumerate() {
+        for (place, (mut ticket, _held)) in suspects.drain(..).enumerate() {
+            let _hold = ticket.hold.take();
             match fates.as_ref().map(|fates| fates[place]) {
                 Ok(Some((fate, height))) => answer_excluded(&context, &retries, ticket, fate, height),
-                Ok(None) => cleared.push(ticket),
+                Ok(None) => context.door.put_back(ticket),
                 Err(refusal) => ticket.refuse(refusal.clone()),
             }
-        }
-        for ticket in context.door.push(context.door.new_stream(), cleared) {
-            ticket.refuse(context.refusal(Cause::Busy, BUSY));
         }
     }
 }

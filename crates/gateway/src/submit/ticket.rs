@@ -1,20 +1,26 @@
 //! A submission that is owed an answer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use switchyard_api::{Cause, Refusal};
 use switchyard_types::{Height, Submission};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::door::{Hold, StreamId};
 use crate::allowance::Charge;
 use crate::stored::Proof;
 
 pub struct Ticket {
-    /// Its number on its stream.
+    pub stream: StreamId,
+    /// Its number on that stream.
     pub number: u64,
     pub submission: Bytes,
     pub held: Charge,
     /// Bounded by `held`.
     pub replies: UnboundedSender<Reply>,
+    /// Present if the rest of its stream waits for it.
+    pub hold: Option<Arc<Hold>>,
 }
 
 pub struct Reply {

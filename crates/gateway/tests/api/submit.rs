@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use switchyard_api::*;
-use switchyard_engine::DropReason;
+use switchyard_engine::{DropReason, Input};
 use switchyard_types::*;
 
 use crate::chain::*;
@@ -168,6 +168,41 @@ async fn a_lagging_validator_takes_a_payment_from_an_account_that_another_has_se
     validator.gateway.read_settled(token, Some(Height(1)));
     let answers = validator.run(stream.answers(1)).await;
     stream.assert_proves(&validator.chain, &answers[0], &payment);
+}
+
+fn assert_in_order(answers: &[Result<Inclusion, Cause>]) {
+    let places = answers.iter().map(|answer| answer.as_ref().map(|its| (its.height, its.position)).unwrap());
+    assert!(places.is_sorted(), "{answers:?}");
+}
+
+#[tokio::test]
+async fn a_payment_that_looked_like_junk_keeps_its_place_on_its_stream() {
+    let mut validator = Validator::new();
+    let payments = [0, TEST.accounts, 1, 2].map(|payer| validator.chain.pay(payer, 3, 0));
+    let opening = validator.chain.order(MemberOrder::OpenAccount { key: payments[1].key });
+    let mut stream = validator.stream().await;
+    stream.send(&payments[..3]);
+    let Some(Input::Submit(first)) = validator.inputs.recv().await else { panic!("no batch") };
+    let token = validator.next_read().await;
+    stream.send(&payments[3..]);
+    validator.commit(vec![vec![first.into_inner(), batch(&[opening])]]).await;
+    validator.gateway.read_settled(token, Some(Height(1)));
+    assert_in_order(&validator.run(stream.answers(4)).await);
+}
+
+/// The engine is slow to order, and quick to say that its state is fresh.
+#[tokio::test]
+async fn a_payment_is_not_judged_before_the_order_that_opens_its_account_on_the_same_stream() {
+    let mut validator = Validator::new();
+    let [payment, junk] = [0, 1].map(|new| validator.chain.pay(TEST.accounts + new, 2, 0));
+    let opening = validator.chain.order(MemberOrder::OpenAccount { key: payment.key });
+    let (mut stream, mut other) = (validator.stream().await, validator.stream().await);
+    stream.send(&[opening, payment]);
+    let Some(Input::Submit(first)) = validator.inputs.recv().await else { panic!("no batch") };
+    other.send(&[junk]);
+    assert_eq!(validator.run(other.answers(1)).await, [Err(Cause::UnknownPayer)]);
+    validator.commit(vec![vec![first.into_inner()]]).await;
+    assert_in_order(&validator.run(stream.answers(2)).await);
 }
 
 #[tokio::test]

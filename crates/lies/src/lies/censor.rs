@@ -19,7 +19,7 @@ impl Lie for Censor {
             Self::Everybody => pen.cast.honest.contains(from),
         };
         match &mut message {
-            Message::Batch(_) if is_victim => return None,
+            Message::Batch(..) if is_victim => return None,
             Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.holdings) = Default::default(),
             _ => {}
         }

@@ -25,11 +25,13 @@ impl Lie for Mislead {
                 heartbeat.position.sequence.0 += LEAD;
                 heartbeat.position.height.0 += LEAD;
             }
-            Message::Proposals { .. } | Message::Fetched(_) | Message::Stored(_) => match pen.dice.below(4) {
-                0 => return pen.send_after(TRICKLE, to, &message),
-                1 => message = Message::Pruned,
-                _ => alter(pen, &mut message),
-            },
+            Message::Proposals { .. } | Message::Fetched(..) | Message::Stored(_) => {
+                match pen.dice.below(4) {
+                    0 => return pen.send_after(TRICKLE, to, &message),
+                    1 => message = Message::Pruned,
+                    _ => alter(pen, &mut message),
+                }
+            }
             _ => {}
         }
         pen.send(to, &message);
@@ -46,7 +48,7 @@ fn alter(pen: &mut Pen, message: &mut Message) {
             proposals[place] =
                 Proposal::new(ProposalContent { time: truth.time.next(), batches, ..(**truth).clone() });
         }
-        Message::Fetched(batch) => {
+        Message::Fetched(batch, _) => {
             let mut bytes = batch.bytes().to_vec();
             flip(&mut bytes);
             *batch = Batch::new(bytes.into()).expect("its size is unchanged");

@@ -12,7 +12,7 @@ impl Lie for Mute {
     fn say(&mut self, pen: &mut Pen, to: &[ValidatorId], mut message: Message) {
         match &mut message {
             Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.holdings) = Default::default(),
-            Message::Batch(_) | Message::Request(_) | Message::Hello { .. } => {}
+            Message::Batch(..) | Message::Request(_) | Message::Hello { .. } => {}
             _ => return,
         }
         pen.send(to, &message);

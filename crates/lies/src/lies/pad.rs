@@ -31,7 +31,7 @@ pub struct Pad {
 impl Lie for Pad {
     fn watch(&mut self, pen: &Pen, from: ValidatorId, message: &Message) {
         match message {
-            Message::Batch(batch)
+            Message::Batch(batch, _)
                 if !pen.cast.honest.contains(from)
                     && batch.id().bytes <= ERRAND_BYTES_MAX
                     && self.errands.len() < ERRANDS_MAX =>

@@ -46,7 +46,7 @@ impl TwoFaced {
 
 impl Lie for TwoFaced {
     fn watch(&mut self, pen: &Pen, from: ValidatorId, message: &Message) {
-        if let (false, Message::Batch(batch)) = (pen.cast.honest.contains(from), message) {
+        if let (false, Message::Batch(batch, _)) = (pen.cast.honest.contains(from), message) {
             self.keep(BatchRef { id: batch.id(), source: from });
         }
     }

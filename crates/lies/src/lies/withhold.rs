@@ -20,8 +20,8 @@ impl Lie for Withhold {
             !pen.cast.honest.contains(*peer) || (pen.leader == Some(*peer)) == (*self == Self::FromFollowers)
         };
         match message {
-            Message::Batch(_) => pen.send(&to.iter().copied().filter(gets_it).collect::<Vec<_>>(), &message),
-            Message::Fetched(_) => {}
+            Message::Batch(..) => pen.send(&to.iter().copied().filter(gets_it).collect::<Vec<_>>(), &message),
+            Message::Fetched(..) => {}
             _ => pen.send(to, &message),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_engine::wire::{Message, Request};
+use switchyard_engine::wire::{Message, Rank, Request};
 use switchyard_replica::*;
 use switchyard_types::limits::ID_LATE_MAX;
 use switchyard_types::*;
@@ -98,7 +98,11 @@ fn a_peer_gets_the_rest_of_the_epoch_and_each_proposals_batches() {
             let ids = batches.iter().map(Batch::id).chain([unknown]).collect();
             let served =
                 serve(&process, Request::Batches { epoch, sequence: proposal.sequence, batches: ids });
-            assert!(served.into_iter().eq(batches.iter().cloned().map(Message::Fetched)));
+            assert!(
+                served
+                    .into_iter()
+                    .eq(batches.iter().cloned().map(|batch| Message::Fetched(batch, Rank::default())))
+            );
         }
         for after in [end_of(last).sequence, Sequence(u64::MAX)] {
             assert_eq!(serve(&process, Request::Stretch { epoch, after }), []);

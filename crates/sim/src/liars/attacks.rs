@@ -10,7 +10,7 @@ pub fn mute() -> Liar {
     Box::new(|_, _, mut message| {
         match &mut message {
             Message::Heartbeat(heartbeat) => (heartbeat.overdue, heartbeat.holdings) = Default::default(),
-            Message::Batch(_) | Message::Request(_) => {}
+            Message::Batch(..) | Message::Request(_) => {}
             _ => return Vec::new(),
         }
         vec![message]
@@ -50,8 +50,8 @@ pub fn withholder(starved: Starved, accomplices: ValidatorSet) -> Liar {
     Box::new(move |pen, to, message| {
         let is_starved = (pen.leader == Some(to)) == (starved == Starved::Leader);
         match message {
-            Message::Batch(_) if is_starved && !accomplices.contains(to) => Vec::new(),
-            Message::Fetched(_) => Vec::new(),
+            Message::Batch(..) if is_starved && !accomplices.contains(to) => Vec::new(),
+            Message::Fetched(..) => Vec::new(),
             _ => vec![message],
         }
     })

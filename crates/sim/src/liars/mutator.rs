@@ -38,7 +38,7 @@ pub fn mutate(pen: &mut Pen, mut message: Message) -> Message {
         }
         Message::Note { note, .. } if note.votes.is_empty() || pen.dice.percent(50) => mutate_note(pen, note),
         Message::Vote { .. } | Message::Note { .. } => pen.restate(&mut message, mutate_statement),
-        Message::Batch(batch) | Message::Fetched(batch) => {
+        Message::Batch(batch, _) | Message::Fetched(batch, _) => {
             let mut bytes = batch.bytes().to_vec();
             mutate_bytes(pen.dice, &mut bytes);
             *batch = Batch::new(bytes.into()).unwrap_or(batch.clone());

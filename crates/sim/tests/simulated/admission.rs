@@ -1,6 +1,6 @@
 //! Validators that send junk, floods or private batches, and what that costs the others.
 
-use switchyard_engine::wire::{Message, Overdue};
+use switchyard_engine::wire::{Message, Overdue, Rank};
 
 use crate::fixture::*;
 
@@ -10,7 +10,7 @@ fn a_validator_that_sends_junk_is_rationed_and_the_others_are_not() {
     let (liar, honest) = (3, [0, 1, 2]);
     let before = cluster.machines[1].data_disk.used();
     for _ in 0..200 {
-        let junk = Message::Batch(batch_of(&junk(&mut cluster, 2000)));
+        let junk = Message::Batch(batch_of(&junk(&mut cluster, 2000)), Rank::default());
         honest.iter().for_each(|&to| cluster.inject(liar, id(to), &junk));
         cluster.run_for(millis(25));
     }
@@ -39,7 +39,7 @@ fn floods_of_private_batches_neither_depose_a_leader_nor_hide_a_member_from_it()
                 for batch in private.into_iter().chain([hidden.clone()]) {
                     let named = BatchRef { id: batch.id(), source: id(liar) };
                     sent[to].insert(0, Overdue { batch: named, available: true });
-                    cluster.inject(liar, id(to), &Message::Batch(batch));
+                    cluster.inject(liar, id(to), &Message::Batch(batch, Rank::default()));
                 }
             }
             let lie = move |_: &mut liars::Pen, to: ValidatorId, mut message| {
@@ -84,7 +84,7 @@ fn batches_that_only_the_leader_gets_do_not_make_it_look_late() {
         for turn in 0..300 {
             everyone.iter().for_each(|&machine| drop(cluster.pay(machine)));
             if turn % 20 == 10 {
-                let private = Message::Batch(batch_of(&cluster.payment(transfers)));
+                let private = Message::Batch(batch_of(&cluster.payment(transfers)), Rank::default());
                 cluster.inject(liars[turn / 100 % 2], id(leader), &private);
             }
             cluster.run_for(millis(20));

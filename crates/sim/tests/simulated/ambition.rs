@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Rank};
 use switchyard_sim::liars::Starved;
 
 use crate::fixture::*;
@@ -115,8 +115,8 @@ fn batches_that_only_one_validator_gets_depose_no_honest_leader() {
     evenly_spaced(7, |cluster| {
         for liar in [5, 6] {
             let lie = |_: &mut liars::Pen, to: ValidatorId, message| match &message {
-                Message::Batch(batch) if usize::from(batch.id().digest.0[0]) % 7 != to.index() => vec![],
-                Message::Fetched(_) => vec![],
+                Message::Batch(batch, _) if usize::from(batch.id().digest.0[0]) % 7 != to.index() => vec![],
+                Message::Fetched(..) => vec![],
                 _ => vec![message],
             };
             cluster.corrupt(liar, Box::new(lie));
@@ -322,7 +322,7 @@ fn a_quarantine_holds_while_liars_give_each_batch_to_one_honest_validator_and_al
     evenly_spaced_under("hotstuff", 13, |cluster| {
         let row = next_four(cluster);
         let lie = move |_: &mut liars::Pen, to: ValidatorId, message| match &message {
-            Message::Batch(batch)
+            Message::Batch(batch, _)
                 if !row.contains(to) && usize::from(batch.id().digest.0[0]) % 13 != to.index() =>
             {
                 vec![]
@@ -345,7 +345,7 @@ fn one_withholder_makes_leaders_wary_of_large_batches_from_all() {
         keep_paying(cluster, 1);
         cluster.corrupt(6, liars::truthful());
         let (before, junk) = (fetched(cluster), batch_of(&cluster.largest_payment()));
-        cluster.inject(6, id(cluster.leader().unwrap()), &Message::Batch(junk));
+        cluster.inject(6, id(cluster.leader().unwrap()), &Message::Batch(junk, Rank::default()));
         let large = cluster.largest_payment();
         cluster.submit(1, &large);
         cluster.expect("an honest one commits", millis(600), |cluster| cluster.is_final(&large));
@@ -378,7 +378,7 @@ fn a_sender_that_has_paused_is_excused_for_one_stray_batch_and_no_more() {
         for accused in [0, 1] {
             let mut stray = None;
             let withhold = move |_: &mut liars::Pen, to: ValidatorId, message| match &message {
-                Message::Batch(batch) if to == id(6) && *stray.get_or_insert(batch.id()) == batch.id() => {
+                Message::Batch(batch, _) if to == id(6) && *stray.get_or_insert(batch.id()) == batch.id() => {
                     vec![]
                 }
                 _ => vec![message],

@@ -1,7 +1,7 @@
 //! A manifest makes the leader owe a whole queue. Lying origins must not be able to use that against an honest leader,
 //! and honest ones must not send one without need.
 
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Rank};
 
 use crate::fixture::*;
 
@@ -18,7 +18,7 @@ fn keep_queues_from_the_leader(protocol: &'static str, validators: usize, queue_
                 (heartbeat.overdue, heartbeat.holdings) = Default::default();
                 vec![Message::Heartbeat(heartbeat)]
             }
-            Message::Fetched(_) | Message::FetchedManifest { .. } => Vec::new(),
+            Message::Fetched(..) | Message::FetchedManifest { .. } => Vec::new(),
             message => vec![message],
         };
         cluster.corrupt(liar, Box::new(lie));
@@ -31,7 +31,11 @@ fn keep_queues_from_the_leader(protocol: &'static str, validators: usize, queue_
             let queue: Vec<_> = payments.iter().rev().take(queue_len).chain(&old).map(batch_of).collect();
             let manifest: Vec<_> = queue.iter().map(Batch::id).collect();
             cluster.inject(liar, id(leader), &Message::Manifest(manifest[..1].to_vec()));
-            for message in queue.into_iter().map(Message::Batch).chain([Message::Manifest(manifest)]) {
+            for message in queue
+                .into_iter()
+                .map(|batch| Message::Batch(batch, Rank::default()))
+                .chain([Message::Manifest(manifest)])
+            {
                 let others = followers.iter().filter(|to| **to != liar);
                 others.for_each(|&to| cluster.inject(liar, id(to), &message));
             }
@@ -99,7 +103,7 @@ fn with_liars_that_shun_the_leader(
                 }
                 vec![Message::Heartbeat(heartbeat)]
             }
-            Message::Fetched(_) | Message::FetchedManifest { .. } => Vec::new(),
+            Message::Fetched(..) | Message::FetchedManifest { .. } => Vec::new(),
             message => vec![message],
         };
         cluster.corrupt(liar, Box::new(lie));
@@ -118,7 +122,9 @@ fn show_queue(
     leader: MachineId,
     submissions: &[Submission],
 ) -> Vec<BatchId> {
-    submissions.iter().for_each(|its| show(cluster, liar, leader, Message::Batch(batch_of(its))));
+    submissions
+        .iter()
+        .for_each(|its| show(cluster, liar, leader, Message::Batch(batch_of(its), Rank::default())));
     submissions.iter().map(|its| batch_of(its).id()).collect()
 }
 
@@ -188,11 +194,13 @@ fn false_holdings_and_rival_manifests_make_nothing_owed_that_the_leader_cannot_f
             let queue: Vec<_> = (0..300).map(|_| batch_of(&cluster.payment(1))).collect();
             let manifest: Vec<_> = queue.iter().map(Batch::id).collect();
             for &to in honest[..holders].iter().chain([&accomplice]) {
-                queue[1..].iter().for_each(|its| cluster.inject(liar, id(to), &Message::Batch(its.clone())));
+                queue[1..].iter().for_each(|its| {
+                    cluster.inject(liar, id(to), &Message::Batch(its.clone(), Rank::default()))
+                });
                 cluster.inject(liar, id(to), &Message::Manifest(manifest.clone()));
             }
             for &to in &honest[holders..] {
-                cluster.inject(liar, id(to), &Message::Batch(queue[0].clone()));
+                cluster.inject(liar, id(to), &Message::Batch(queue[0].clone(), Rank::default()));
                 cluster.inject(liar, id(to), &Message::Manifest(manifest[..299].to_vec()));
             }
         }

@@ -1,6 +1,6 @@
 //! Weighs a flooded engine with the allocator, so that nothing rests on the engine's own count of its buffers.
 
-use switchyard_engine::wire::{Message, WireNote};
+use switchyard_engine::wire::{Message, Rank, WireNote};
 
 use crate::fixture::*;
 
@@ -40,10 +40,10 @@ fn made_up(cluster: &mut Cluster, turn: u64) -> Statement {
 #[test]
 fn a_flood_of_any_kind_leaves_no_more_in_memory_than_its_senders_share() {
     let floods: [(&str, Flood); 5] = [
-        ("large batches", |cluster, _| Message::Batch(batch_of(&cluster.largest_payment()))),
-        ("small batches", |cluster, _| Message::Batch(batch_of(&cluster.payment(1)))),
+        ("large batches", |cluster, _| Message::Batch(batch_of(&cluster.largest_payment()), Rank::default())),
+        ("small batches", |cluster, _| Message::Batch(batch_of(&cluster.payment(1)), Rank::default())),
         ("batches that nobody asked for", |cluster, _| {
-            Message::Fetched(batch_of(&cluster.largest_payment()))
+            Message::Fetched(batch_of(&cluster.largest_payment()), Rank::default())
         }),
         ("votes", |cluster, turn| {
             let statement = made_up(cluster, turn);

@@ -232,3 +232,23 @@ fn a_false_plan_does_not_outlive_its_author() {
         cluster.serve(&honest, seconds(1), millis(200));
     }
 }
+
+#[test]
+fn a_validator_with_no_link_to_the_leader_keeps_up_with_its_clients() {
+    among_relays(&[FaultModel::Crash], |cluster| {
+        let leader = cluster.leader().unwrap();
+        let origin = cluster.others(&[leader])[0];
+        cluster.impose(Rule::between(&[origin], &[leader], Effect::Disconnect));
+        cluster.run_for(seconds(2));
+        let (mut payments, mut most_waiting) = (Vec::new(), 0);
+        for _ in 0..500 {
+            payments.push(cluster.payment(20));
+            cluster.submit(origin, payments.last().unwrap());
+            cluster.run_for(millis(20));
+            payments.retain(|payment| !cluster.is_final(payment));
+            most_waiting = most_waiting.max(payments.len());
+        }
+        assert!(most_waiting < 25, "{most_waiting} waited at once, which is over half a second of them");
+        assert_eq!(cluster.leader(), Some(leader));
+    });
+}

@@ -37,7 +37,7 @@ fn a_heavy_load_passes_the_leader_by_and_a_light_one_does_not() {
     let [carried, _, spread] = [(); 3].map(|()| load(&mut cluster, &everyone));
     assert!(spread * 3 < carried, "{spread} pieces against {carried}");
     cluster.serve(&everyone, seconds(3), SOON);
-    assert!(cluster.overheard.about(Topic::Batch).rev().take(5).all(|its| matches!(its, Message::Batch(_))));
+    assert!(cluster.overheard.about(Topic::Batch).rev().take(5).all(|its| matches!(its, Message::Batch(..))));
     assert_eq!((cluster.status(0).unwrap().round, fetched(&cluster, &everyone)), (round, 0));
 }
 
@@ -47,7 +47,7 @@ fn an_origin_that_spreads_to_the_leader_alone_soon_has_its_batches_carried() {
     let leader = cluster.leader().unwrap();
     let (everyone, liar) = (cluster.everyone(), cluster.others(&[leader])[0]);
     let withhold = move |_: &mut liars::Pen, to: ValidatorId, message| match message {
-        Message::Spread(_) if to != id(leader) => Vec::new(),
+        Message::Spread(..) if to != id(leader) => Vec::new(),
         message => vec![message],
     };
     cluster.corrupt(liar, Box::new(withhold));

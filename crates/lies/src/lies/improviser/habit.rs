@@ -116,11 +116,11 @@ impl Subject {
             Message::Note { .. } => Self::Note,
             Message::Vote { statement, .. } if statement.slot.kind == SEAL => Self::Seal,
             Message::Vote { .. } => Self::Vote,
-            Message::Batch(_) => Self::Batch,
+            Message::Batch(..) => Self::Batch,
             Message::Heartbeat(_) => Self::Heartbeat,
             Message::Pong { .. } => Self::Pong,
             Message::Request(_) | Message::Lacking { .. } => Self::Request,
-            Message::Fetched(_) | Message::Proposals { .. } | Message::Stored(_) => Self::Answer,
+            Message::Fetched(..) | Message::Proposals { .. } | Message::Stored(_) => Self::Answer,
             Message::Piece(_) | Message::Quorum { .. } => Self::Relayed,
             _ => Self::Other,
         }

@@ -43,7 +43,7 @@ impl Scene {
             };
         }
         match message {
-            Message::Batch(batch) => self.keep(BatchRef { id: batch.id(), source: from }),
+            Message::Batch(batch, _) => self.keep(BatchRef { id: batch.id(), source: from }),
             Message::Vote { statement: Statement { claim: Claim::Panel(panel), .. }, .. } => {
                 self.panel = *panel
             }

@@ -1,0 +1,86 @@
+//! Each origin's batches are ordered as it made them, however they reach the leader.
+
+use switchyard_engine::wire::{Message, Rank};
+
+use crate::fixture::*;
+
+/// Has the `origin` make a batch every 15 ms. The `fault` is given each one's number.
+fn expect_order(cluster: &mut Cluster, origin: MachineId, mut fault: impl FnMut(&mut Cluster, usize)) {
+    let mut payments = Vec::new();
+    for number in 0..120 {
+        fault(cluster, number);
+        payments.push(cluster.payment(1));
+        cluster.submit(origin, &payments[number]);
+        cluster.run_for(millis(15));
+    }
+    cluster.expect("all are committed", seconds(20), |cluster| {
+        payments.iter().all(|payment| cluster.has_committed(origin, payment))
+    });
+    let heights: Vec<_> = payments.iter().map(|payment| cluster.witness.books.height_of(payment)).collect();
+    assert!(heights.is_sorted(), "{heights:?}");
+}
+
+/// With and without relays.
+fn from_a_follower(scenario: impl Fn(&mut Cluster, MachineId, MachineId)) {
+    for protocol in switchyard_modules::all() {
+        for validators in [4, 13] {
+            let map = Some(Map::new(vec![vec![1, 20], vec![20, 1]]));
+            let mut cluster = quiet(Setup { seed: seed(), map, ..lean(protocol.name, validators) });
+            println!("{} among {validators}", protocol.name);
+            cluster.serve(&cluster.everyone(), millis(1500), SOON);
+            let leader = cluster.leader().unwrap();
+            let origin = cluster.others(&[leader])[1];
+            scenario(&mut cluster, origin, leader);
+        }
+    }
+}
+
+#[test]
+fn batches_keep_their_order_when_some_are_lost_on_the_way() {
+    from_a_follower(|cluster, origin, _| {
+        let mut cut = None;
+        expect_order(cluster, origin, |cluster, number| match number {
+            20 => cut = Some(cluster.impose(Rule::one_way(&[origin], &cluster.everyone(), Effect::Lose))),
+            40 => cluster.lift(cut.unwrap()),
+            _ => {}
+        });
+    });
+}
+
+#[test]
+fn batches_keep_their_order_when_the_leader_must_fetch_them() {
+    from_a_follower(|cluster, origin, leader| {
+        cluster.impose(Rule::between(&[origin], &[leader], Effect::Disconnect));
+        expect_order(cluster, origin, |_, _| {});
+    });
+}
+
+#[test]
+fn batches_keep_their_order_when_the_leader_dies_with_some_proposed() {
+    from_a_follower(|cluster, origin, leader| {
+        expect_order(cluster, origin, |cluster, number| match number {
+            20 => _ = cluster.impose(Rule::one_way(&[leader], &cluster.others(&[origin]), Effect::Lose)),
+            30 => cluster.kill(leader),
+            _ => {}
+        });
+    });
+}
+
+/// It shows the leader a rank that the others never see, so they come to call its batch owed.
+#[test]
+fn an_origin_that_ranks_a_batch_after_one_that_never_comes_costs_the_leader_nothing() {
+    for protocol in ["pbft", "panel"] {
+        let mut cluster = evenly_spread(protocol, 7, millis(30));
+        let leader = cluster.leader().unwrap();
+        let (liar, never) = (cluster.others(&[leader])[0], batch_of(&cluster.payment(1)).id());
+        let lie = move |_: &mut liars::Pen, to, mut message| {
+            if let Message::Batch(_, rank) = &mut message {
+                *rank = Rank { after: Some(never).filter(|_| to == id(leader)), ..*rank };
+            }
+            vec![message]
+        };
+        cluster.corrupt(liar, Box::new(lie));
+        cluster.serve(&[liar], seconds(5), SOON);
+        assert_eq!(cluster.leader(), Some(leader));
+    }
+}

@@ -1,0 +1,24 @@
+# A stream out of order
+
+**Found by** two models: one that checked a record of clients' requests against the promises, and one that tested the clients.
+
+**How it showed.** Payments on one `SubmitStream` were ordered out of turn, so one that passed on another's money failed for good. It took a validator that was a moment behind,
+half a second of lost packets, or no link to the leader.
+
+**Causes.** There were two. A submission that looked like junk in a stale state was set aside and came back on a new stream, while its own went on.
+And the leader queued an origin's batches as they arrived, or by their hashes if it fetched them.
+
+**Fix at the door.** A suspect holds its stream until the verdict, and a cleared one is put back in its place. An order holds its stream until it is answered.
+Otherwise a payment from the account that the order opens would be judged, and refused, before the order was in a block.
+
+**Fix between validators.** A batch carries its number and the id of the one before it. The pool sorts by the first, and the leader waits for the second.
+A validator reports a batch as overdue only with the one before it, so the leader never comes to owe a batch whose predecessor it cannot fetch.
+
+**What failed.** Waiting for each batch to commit before cutting the next needs no change on the wire, but adds a commit's time to most payments of a busy stream, so it was not built.
+A leader that waits without limit can be deposed by an origin that names a batch which never comes. At first the rule for reports left out batches in quarantine, and an origin whose batches had to be fetched is put there.
+
+**What remains.** A batch that a quorum has reported waits one round trip for its predecessor. If every holder that the leader asks takes longer than that, it goes first. A lying leader can order batches as it likes.
+
+**Tests.** `order.rs` in the simulator, of which two fail without the ranks, and two in `gateway/tests/api/submit.rs`.
+
+**Cost.** Up to 45 bytes with each batch. A lost batch holds up its origin's later ones until it is fetched or sent again, for up to a second. A suspect holds up its stream for a round trip, and an order for a commit.
