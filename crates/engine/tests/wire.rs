@@ -26,7 +26,8 @@ fn samples() -> Vec<Message> {
         proposals: proposals.clone(),
     };
     let (version, protocols) = ("1".into(), vec!["p".into()]);
-    let report = Report { nonce, intact: true, position, your_mark: Some(mark), version, protocols };
+    let report =
+        Report { nonce, intact: true, position, your_mark: Some(mark), saved: None, version, protocols };
     let label = Label { author: signer, start: 27, epoch, plan: 30, serial: 26 };
     let (path, data) = (vec![[31; 16]], vec![25].into());
     let circles = vec![Circle { relays: vec![signer], rest: vec![ValidatorId(24)] }];

@@ -17,6 +17,7 @@ mod toolkit;
 use std::time::Duration;
 
 pub use backstop::Backstop;
+use borsh::{BorshDeserialize, BorshSerialize};
 pub use probation::Probation;
 pub use schedule::*;
 pub use switchyard_types::link::Recipient;
@@ -60,10 +61,22 @@ pub struct Start {
     /// This epoch's last durable checkpoint, which may be older than the anchor. With none, this validator
     /// has sent nothing in this epoch that waited for the disk.
     pub saved: Option<Note>,
+    /// In a crash epoch, at a process's first start: what so many peers had saved that one of them was in any
+    /// quorum. If the machine was put back from an image, `saved` is too old, and only these can show it.
+    pub reported: Vec<Reported>,
     /// What the last epoch's module had learnt, if this process ran one.
     pub reputation: Reputation,
     /// The only source of randomness.
     pub seed: u64,
+}
+
+/// What a peer had saved in this epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reported {
+    /// The body of its module's checkpoint.
+    pub saved: Vec<u8>,
+    /// The last proposal that it had sealed, unless it held that one's certificate.
+    pub sealed: Option<Place>,
 }
 
 pub trait Module: Send {

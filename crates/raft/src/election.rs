@@ -91,7 +91,9 @@ impl Server {
         self.role =
             Role::Candidate(Campaign { ballot, votes: ValidatorSet::default(), resend_at: now, ends_at });
         self.ask(now, host);
-        self.on_grant(now, self.me, ballot, host);
+        if rules::bar(&self.state, self.floor) == self.state.log {
+            self.on_grant(now, self.me, ballot, host);
+        }
     }
 
     fn ask(&mut self, now: Time, host: &mut dyn Host) {
@@ -115,14 +117,14 @@ impl Server {
         } else if self.state.leader == Some(candidate) && ballot.term > self.state.term {
             self.state.leader = None;
         }
-        let term = self.state.term;
+        let (term, bar) = (self.state.term, rules::bar(&self.state, self.floor));
         let answer = if matches!(self.role, Role::Leader { .. }) {
             Body::Leading { term }
         } else if ballot.term < term || (ballot.term == term && !ballot.binding) {
             Body::Stale { term }
-        } else if log.rank() < self.state.log.rank() {
-            Body::BetterLog { log: self.state.log }
-        } else if ballot.binding && rules::may_vote(&self.state, ballot.term, candidate, log) {
+        } else if log.rank() < bar.rank() {
+            Body::BetterLog { log: bar }
+        } else if ballot.binding && rules::may_vote(&self.state, self.floor, ballot.term, candidate, log) {
             self.state.voted_for = Some(candidate);
             self.role = Role::Follower { stand_at: None };
             Body::Grant { ballot }

@@ -12,6 +12,9 @@
 //!    later term than yours.
 //! 4. **Acknowledge in the term.** Acknowledge only your last entry, only if it is of your term, and only
 //!    from disk. A majority of acknowledgements commits the entry and all before it.
+//! 5. **Trust no disk alone.** A start may follow a return to an old image of the machine. So move up to the latest
+//!    term that peers report and cast no vote in it, and vote for no log, not even your own, that ranks below an
+//!    entry which one of them has sealed.
 //!
 //! An entry is sealed only once it is committed, and always in round 0. Seals on an entry that was later
 //! overwritten could be topped up into a certificate by members that turn liar after a switch.
@@ -22,6 +25,10 @@
 //! acknowledge E in term t. Any later leader has the vote of one of them, cast after it acknowledged E (4),
 //! when its log ranked no lower than E (3). So the leader's log ranks no lower either (1, 3). That log
 //! contains E: if it ends in term t because the term has one chain, and otherwise by induction on terms.
+//!
+//! A validator that has forgotten its acknowledgement of E could break that. But E has a receipt only once a majority
+//! has sealed it, and the reports for a start come from one of any majority. So that validator holds candidates to E (5).
+//! A sealed entry is committed, so some validator of every majority can still be elected.
 //!
 //! # Departures from the paper
 //!

@@ -21,6 +21,8 @@ pub struct Server {
     pub state: Saved,
     pub role: Role,
     pub anchor: Place,
+    /// An entry that is committed, though this validator may not hold it.
+    pub floor: Place,
     /// The acknowledgements of the newest entry known to be committed.
     pub commit: Option<Verified<Quorum>>,
     /// Until when this validator would help to replace its leader.
@@ -69,6 +71,7 @@ impl Server {
             state,
             role: Role::Follower { stand_at: None },
             anchor,
+            floor: rules::floor(&start),
             commit: None,
             doubt_until: start.now,
             doubt: None,
@@ -79,6 +82,10 @@ impl Server {
             resumed: false,
         };
         server.on_certified(anchor);
+        if let Some(term) = rules::spent_term(&start).filter(|term| *term >= server.state.term) {
+            server.observe_term(term);
+            server.state.voted_for.get_or_insert(start.me);
+        }
         if rules::leads_unelected(&start) {
             server.role = Role::Leader { proposed: None, release: Release::WhenDurable };
         } else if server.state.leader == Some(server.me) {
@@ -145,6 +152,9 @@ impl Server {
         // A log that ranks higher and reaches no further can never commit. Only a liar can have sent it.
         if rules::may_adopt(&self.state, anchor) || self.state.log.sequence <= anchor.sequence {
             self.state.log = anchor;
+        }
+        if self.floor.sequence <= anchor.sequence {
+            self.floor = anchor;
         }
         self.failures = 0;
         self.wait = None;

@@ -32,6 +32,7 @@ impl Core {
             intact: self.recovery.amnesia().is_none(),
             position: self.chain.position(),
             your_mark: self.peers[from].mark,
+            saved: self.saved_for_report(),
             version: env!("CARGO_PKG_VERSION").into(),
             protocols: self.protocol_names(),
         };
@@ -60,7 +61,7 @@ impl Core {
             }
         }
         if report.intact {
-            self.recovery.take_report(from, report.position);
+            self.recovery.take_report(from, report.position, report.saved);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Starting from a disk and saving to it, and starting the epoch's module.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_protocol::{Note, Reputation, Start};
+use switchyard_protocol::{Note, Place, Reported, Reputation, Start};
 
 use super::*;
 use crate::chain::Sealed;
@@ -98,7 +98,7 @@ impl Core {
                 amnesia: self.recovery.amnesia().map(String::from),
                 high_water: self.guard.high_water(),
                 sealed: self.chain.sealed().clone(),
-                module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.clone()),
+                module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.take()),
             };
             self.mark = Mark { epoch, serial: self.mark.serial + 1 };
             self.outbox.write_synced(
@@ -106,9 +106,22 @@ impl Core {
                 epoch,
                 Some((self.guard.sign_mark(self.mark), encode(&saved))),
             );
+            self.epoch.saved_module = saved.module;
         } else if self.outbox.is_sync_overdue() {
             self.outbox.write_synced(self.now, epoch, None);
         }
+    }
+
+    /// Where liars are tolerated, a machine that was put back from an image counts as one, and a peer's word could
+    /// not be taken anyway.
+    pub(super) fn saved_for_report(&self) -> Option<Reported> {
+        let is_trusted = self.chain.epochs.current().config.model == FaultModel::Crash;
+        let saved = self.epoch.saved_module.as_ref().filter(|_| is_trusted)?.body.clone();
+        let sealed = self.chain.sealed().iter().filter_map(|(id, _)| self.chain.tree.get(*id));
+        Some(Reported {
+            saved,
+            sealed: sealed.map(|node| Place::of(&node.proposal)).max_by_key(|its| its.rank()),
+        })
     }
 
     /// Starts the epoch's module, if this validator may sign in it.
@@ -138,7 +151,8 @@ impl Core {
             succession: epoch.succession(),
             origin: epoch.id,
             anchor: self.chain.tree.anchor.clone(),
-            saved: self.epoch.saved_module.take().map(check),
+            saved: self.epoch.saved_module.clone().map(check),
+            reported: self.recovery.take_reported(epoch, self.chain.position()),
             reputation: reputation.unwrap_or_else(|| Reputation::new(epoch.committee())),
             seed: (self.config.nonce >> 64) as u64 ^ epoch.config.number.0,
         });

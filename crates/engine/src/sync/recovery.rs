@@ -1,6 +1,7 @@
 //! Decides at each start whether this validator may sign. An old disk looks like a current one, so it asks
 //! its peers how far they have seen it sign. One that may have forgotten a vote waits for a new epoch.
 
+use switchyard_protocol::Reported;
 use switchyard_types::*;
 
 use crate::Phase;
@@ -27,6 +28,8 @@ pub struct Recovery {
     pub logged: Mark,
     /// The position of each peer that has reported with its own disk intact.
     reports: Vec<Option<Position>>,
+    /// What each had saved, and where it was then.
+    reported: Vec<Option<(Position, Reported)>>,
     next_rejoin: Time,
     /// This start, as a rejoin names it.
     start: Rejoin,
@@ -45,6 +48,7 @@ impl Recovery {
             has_suggested_vouching,
             logged,
             reports,
+            reported: vec![None; committee.size()],
             next_rejoin,
             start,
             readmitting,
@@ -79,9 +83,19 @@ impl Recovery {
     }
 
     /// The lowest position counts: a peer may have crashed since, and lost a certificate that it alone held.
-    pub fn take_report(&mut self, peer: ValidatorId, position: Position) {
+    pub fn take_report(&mut self, peer: ValidatorId, position: Position, saved: Option<Reported>) {
+        self.reported[peer.index()] = saved.map(|saved| (position, saved));
         let known = self.reports[peer.index()].get_or_insert(position);
         *known = position.min(*known);
+    }
+
+    /// For the first module of this process, which starts at `own`. In a Byzantine epoch no peer's word is taken.
+    pub fn take_reported(&mut self, epoch: &Epoch, own: Position) -> Vec<Reported> {
+        let counts = |its: &Position| {
+            (its.epoch, its.era) == (own.epoch, own.era) && epoch.config.model == FaultModel::Crash
+        };
+        let reported = self.reported.iter_mut().filter_map(Option::take);
+        reported.filter(|(position, _)| counts(position)).map(|(_, saved)| saved).collect()
     }
 
     pub fn follow(&mut self, reason: String) {

@@ -56,6 +56,7 @@ impl Network {
             origin: self.world.epoch.id,
             anchor: core.anchor.clone(),
             saved: saved.clone(),
+            reported: Vec::new(),
             reputation,
             seed: index as u64,
         });

@@ -35,8 +35,15 @@ fn report_as_if_behind(cluster: &mut Cluster, liars: &[MachineId], restarted: Ma
         _ => None,
     });
     let (nonce, (position, your_mark, version, protocols)) = (hello.unwrap(), Default::default());
-    let report =
-        Message::Report(Box::new(Report { nonce, intact: true, position, your_mark, version, protocols }));
+    let report = Message::Report(Box::new(Report {
+        nonce,
+        intact: true,
+        position,
+        your_mark,
+        saved: None,
+        version,
+        protocols,
+    }));
     let heartbeat = Heartbeat { wall_clock: cluster.true_wall_clock(), ..Heartbeat::default() };
     for message in [report, Message::Heartbeat(Box::new(heartbeat))] {
         liars.iter().for_each(|&liar| cluster.inject(liar, id(restarted), &message));

@@ -221,6 +221,43 @@ fn a_rolled_back_validator_waits_while_all_its_witnesses_are_wiped() {
     }
 }
 
+/// Only the machine that is put back has had the certificate, and every peer has restarted and forgotten its marks.
+#[test]
+fn a_machine_that_is_put_back_from_an_image_undoes_no_receipt_under_raft() {
+    for (validators, imaged) in [(3, 0), (3, 1), (5, 0), (5, 2), (4, 1)] {
+        run(Setup::new("raft", validators), |cluster| {
+            let everyone = cluster.everyone();
+            let (quorum, rest) = everyone.split_at(cluster.epoch().quorum());
+            let witnesses: Vec<_> = quorum.iter().copied().filter(|&machine| machine != imaged).collect();
+            cluster.run_for(seconds(1));
+            rest.iter().for_each(|&machine| cluster.kill(machine));
+            let image = cluster.back_up(imaged);
+            let rule = Rule::one_way(&[imaged], &witnesses, Effect::Lose);
+            cluster.impose(rule.only(&[Topic::Seal, Topic::Heartbeat, Topic::Other]));
+            let paid = cluster.settle(imaged, &[imaged], SOON);
+            quorum.iter().for_each(|&machine| cluster.cut_power(machine));
+            cluster.restore_all(imaged, &image);
+            cluster.heal_network();
+
+            // The witnesses give their reports, and fail again.
+            let rule = Rule::one_way(&witnesses, &everyone, Effect::Lose);
+            cluster.impose(rule.only(&[Topic::Seal, Topic::Vote, Topic::Note, Topic::Proposal]));
+            everyone.iter().for_each(|&machine| cluster.restart(machine));
+            cluster.expect("all have their reports", SOON, |cluster| {
+                everyone.iter().all(|&it| cluster.is_voting(it))
+            });
+            witnesses.iter().for_each(|&machine| cluster.kill(machine));
+            cluster.heal_network();
+            cluster.pay(rest[0]);
+            cluster.run_for(seconds(10));
+
+            witnesses.iter().for_each(|&machine| cluster.restart(machine));
+            all_settle(cluster, &everyone);
+            assert!(everyone.iter().all(|&machine| cluster.has_committed(machine, &paid)));
+        });
+    }
+}
+
 /// A plain restart looks the same from inside, so only the operator can end that wait.
 #[test]
 fn a_laggard_that_restarts_while_the_spare_disks_are_wiped_asks_for_its_operators_word() {
