@@ -91,6 +91,13 @@ groups:
         annotations:
           summary: "The network stalls if one more validator fails."
 
+      - alert: SwitchyardHistoryIncomplete
+        expr: switchyard_blocks_owed > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is still fetching older blocks. Replace no other validator's disk."
+
       - alert: SwitchyardSlow
         expr: >
           histogram_quantile(0.99,

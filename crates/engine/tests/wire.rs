@@ -42,6 +42,7 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::SnapshotPiece { height: Height(14), number: 15 }),
         Message::Request(Request::History { epoch, after: sequence, offset: 15 }),
         Message::Request(Request::Names { number: 15 }),
+        Message::Request(Request::Resumption { epoch, after: sequence, since: Timestamp(15) }),
         Message::Request(Request::Proposal { proposal: subject, after: sequence }),
         Message::Proposals { epoch, proposals, certificate: Some(quorum.clone()) },
         Message::Pruned,

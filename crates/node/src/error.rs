@@ -66,7 +66,9 @@ impl NodeError {
                 NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidData
             ),
             Self::Storage(ReplicaError::Store(
-                StoreError::OtherNetwork { .. } | StoreError::UnknownVersion { .. },
+                StoreError::OtherNetwork { .. }
+                | StoreError::UnknownVersion { .. }
+                | StoreError::GivenUp { .. },
             )) => false,
             Self::Storage(_) | Self::InUse { .. } | Self::Gateway(StartError::Io(_)) | Self::System(_) => {
                 true

@@ -142,6 +142,8 @@ pub struct Monitor {
     snapshot: Mutex<Option<Arc<Snapshot>>>,
     samples: Mutex<VecDeque<Sample>>,
     surroundings: Mutex<Surroundings>,
+    /// Skipped blocks that it has yet to fetch.
+    blocks_owed: Mutex<u64>,
 }
 
 impl Monitor {
@@ -159,6 +161,7 @@ impl Monitor {
             snapshot: Mutex::default(),
             samples: Mutex::default(),
             surroundings: Mutex::default(),
+            blocks_owed: Mutex::default(),
         }
     }
 
@@ -169,6 +172,10 @@ impl Monitor {
     /// Counts those of the calling thread.
     pub fn allocations(&self, thread: &'static str) -> Allocations {
         Allocations::new(self.allocations.get_or_create_owned(&[("thread", thread)]))
+    }
+
+    pub fn set_blocks_owed(&self, blocks: u64) {
+        *self.blocks_owed.lock() = blocks;
     }
 
     pub fn set_surroundings(&self, surroundings: Surroundings) {

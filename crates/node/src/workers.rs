@@ -270,6 +270,7 @@ impl Worker {
             }
             if clock.now() >= next {
                 next = chores.run(clock.now())?;
+                self.monitor.set_blocks_owed(chores.blocks_owed());
             }
             room.lock().download_bytes = chores.buffered_bytes();
             room.lock().awaited = chores.awaited();

@@ -14,6 +14,7 @@ use switchyard_store::{
 use switchyard_types::*;
 
 use crate::archive::{Keeper, OldNames, PAGES_FILE, Repair};
+use crate::bookmark::Bookmark;
 use crate::download::Download;
 use crate::mend::{Mender, Scrub};
 use crate::origin::{Origin, Origins};
@@ -128,14 +129,22 @@ fn start<Accounts: Iterator<Item = Account>>(
         )?
         .into(),
         history: history.clone(),
+        last_before_hole: blocked.as_ref().map(|tip| tip.anchor.id),
         catalog: catalog.clone(),
     };
     let download = Download::new(&reader, recovered.epochs.clone());
-    let repair =
-        Repair::new(archive, settings.me, genesis.committee(), lacks_names.filter(|_| blocked.is_some()));
+    let bookmark = Bookmark::open(&disks.data, "scrubbed-names", &origins.network)?;
+    let repair = Repair::new(
+        archive,
+        settings.me,
+        genesis.committee(),
+        bookmark,
+        lacks_names.filter(|_| blocked.is_some()),
+    );
     let writer = Writer::new(log, blocked.is_some());
     let mender = Mender::new(history.clone(), recovered.epochs.clone(), &settings, blocked);
-    let scrub = Scrub::new(history.clone());
+    let scrub =
+        Scrub::new(history.clone(), Bookmark::open(&disks.data, "scrubbed-history", &origins.network)?);
     let chores = Chores {
         settings,
         history,
@@ -193,7 +202,15 @@ fn prune(
     if let Some(oldest) = oldest {
         prune_before_start(disks, network, |reach| reach.point < oldest.point)?;
     }
-    // Blocks that have had their time are usually kept back to a snapshot, from which old balances are read.
+    // No balance can be read from blocks that have had their time and lie before a downloaded first snapshot.
+    if let (Some(retain), [first @ Listed { downloaded: true, .. }, ..], Some(newest)) =
+        (settings.retain, &listed[..], listed.last())
+    {
+        prune_before_start(disks, network, |reach| {
+            reach.point < first.point && newest.time - reach.time >= retain
+        })?;
+    }
+    // Other blocks that have had their time are usually kept back to a snapshot, from which old balances are read.
     if let (Some(retain), [.., newest]) = (settings.retain, &listed[..])
         && !has_room(disks, settings.segment_bytes)
     {

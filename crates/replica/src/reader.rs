@@ -21,6 +21,8 @@ pub struct Reader {
     pub(crate) founding: Option<Arc<FoundingFile>>,
     pub(crate) ledger: Arc<RwLock<Ledger>>,
     pub(crate) history: History,
+    /// In a standstill, the last proposal before the hole.
+    pub(crate) last_before_hole: Option<ProposalId>,
     pub(crate) archive: Arc<Archive>,
     pub(crate) old_names: Arc<Library>,
     pub(crate) activity: Arc<Activity>,

@@ -48,6 +48,10 @@ impl Reader {
                 let ask = PageAsk { after: Point { epoch, sequence: after }, offset };
                 stored(Reply::History(Page::read(&self.history, ask)))
             }
+            Request::Resumption { epoch, after, since } => {
+                let end = self.history.resumption(Point { epoch, sequence: after }, since);
+                stored(Reply::Resumption(end.ok().flatten().map(Box::new)))
+            }
             Request::OldNames { upgrade, page } => {
                 stored(Reply::OldNames(self.old_names.serve(upgrade, page, meter)))
             }
@@ -71,7 +75,10 @@ impl Reader {
         let stretch = self.history.stretch(after, |proposal| {
             batch_bytes += proposal.batch_bytes();
             own_bytes += proposal_bytes(proposal);
-            batch_bytes > STRETCH_BATCH_BYTES || own_bytes > STRETCH_PROPOSAL_BYTES
+            // A peer commits none of a stretch unless it gets all of its batches.
+            Some(proposal.id()) == self.last_before_hole
+                || batch_bytes > STRETCH_BATCH_BYTES
+                || own_bytes > STRETCH_PROPOSAL_BYTES
         })?;
         Ok(stretch.map(|stretch| Message::of_stretch(after.epoch, stretch)).unwrap_or_default())
     }

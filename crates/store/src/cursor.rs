@@ -165,6 +165,11 @@ impl Cursor {
         }
     }
 
+    /// Where the last entry taken begins.
+    pub fn start(&self) -> Reach {
+        self.start
+    }
+
     /// The next entry that is held, and whether any before it were not.
     pub fn next_held(&mut self) -> Result<Option<(IndexEntry, bool)>, ReadError> {
         let mut skipped = false;

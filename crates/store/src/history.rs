@@ -162,7 +162,7 @@ impl History {
         let (mut proposals, mut certificate, mut enough) = (Vec::new(), None, false);
         while !enough {
             let commit = match cursor.next_stored() {
-                Err(ReadError::Pruned { .. }) if certificate.is_some() => None,
+                Err(_) if certificate.is_some() => None,
                 commit => commit?,
             };
             let Some(commit) = commit.filter(|commit| commit.epoch == after.epoch) else { break };
@@ -174,6 +174,23 @@ impl History {
             certificate = Some(commit.certificate).filter(|_| !proposals.is_empty());
         }
         Ok(certificate.map(|certificate| Stretch { proposals, certificate }))
+    }
+
+    /// The end of a commit past `after` that is held, with the header that its certificate seals. It is the last
+    /// before `since` if that is held, and otherwise the first that is.
+    pub fn resumption(
+        &self,
+        after: Point,
+        since: Timestamp,
+    ) -> Result<Option<(Certificate, Header)>, ReadError> {
+        let mut young = Cursor::seek(self, |reach| reach.point > after && reach.time >= since)?;
+        let Some((first, _)) = young.next_held()? else { return Ok(None) };
+        let before = young.start().point;
+        let mut cursor = Cursor::seek(self, |reach| reach.point > after && reach.point >= before)?;
+        let last = cursor.next_held()?.map(|(entry, _)| cursor.stored(entry)).transpose()?;
+        // A commit without blocks that opens its epoch bears a header of the epoch before.
+        let mut ends = last.into_iter().chain([young.stored(first)?]);
+        Ok(ends.find(|end| end.tip.header.epoch == end.epoch).map(|end| (end.certificate, end.tip.header)))
     }
 
     /// Those of `wanted` that the certified proposal at `point` names, in the order asked.

@@ -93,14 +93,17 @@ impl History {
     pub fn gaps(&self) -> Vec<Range<Reach>> {
         let before_log = Reach::ORIGIN..self.0.view.lock().first.summary.reach;
         let patches = self.0.patches.lock();
-        let rest = |gap: &Range<Reach>| patches.bridged(gap.start, 0)..gap.end;
-        patches
-            .gaps
-            .iter()
-            .chain([&before_log])
-            .map(rest)
-            .filter(|gap| gap.start.point < gap.end.point)
-            .collect()
+        let mut holes = Vec::new();
+        for gap in patches.gaps.iter().chain([&before_log]) {
+            let (older, mut start) = (holes.len(), patches.bridged(gap.start, 0));
+            while start.point < gap.end.point {
+                let next = patches.list.iter().map(|patch| patch.from).find(|from| from.point > start.point);
+                let end = next.filter(|next| next.point < gap.end.point).unwrap_or(gap.end);
+                holes.insert(older, start..end);
+                start = patches.bridged(end, 0);
+            }
+        }
+        holes
     }
 
     /// The start of a commit that a read has failed on, and that still cannot be read. Each gets its turn.

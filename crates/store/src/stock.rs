@@ -37,19 +37,13 @@ impl History {
         self.find_gaps(&mut reader)
     }
 
-    /// Goes on until a handoff cannot be read.
+    /// A handoff that cannot be read holds up later ones only if it ended an era.
     fn learn_epochs(&self, epochs: &mut EpochChain) -> Result<(), StoreError> {
-        while epochs.current().config.number < self.end().epoch {
-            let epoch = epochs.current().config.number;
+        for epoch in (epochs.current().config.number.0..self.end().epoch.0).map(EpochNumber) {
             let closing =
                 Cursor::seek(self, |reach| reach.point.epoch > epoch).and_then(|mut it| it.next_stored());
-            let Some(StoredCommit { tip, certificate, .. }) = unless_unreadable(closing)?.flatten() else {
-                break;
-            };
-            if tip.header.epoch != epoch
-                || epochs.extend(&Handoff { header: tip.header, certificate }).is_err()
-            {
-                break;
+            if let Some(StoredCommit { tip, certificate, .. }) = unless_unreadable(closing)?.flatten() {
+                epochs.extend(&Handoff { header: tip.header, certificate }).ok();
             }
         }
         Ok(())

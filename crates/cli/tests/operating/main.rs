@@ -3,6 +3,7 @@
 mod audit;
 mod bench;
 mod checkpoints;
+mod damage;
 mod fixture;
 mod founding;
 mod given_up;

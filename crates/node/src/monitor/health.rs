@@ -34,6 +34,12 @@ impl Monitor {
         }
         let mut warnings = surroundings.warnings();
         warnings.extend(snapshot.iter().flat_map(|snapshot| snapshot.warnings()));
+        if *self.blocks_owed.lock() > 0 {
+            warnings.push(
+                "it is still fetching older blocks: replace no other validator's disk until it has them"
+                    .into(),
+            );
+        }
         let unconfirmed = snapshot
             .is_none_or(|snapshot| !snapshot.engine.chain_confirmed || snapshot.taken.elapsed() > LAG_MAX);
         Health { hung: fault(snapshot).is_some(), unconfirmed, problems, warnings }

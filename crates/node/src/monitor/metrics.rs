@@ -22,6 +22,7 @@ pub fn render(monitor: &Monitor) -> String {
     page.gauge("alive", "1 when /livez answers 200", u8::from(!health.hung));
     page.gauge("ready", "1 when /readyz answers 200", u8::from(health.problems.is_empty()));
     page.surroundings(&monitor.surroundings.lock().clone());
+    page.gauge("blocks_owed", "Older blocks that it has yet to fetch", *monitor.blocks_owed.lock() as f64);
     page.gauge("buffer_cap_bytes", "The cap on buffered messages", monitor.buffer_cap_bytes as f64);
     page.0.register("stage_seconds", "Time in each stage of a transfer's path", monitor.stages.clone());
     page.0.register("consensus_turn_seconds", "Time from waking to sleeping", monitor.turns.clone());

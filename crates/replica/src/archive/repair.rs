@@ -9,6 +9,7 @@ use switchyard_store::StoreError;
 use switchyard_types::*;
 
 use super::Archive;
+use crate::bookmark::Bookmark;
 use crate::download::Requests;
 
 /// About 2.5 MiB a second.
@@ -23,8 +24,11 @@ pub(crate) struct Repair {
     peers: Vec<ValidatorId>,
     /// The first of `peers` was then asked for a page.
     asked: Option<Time>,
-    /// The next page to scrub, and not before when.
-    scrub: (u64, Time),
+    /// The next page to scrub.
+    bookmark: Bookmark<u64>,
+    scrub_due: Time,
+    /// The pass has taken up where an earlier process left off.
+    is_resumed: bool,
     /// A start waits for so many pages, of which the last has this digest.
     owed: Option<(u64, Digest)>,
 }
@@ -34,10 +38,19 @@ impl Repair {
         archive: Arc<Archive>,
         me: ValidatorId,
         committee: Committee,
+        bookmark: Bookmark<u64>,
         owed: Option<(u64, Digest)>,
     ) -> Self {
         let peers = committee.validators().filter(|peer| *peer != me).collect();
-        Self { archive, peers, asked: None, scrub: (0, Time(0)), owed }
+        Self {
+            archive,
+            peers,
+            asked: None,
+            is_resumed: bookmark.place > 0,
+            bookmark,
+            scrub_due: Time(0),
+            owed,
+        }
     }
 
     pub fn awaited(&self) -> Option<ValidatorId> {
@@ -45,7 +58,7 @@ impl Repair {
     }
 
     pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
-        self.scrub(now);
+        self.scrub(now)?;
         if self.asked.take_if(|asked| now - *asked >= PATIENCE).is_some() {
             self.peers.rotate_left(1);
         }
@@ -67,13 +80,17 @@ impl Repair {
         Ok(())
     }
 
-    fn scrub(&mut self, now: Time) {
-        let ((first, due), pages) = (self.scrub, self.archive.pages());
-        if now >= due {
-            let end = pages.min(first + PAGES_SCRUBBED_PER_STEP);
-            (first..end).for_each(|number| _ = self.archive.page(number));
-            self.scrub = if end < pages { (end, due) } else { (0, now + SCRUB_REST) };
+    fn scrub(&mut self, now: Time) -> Result<(), StoreError> {
+        if now < self.scrub_due {
+            return Ok(());
         }
+        let (first, pages) = (self.bookmark.place, self.archive.pages());
+        let end = pages.min(first + PAGES_SCRUBBED_PER_STEP);
+        (first..end).for_each(|number| _ = self.archive.page(number));
+        if end == pages && !std::mem::take(&mut self.is_resumed) {
+            self.scrub_due = now + SCRUB_REST;
+        }
+        self.bookmark.move_to(now, if end < pages { end } else { 0 })
     }
 
     fn ask(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {

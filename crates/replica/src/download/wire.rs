@@ -32,4 +32,5 @@ pub(crate) enum Reply {
         bytes: Option<Vec<u8>>,
     },
     OldNames(OldNamesReply),
+    Resumption(Option<Box<(Certificate, Header)>>),
 }

@@ -6,13 +6,17 @@
 mod page;
 mod proof;
 mod scrub;
+mod seek;
 mod sources;
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use page::{Page, PageAsk};
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
+use seek::Seek;
 use sources::Sources;
 use switchyard_engine::wire::Request;
 use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError, tip_after};
@@ -38,23 +42,26 @@ fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
 pub(crate) struct Mender {
     history: History,
     epochs: EpochChain,
-    /// A validator that prunes mends only damage.
-    fills_gaps: bool,
+    /// A validator that prunes fills no gap that it would have pruned.
+    retain: Option<Duration>,
     sources: Sources,
-    /// Chooses the hole, so that one which no peer can fill holds up no other.
-    patches_begun: usize,
     /// When the pages so far are paid for. It may ask for one step's worth ahead.
     paid_until: Time,
     /// Until then it asks for no further commit.
     rests_until: Time,
     job: Option<Job>,
+    seek: Option<Seek>,
+    /// For the start of each gap, the peers that have said that they hold nothing of it.
+    lacking: BTreeMap<Point, ValidatorSet>,
     /// If the start's replay has met a hole: how far the history can be read from there. Nothing else is fetched then.
     readable: Option<Tip>,
 }
 
 struct Job {
     patch: Patch,
-    from: Height,
+    from: Reach,
+    /// The peer has chosen where the patch begins, and that must not be before blocks of this time.
+    since: Timestamp,
     turn: Turn,
 }
 
@@ -90,17 +97,17 @@ impl Turn {
 impl Mender {
     pub fn new(history: History, epochs: EpochChain, settings: &Settings, readable: Option<Tip>) -> Self {
         let sources = Sources::new(settings.me, epochs.current().committee());
-        let fills_gaps = settings.retain.is_none();
         let paid_until = if readable.is_some() { Time(0) } else { Time(0) + QUIET_START };
         Self {
             history,
             epochs,
-            fills_gaps,
+            retain: settings.retain,
             sources,
-            patches_begun: 0,
             paid_until,
             rests_until: Time(0),
             job: None,
+            seek: None,
+            lacking: BTreeMap::new(),
             readable,
         }
     }
@@ -122,7 +129,19 @@ impl Mender {
     }
 
     pub fn awaited(&self) -> Option<ValidatorId> {
-        self.job.as_ref().filter(|job| job.turn.is_asked).map(|job| job.turn.peer)
+        self.job
+            .as_ref()
+            .filter(|job| job.turn.is_asked)
+            .map(|job| job.turn.peer)
+            .or(self.seek.as_ref().map(|seek| seek.peer))
+    }
+
+    /// How many blocks of its gaps it has yet to fetch, less the gaps of which every peer has said that it holds nothing.
+    pub fn blocks_owed(&self) -> u64 {
+        let peers = self.epochs.current().committee().size() - 1;
+        let is_open =
+            |gap: &Range<Reach>| self.lacking.get(&gap.start.point).map_or(0, ValidatorSet::len) < peers;
+        self.gaps().into_iter().filter(is_open).map(|gap| gap.end.height.0 - gap.start.height.0).sum()
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -133,13 +152,20 @@ impl Mender {
         if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now)) {
             self.fail(now, job)?;
         }
+        if self.seek.as_ref().and_then(|seek| seek.asked).is_some_and(|asked| now - asked > PATIENCE) {
+            self.pass_seek(now)?;
+        }
         // Within a commit the peer's time is running, so a rest there would count against it.
         let rests = now < self.rests_until && self.job.as_ref().is_none_or(|job| job.turn.bytes == 0);
         if rests || now + STEP_INTERVAL < self.paid_until {
             return Ok(());
         }
-        if self.job.is_none() && !self.has_cleared_the_way() {
-            self.job = self.begin(now)?;
+        if self.job.is_none() && self.seek.is_none() && !self.has_cleared_the_way() {
+            self.begin(now)?;
+        }
+        if let Some(seek) = self.seek.as_mut().filter(|seek| seek.asked.is_none()) {
+            seek.asked = Some(now);
+            requests.push((seek.peer, seek.request().frame()));
         }
         if let Some(Job { turn, .. }) = self.job.as_mut().filter(|job| !job.turn.is_asked) {
             turn.is_asked = true;
@@ -152,8 +178,15 @@ impl Mender {
         Ok(())
     }
 
-    fn gaps(&self) -> Vec<std::ops::Range<Reach>> {
-        if self.fills_gaps { self.history.gaps() } else { Vec::new() }
+    /// The time of the oldest block that it would keep.
+    fn since(&self) -> Timestamp {
+        let kept = self.retain.map_or(u64::MAX, |retain| retain.as_micros().try_into().unwrap_or(u64::MAX));
+        Timestamp(self.history.tip().time.0.saturating_sub(kept))
+    }
+
+    fn gaps(&self) -> Vec<Range<Reach>> {
+        let since = self.since();
+        self.history.gaps().into_iter().filter(|gap| self.retain.is_none() || gap.end.time > since).collect()
     }
 
     fn is_hole_after(&self, point: Point) -> bool {
@@ -164,17 +197,67 @@ impl Mender {
             || self.history.is_damaged_after(point)
     }
 
-    fn begin(&mut self, now: Time) -> Result<Option<Job>, StoreError> {
-        let Some(peer) = self.sources.next(now) else { return Ok(None) };
-        let gaps = self.gaps().into_iter().map(|gap| gap.start);
-        let holes: Vec<_> = match &self.readable {
-            Some(tip) => vec![Reach::of(tip)],
-            None => self.history.next_damage().into_iter().chain(gaps).collect(),
-        };
-        let Some(turn) = self.patches_begun.checked_rem(holes.len()) else { return Ok(None) };
-        self.patches_begun += 1;
-        let patch = Patch::begin(&self.history, self.epochs.network(), holes[turn])?;
-        Ok(Some(Job { patch, from: holes[turn].height, turn: Turn::new(now, peer, holes[turn]) }))
+    fn begin(&mut self, now: Time) -> Result<(), StoreError> {
+        let Some(peer) = self.sources.next(now) else { return Ok(()) };
+        if let Some(tip) = &self.readable {
+            return self.begin_patch(now, peer, Reach::of(tip), Timestamp(0));
+        }
+        let (gaps, damage) = (self.gaps(), self.history.next_damage());
+        let Some(turn) = self.sources.choose(peer, damage.iter().len() + gaps.len()) else { return Ok(()) };
+        match damage {
+            Some(from) if turn == 0 => self.begin_patch(now, peer, from, Timestamp(0)),
+            _ => self.begin_gap(now, peer, gaps[turn - damage.iter().len()].clone()),
+        }
+    }
+
+    fn begin_gap(&mut self, now: Time, peer: ValidatorId, gap: Range<Reach>) -> Result<(), StoreError> {
+        let since = self.since();
+        if gap.start.time >= since {
+            return self.begin_patch(now, peer, gap.start, Timestamp(0));
+        }
+        self.seek = Some(Seek { gap, since, peer, asked: None });
+        Ok(())
+    }
+
+    fn begin_patch(
+        &mut self,
+        now: Time,
+        peer: ValidatorId,
+        from: Reach,
+        since: Timestamp,
+    ) -> Result<(), StoreError> {
+        let patch = Patch::begin(&self.history, self.epochs.network(), from)?;
+        self.job = Some(Job { patch, from, since, turn: Turn::new(now, peer, from) });
+        Ok(())
+    }
+
+    /// Takes the answer of the peer that is [awaited](Self::awaited) to a [`Seek`].
+    pub fn take_resumption(
+        &mut self,
+        now: Time,
+        end: Option<&(Certificate, Header)>,
+    ) -> Result<(), StoreError> {
+        self.learn_epochs()?;
+        let Some(seek @ &Seek { peer, since, .. }) = self.seek.as_ref() else { return Ok(()) };
+        if let Some(from) = end.and_then(|end| seek.check(&self.epochs, end)) {
+            self.seek = None;
+            return self.begin_patch(now, peer, from, since);
+        }
+        self.lacking.entry(seek.gap.start.point).or_default().insert(peer);
+        let gaps = self.gaps();
+        self.lacking.retain(|start, _| gaps.iter().any(|gap| gap.start.point == *start));
+        self.pass_seek(now)
+    }
+
+    fn pass_seek(&mut self, now: Time) -> Result<(), StoreError> {
+        let Some(seek) = self.seek.take() else { return Ok(()) };
+        self.sources.shun(now, seek.peer, Duration::ZERO);
+        self.sources.next(now).map_or(Ok(()), |peer| self.begin_gap(now, peer, seek.gap))
+    }
+
+    fn learn_epochs(&mut self) -> Result<(), StoreError> {
+        let (handoffs, known) = (self.history.handoffs(), self.epochs.current().config.number);
+        Ok(handoffs.after(known).iter().try_for_each(|handoff| self.epochs.extend(handoff))?)
     }
 
     /// Takes a page from the peer that is [awaited](Self::awaited).
@@ -183,14 +266,22 @@ impl Mender {
         job.turn.is_asked = false;
         job.turn.bytes += page.bytes.len();
         self.paid_until = self.paid_until.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);
-        let (handoffs, known) = (self.history.handoffs(), self.epochs.current().config.number);
-        handoffs.after(known).iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
+        self.learn_epochs()?;
         let before = job.patch.reach().point;
         match self.add(&mut job, page) {
             Ok(()) if job.patch.reach().point == before => self.job = Some(job),
             Ok(()) => self.advance(now, job)?,
             Err(Flaw::Store(error)) => return Err(error),
-            Err(Flaw::Missing) => self.fail(now, job)?,
+            Err(Flaw::Missing) => {
+                match self.gaps().into_iter().find(|gap| gap.start.point == job.patch.reach().point) {
+                    // The peer may hold a later part of the gap.
+                    Some(gap) if job.from.point == gap.start.point => {
+                        self.seek = Some(Seek { gap, since: self.since(), peer: job.turn.peer, asked: None });
+                        self.finish(job)?;
+                    }
+                    _ => self.fail(now, job)?,
+                }
+            }
             Err(flaw) => {
                 tracing::warn!(peer = %job.turn.peer, %flaw, "a peer sent wrong history");
                 self.fail(now, job)?;
@@ -199,18 +290,22 @@ impl Mender {
         Ok(())
     }
 
-    fn add(&mut self, Job { patch, turn, .. }: &mut Job, page: Page) -> Result<(), Flaw> {
+    fn add(&mut self, Job { patch, turn, from, since }: &mut Job, page: Page) -> Result<(), Flaw> {
         for Passage { step, end } in page.join(&mut turn.page)? {
             turn.proof.take_step(self.epochs.network(), &step)?;
             patch.push(&step)?;
             let Some((certificate, header)) = end else { continue };
             turn.proof.check_end(&self.epochs, &certificate, &header)?;
+            if header.time < *since && patch.reach().point == from.point {
+                return Err(Flaw::Missing);
+            }
             // History must not run ahead of the ledger. A new start takes in all that a patch adds.
             if self.history.end() < turn.proof.point() && !self.stands_still() {
                 return Err(Flaw::Missing);
             }
-            if header.next_epoch.is_some() && header.epoch == self.epochs.current().config.number {
-                self.epochs.extend(&Handoff { header: header.clone(), certificate: certificate.clone() })?;
+            if header.next_epoch.is_some() && header.epoch == turn.proof.point().epoch && self.stands_still()
+            {
+                self.take_handoff(&Handoff { header: header.clone(), certificate: certificate.clone() })?;
             }
             patch.commit(certificate, header);
             turn.proof = Proof::after(patch.reach());
@@ -219,6 +314,17 @@ impl Mender {
             }
         }
         Ok(())
+    }
+
+    /// The engine cannot tell whether a recovery within the hole is of the log's own chain. It is not if the log is
+    /// known to have gone past that place without it.
+    fn take_handoff(&mut self, handoff: &Handoff) -> Result<(), Flaw> {
+        let (own, end, epoch) = (self.history.handoffs(), self.history.end(), handoff.header.epoch);
+        let has_passed = own.epoch() > epoch || end.epoch == epoch && end.sequence >= handoff.header.sequence;
+        if has_passed && handoff.recovery() > own.recoveries().filter_map(Handoff::recovery).max() {
+            return Err(StoreError::GivenUp { height: self.history.tip().height }.into());
+        }
+        Ok(self.epochs.extend(handoff)?)
     }
 
     /// The peer has proved a commit.
@@ -253,13 +359,15 @@ impl Mender {
         let Reach { point, height, .. } = patch.reach();
         patch.finish()?;
         if let Some(tip) = &mut self.readable {
-            let commits = self.history.commits_after(Point::of(tip)).map_while(Result::ok);
-            *tip = commits.fold(tip.clone(), |tip, commit| tip_after(tip, &commit));
+            for commit in self.history.commits_after(Point::of(tip)).map_while(Result::ok) {
+                commit.handoff().iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
+                *tip = tip_after(tip.clone(), &commit);
+            }
         }
         // If the damage goes on, this notes where the next patch must begin.
         let more_damage = self.history.is_damaged_after(point);
-        if height > from {
-            tracing::info!(from = %from.next(), to = %height, more_damage, "fetched blocks that it lacked");
+        if height > from.height {
+            tracing::info!(from = %from.height.next(), to = %height, more_damage, "fetched blocks that it lacked");
         }
         Ok(())
     }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use switchyard_store::{History, Passage, Point, ReadError};
+use switchyard_store::{History, Passage, Point, ReadError, StoreError};
 use switchyard_types::*;
 
 use super::{QUIET_START, time_for};
+use crate::bookmark::Bookmark;
 use crate::chores::STEP_INTERVAL;
 
 const BYTES_PER_SECOND: u64 = 8 << 20;
@@ -16,6 +17,8 @@ const REST: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) struct Scrub {
     history: History,
+    /// Just short of the last block that it has read.
+    bookmark: Bookmark<Point>,
     pass: Option<Pass>,
     /// When the work so far is paid for.
     due: Time,
@@ -25,36 +28,50 @@ struct Pass {
     passages: Box<dyn Iterator<Item = Result<Passage, ReadError>> + Send>,
     /// The tip when it began.
     until: Height,
+    /// It has taken up where an earlier process left off.
+    is_resumed: bool,
 }
 
 impl Scrub {
-    pub fn new(history: History) -> Self {
-        Self { history, pass: None, due: Time(0) + QUIET_START }
+    pub fn new(history: History, bookmark: Bookmark<Point>) -> Self {
+        Self { history, bookmark, pass: None, due: Time(0) + QUIET_START }
     }
 
     /// Reads the share that falls to one step of the chores. The history itself notes the damage that is met.
-    pub fn step(&mut self, now: Time) {
+    pub fn step(&mut self, now: Time) -> Result<(), StoreError> {
         self.due = self.due.max(now);
         while self.due < now + STEP_INTERVAL {
-            let Pass { passages, until } = self.pass.get_or_insert_with(|| Pass {
-                passages: Box::new(self.history.passages_after(Point::default())),
+            let mut place = self.bookmark.place;
+            let Pass { passages, until, is_resumed } = self.pass.get_or_insert_with(|| Pass {
+                passages: Box::new(self.history.passages_after(place)),
+                is_resumed: place != Point::default(),
                 until: self.history.tip().height,
             });
             let is_new =
                 |Passage { end, .. }: &Passage| end.as_ref().is_some_and(|end| end.1.height > *until);
             let bytes = match passages.next() {
-                Some(Ok(passage)) if !is_new(&passage) => passage.step.proposal.batch_bytes(),
+                Some(Ok(passage)) if !is_new(&passage) => {
+                    let Passage { step, end } = passage;
+                    if let Some((_, header)) = end.filter(|_| !step.execution.headers.is_empty()) {
+                        place =
+                            Point { epoch: header.epoch, sequence: Sequence(step.proposal.sequence.0 - 1) };
+                    }
+                    step.proposal.batch_bytes()
+                }
                 Some(Err(error)) if error.is_damage() => {
                     tracing::warn!(%error, "found damaged history, and will fetch it from peers");
                     0
                 }
                 Some(Err(_)) => 0,
                 Some(Ok(_)) | None => {
-                    (self.pass, self.due) = (None, now + REST);
-                    return;
+                    self.due = if *is_resumed { now } else { now + REST };
+                    self.pass = None;
+                    return self.bookmark.move_to(now, Point::default());
                 }
             };
             self.due = self.due + time_for(bytes + STEP_BYTES_MIN, BYTES_PER_SECOND);
+            self.bookmark.move_to(now, place)?;
         }
+        Ok(())
     }
 }

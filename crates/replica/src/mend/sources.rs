@@ -12,6 +12,7 @@ const SHUN_DOUBLINGS_MAX: u32 = 5;
 struct Source {
     failures: u32,
     shunned_until: Time,
+    holes_begun: usize,
 }
 
 pub(super) struct Sources {
@@ -32,6 +33,12 @@ impl Sources {
         self.last =
             rotation.find(|&peer| peer != self.me && self.sources[peer.index()].shunned_until <= now)?;
         Some(self.last)
+    }
+
+    /// Which of so many `holes` to ask `peer` for. Each has its turn, so one that no peer can fill holds up no other.
+    pub fn choose(&mut self, peer: ValidatorId, holes: usize) -> Option<usize> {
+        let begun = &mut self.sources[peer.index()].holes_begun;
+        begun.checked_rem(holes).inspect(|_| *begun += 1)
     }
 
     /// `wasted` is how long it kept its turn by sending what it never proved. Each peer is owed as long, so

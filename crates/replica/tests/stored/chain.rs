@@ -41,6 +41,7 @@ pub struct Chain {
     ledger: Ledger,
     random: ChaCha8Rng,
     time: Timestamp,
+    round: Round,
     /// How many named payments each batch has beside its others.
     names_per_batch: usize,
     names_used: u32,
@@ -85,6 +86,7 @@ impl Chain {
             ledger,
             random,
             time,
+            round: Round(0),
             names_per_batch: 0,
             names_used: 0,
             amount: 1,
@@ -111,6 +113,13 @@ impl Chain {
         chain.begin_era(TestKey::Operator(member), Action::Member { member, order });
         (0..commits).for_each(|_| chain.grow());
         chain
+    }
+
+    /// The members' decision ends the epoch here.
+    pub fn recovered(mut self) -> Self {
+        self.round = Round(1 << 63);
+        self.grow();
+        self
     }
 
     fn begin_era(&mut self, key: TestKey, action: Action) {
@@ -191,7 +200,7 @@ impl Chain {
         }
         let newest = steps.iter().flat_map(|step| &step.execution.headers).next_back();
         let claim = self.epochs.current().claim_of(newest.unwrap_or(&self.tip.header));
-        let slot = Slot { kind: SEAL, round: Round(0), sequence: parent.sequence };
+        let slot = Slot { kind: SEAL, round: self.round, sequence: parent.sequence };
         let statement = Statement { slot, subject: parent.id, claim };
         let signatures = (0..3).map(|signer| (ValidatorId(signer), self.sign(signer, statement).signature));
         let certificate = Quorum { statement, signatures: signatures.collect() };
@@ -217,7 +226,7 @@ impl Chain {
         let proposal = Proposal::new(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),
-            round: Round(0),
+            round: self.round,
             proposer: source,
             time: self.time,
             memo: vec![7],

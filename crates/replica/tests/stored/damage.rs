@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use switchyard_engine::wire::{Message, Request};
 use switchyard_replica::*;
 use switchyard_store::Disk;
 use switchyard_types::*;
@@ -28,9 +29,12 @@ fn written(machine: &Machine, name: &str) -> u64 {
 /// Spoils a payment of the first commit from `number` on that has one.
 fn spoil_block(machine: &Machine, number: usize) {
     let steps = CHAIN.commits[number..].iter().flat_map(|commit| &commit.steps);
-    let batch = steps.flat_map(|step| &step.batches).next().unwrap().bytes();
+    spoil_bytes(machine, steps.flat_map(|step| &step.batches).next().unwrap().bytes());
+}
+
+fn spoil_bytes(machine: &Machine, wanted: &[u8]) {
     for name in machine.data.list().unwrap() {
-        if let Some(at) = contents(machine, &name).windows(batch.len()).position(|bytes| bytes == batch) {
+        if let Some(at) = contents(machine, &name).windows(wanted.len()).position(|bytes| bytes == wanted) {
             machine.spoil(&name, at as u64 + 20);
         }
     }
@@ -198,6 +202,41 @@ fn patches_and_snapshots_outlast_the_whole_log() {
     assert_eq!(Some(format!("{:020}.snapshot", process.history().tip().height.0)), newest);
     assert!(process.replica.recovered.amnesia.is_some() && !lost(&process).contains(&10));
     assert_eq!([machine.files(".patch"), machine.files(".snapshot")], kept);
+}
+
+#[test]
+fn holes_in_several_epochs_are_filled_although_the_first_took_a_handoff() {
+    let chain = Chain::new(7, 120);
+    let ends: Vec<_> = (0..chain.commits.len()).filter(|at| chain.commits[*at].handoff().is_some()).collect();
+    let (machine, _) = Machine::at_tip(&chain, QUIET);
+    for lost in [ends[0], ends[1] + 1] {
+        spoil_bytes(&machine, &encode(&chain.commits[lost].certificate));
+    }
+    let peer = Machine::at_tip(&chain, QUIET).1.replica.reader;
+    machine.start_alone().unwrap().ask(&[&peer], 10).unwrap();
+    assert_eq!(machine.start_alone().unwrap().replica.recovered.tip, chain.tip);
+}
+
+#[test]
+fn a_peer_that_catches_up_from_a_standstill_gets_every_block_before_the_hole() {
+    let (machine, _) = Machine::at_tip(&CHAIN, QUIET);
+    spoil_block(&machine, 3);
+    let Replica { recovered, reader, .. } = machine.start_alone().unwrap().replica;
+    let frames = reader.serve(&Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) }).frames;
+    let Ok(Message::Proposals { certificate, .. }) = Message::decode(&frames[0]) else {
+        panic!("no stretch")
+    };
+    assert_eq!(certificate.unwrap().statement.subject, recovered.tip.anchor.id);
+}
+
+#[test]
+fn a_standstill_ends_with_an_error_if_a_recovery_has_given_up_the_hole() {
+    let (machine, _) = Machine::at_tip(&CHAIN, QUIET);
+    spoil_bytes(&machine, &encode(&CHAIN.commits[3].certificate));
+    let recovered = Chain::new(11, 3).recovered();
+    let peer = Machine::at_tip(&recovered, QUIET).1.replica.reader;
+    let ended = machine.start_alone().unwrap().ask(&[&peer], 10);
+    assert!(matches!(ended, Err(StoreError::GivenUp { .. })), "{ended:?}");
 }
 
 #[test]

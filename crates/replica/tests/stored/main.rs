@@ -6,6 +6,7 @@ mod damage;
 mod download;
 mod faults;
 mod formats;
+mod gaps;
 mod history;
 mod machine;
 mod mending;

@@ -320,11 +320,7 @@ fn a_crash_while_mending_loses_nothing_and_the_mending_goes_on() {
 }
 
 #[test]
-fn a_validator_that_prunes_fills_no_gap_and_prunes_its_patches() {
-    let machine = jumper(0, PRUNING);
-    run(&mut machine.start().unwrap(), honest(), 10).unwrap();
-    assert_eq!(machine.files(".patch"), [""; 0]);
-
+fn a_validator_that_prunes_prunes_its_patches() {
     let mut machine = Machine::new(&CHAIN, SETTINGS);
     machine.run_to(150);
     machine.data.remove(&machine.files(".log")[1]).unwrap();

@@ -120,6 +120,19 @@ fn pruning_levels_the_disk_and_keeps_handoffs_evidence_and_the_checkpoint() {
 }
 
 #[test]
+fn a_longer_retention_keeps_the_snapshot_that_the_history_rests_on() {
+    let chain = Chain::new(4, 40);
+    for retain in [None, Some(Duration::from_secs(86_400))] {
+        let mut machine = Machine::new(&chain, Settings { retain: Some(Duration::from_secs(1)), ..SETTINGS });
+        let height = machine.run_to(chain.turns.len() / 3).history().tip().height;
+        machine.settings.retain = retain;
+        let process = machine.run_to(usize::MAX);
+        assert!(process.history().oldest() > Height(1));
+        process.check_accounts(height).unwrap();
+    }
+}
+
+#[test]
 fn a_snapshot_that_was_passed_over_goes_once_there_is_a_newer_one() {
     let chain = Chain::new(4, 60);
     let mut machine = Machine::new(&chain, SETTINGS);

@@ -1,0 +1,112 @@
+//! Gaps where validators prune, and a scrub that is cut short by restarts.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use switchyard_replica::*;
+use switchyard_types::*;
+
+use crate::chain::Chain;
+use crate::machine::*;
+
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(7, 120));
+static ARCHIVE: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&CHAIN, SETTINGS).1.replica.reader);
+
+fn keeping(seconds: u64) -> Settings {
+    Settings { retain: Some(Duration::from_secs(seconds)), ..SETTINGS }
+}
+
+/// It has followed the chain for `turns`, jumped to the newest snapshot, and followed the rest.
+fn jumper(turns: usize, settings: Settings) -> Machine<'static> {
+    let mut machine = Machine::new(&CHAIN, settings);
+    let mut process = machine.run_to(turns);
+    process
+        .replica
+        .chores
+        .download(process.now, DownloadInput::Wanted { peers: vec![ValidatorId(1)] })
+        .unwrap();
+    process.ask(&[&ARCHIVE], 2).unwrap();
+    assert!(machine.run_to(usize::MAX).history().oldest() > Height(100));
+    machine
+}
+
+fn holds_all_from(process: &Process, height: Height) -> bool {
+    let held = process.history().commits_from(height).map(|commit| commit.map(Into::into));
+    held.collect::<Result<Vec<_>, _>>().is_ok_and(|held| CHAIN.commits.ends_with(&held))
+}
+
+#[test]
+fn a_validator_that_prunes_fills_a_gap_as_far_back_as_it_keeps_history_and_no_further() {
+    for (turns, seconds) in [(0, 1), (0, 40), (60, 40), (60, 70), (0, 86_400), (60, 86_400)] {
+        let machine = jumper(turns, keeping(seconds));
+        let age = |block: &Block| (CHAIN.tip.header.time - block.header.time).as_secs_f64();
+        let first_within =
+            |seconds| CHAIN.blocks().iter().find(|block| age(block) < seconds).unwrap().header.height;
+        let (skipped_to, mut process) =
+            (machine.start().unwrap().history().oldest(), machine.start().unwrap());
+        process.ask(&[&ARCHIVE], 20).unwrap();
+        for process in [process, machine.start().unwrap()] {
+            assert!(holds_all_from(&process, first_within(seconds as f64)), "{turns} turns, {seconds} s");
+            assert!(process.history().oldest() >= first_within(seconds as f64 + 5.0).min(skipped_to));
+        }
+    }
+}
+
+#[test]
+fn a_new_disk_gets_all_that_peers_hold_although_they_have_pruned_the_start() {
+    let peers = [20, 60].map(|seconds| Machine::at_tip(&CHAIN, keeping(seconds)).1.replica.reader);
+    let oldest = peers[1].history().oldest();
+    assert!(oldest > Height(1));
+    for settings in [SETTINGS, keeping(86_400)] {
+        let mut process = jumper(0, settings).start().unwrap();
+        assert!(process.replica.chores.blocks_owed() > 100);
+        process.ask(&peers.each_ref(), 120).unwrap();
+        assert_eq!(process.replica.chores.blocks_owed(), 0);
+        // The first commit that a peer holds only shows where to begin.
+        let second = peers[1].history().commit(oldest).unwrap().headers().next_back().unwrap().height.next();
+        let held = process.history().oldest();
+        assert!(
+            held <= second && holds_all_from(&process, held),
+            "it holds {held} on, and its peer {oldest}"
+        );
+    }
+}
+
+#[test]
+fn turning_pruning_on_removes_a_new_disks_old_patches_before_the_disk_is_full() {
+    let mut machine = Machine::new(&CHAIN, NO_SNAPSHOTS);
+    let mut process = machine.start().unwrap();
+    process
+        .replica
+        .chores
+        .download(process.now, DownloadInput::Wanted { peers: vec![ValidatorId(1)] })
+        .unwrap();
+    process.ask(&[&ARCHIVE], 2).unwrap();
+    let first_half = Machine::new(&CHAIN, SETTINGS).run_to(CHAIN.turns.len() / 2).replica.reader;
+    machine.start().unwrap().ask(&[&first_half], 10).unwrap();
+    assert_ne!(machine.files(".patch"), [""; 0]);
+    machine.settings = keeping(1);
+    machine.recover();
+    assert_eq!(machine.files(".patch"), [""; 0]);
+}
+
+#[test]
+fn the_scrub_comes_to_new_damage_although_every_process_ends_before_a_pass_would() {
+    // The scrub begins after three seconds, and a pass over these takes two more.
+    let chain = Chain::new(9, 2_000);
+    let (machine, _) = Machine::at_tip(
+        &chain,
+        Settings { segment_bytes: 64 << 10, snapshot_every_transfers: 1, ..SETTINGS },
+    );
+    let segments = machine.files(".log");
+    machine.data.break_sector(&segments[segments.len() * 3 / 4], 20_000);
+    let is_found = |_| {
+        let mut process = machine.start_alone().unwrap();
+        assert_eq!(process.replica.recovered.standstill, None);
+        while process.now < Time(0) + Duration::from_millis(4_200) {
+            process.do_chores().unwrap();
+        }
+        !process.replica.chores.take_frames().is_empty()
+    };
+    assert!((0..6).position(is_found).unwrap() > 0);
+}
