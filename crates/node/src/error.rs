@@ -66,9 +66,7 @@ impl NodeError {
                 NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidData
             ),
             Self::Storage(ReplicaError::Store(
-                StoreError::OtherNetwork { .. }
-                | StoreError::UnknownVersion { .. }
-                | StoreError::GivenUp { .. },
+                StoreError::OtherNetwork { .. } | StoreError::UnknownVersion { .. },
             )) => false,
             Self::Storage(_) | Self::InUse { .. } | Self::Gateway(StartError::Io(_)) | Self::System(_) => {
                 true
@@ -88,6 +86,9 @@ impl NodeError {
 
 impl From<StoreError> for NodeError {
     fn from(error: StoreError) -> Self {
-        Self::Storage(error.into())
+        match error {
+            StoreError::GivenUp { height } => Self::Halted(Halt::Stranded { height }),
+            error => Self::Storage(error.into()),
+        }
     }
 }

@@ -23,9 +23,7 @@ pub enum StoreError {
     Damaged { file: String, offset: u64 },
     #[error("a stored handoff proves nothing: {0}")]
     BadHandoff(#[from] ProofError),
-    #[error(
-        "a recovery has given up the log's blocks, up to {height}: see \"Accepting a loss\" in the runbooks"
-    )]
+    #[error("a recovery has given up the log's blocks, up to {height}")]
     GivenUp { height: Height },
     #[error("an earlier write to the log failed")]
     Stopped,

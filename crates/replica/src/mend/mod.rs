@@ -19,7 +19,7 @@ pub(crate) use scrub::Scrub;
 use seek::Seek;
 use sources::Sources;
 use switchyard_engine::wire::Request;
-use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError, tip_after};
+use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError, follows, tip_after};
 use switchyard_types::*;
 
 use crate::Settings;
@@ -321,10 +321,14 @@ impl Mender {
     fn take_handoff(&mut self, handoff: &Handoff) -> Result<(), Flaw> {
         let (own, end, epoch) = (self.history.handoffs(), self.history.end(), handoff.header.epoch);
         let has_passed = own.epoch() > epoch || end.epoch == epoch && end.sequence >= handoff.header.sequence;
-        if has_passed && handoff.recovery() > own.recoveries().filter_map(Handoff::recovery).max() {
+        if has_passed && handoff.recovery() > self.own_recovery() {
             return Err(StoreError::GivenUp { height: self.history.tip().height }.into());
         }
         Ok(self.epochs.extend(handoff)?)
+    }
+
+    fn own_recovery(&self) -> Option<Round> {
+        self.history.handoffs().recoveries().filter_map(Handoff::recovery).max()
     }
 
     /// The peer has proved a commit.
@@ -358,8 +362,12 @@ impl Mender {
     fn finish(&mut self, Job { patch, from, .. }: Job) -> Result<(), StoreError> {
         let Reach { point, height, .. } = patch.reach();
         patch.finish()?;
+        let own_recovery = self.own_recovery();
         if let Some(tip) = &mut self.readable {
             for commit in self.history.commits_after(Point::of(tip)).map_while(Result::ok) {
+                if !follows(tip, &commit) && self.epochs.newest_recovery() > own_recovery {
+                    return Err(StoreError::GivenUp { height: self.history.tip().height });
+                }
                 commit.handoff().iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
                 *tip = tip_after(tip.clone(), &commit);
             }
