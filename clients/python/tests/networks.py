@@ -98,7 +98,9 @@ class Cluster:
     def await_all_voting(self) -> None:
         self._await_everywhere("voters", VALIDATORS)
 
-    def _await_everywhere(self, field: str, value: int, validators: Sequence[int] = range(VALIDATORS)) -> None:
+    def _await_everywhere(
+        self, field: str, value: int, validators: Sequence[int] = range(VALIDATORS)
+    ) -> None:
         for _ in range(300):
             statuses = (self.run(f"status --validator {v}", check=False) for v in validators)
             if all(status.get(field) == value for status in statuses):
