@@ -38,8 +38,13 @@ fn peak_resident_bytes(running: &Running) -> usize {
     line.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap() << 10
 }
 
-/// Has every connection send `script`, with no window for replies. Another client pays afterwards.
 fn assert_stays_in_its_room(script: &[u8]) {
+    let (grown, room_bytes) = growth_and_room(script);
+    assert!(grown < RESIDENT_PER_COUNTED_BYTE * room_bytes);
+}
+
+/// Has every connection send `script`, with no window for replies. Another client pays afterwards.
+fn growth_and_room(script: &[u8]) -> (usize, usize) {
     let validator = Validator::among(1);
     let running = validator.start("");
     validator.await_page("/readyz", "200 OK");
@@ -67,7 +72,7 @@ fn assert_stays_in_its_room(script: &[u8]) {
     assert_eq!(validator.transfer().end().0, Some(0));
     let grown = peak_resident_bytes(&running) - before;
     eprintln!("resident memory grew by {} MiB, with room for {}", grown >> 20, room_bytes >> 20);
-    assert!(grown < RESIDENT_PER_COUNTED_BYTE * room_bytes);
+    (grown, room_bytes)
 }
 
 #[test]
@@ -78,6 +83,14 @@ fn calls_without_requests_stay_in_their_room() {
 #[test]
 fn unfinished_requests_stay_in_their_room() {
     assert_stays_in_its_room(&calls("Submit", 5, &message(&[0; 250_000])[..200_000], false));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "more is resident than is counted")]
+fn unfinished_requests_take_no_more_resident_memory_than_their_room() {
+    let (grown, room_bytes) = growth_and_room(&calls("Submit", 5, &message(&[0; 250_000])[..200_000], false));
+    assert!(grown <= room_bytes, "more is resident than is counted");
 }
 
 #[test]
