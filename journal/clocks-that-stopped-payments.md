@@ -27,6 +27,13 @@ wall clocks. And once block time was ahead, nothing could be done.
 after every outage of the whole network, a submission that had lapsed meanwhile would settle, and an offline order with it.
 Following only as far as an id reaches would let a payer who is ten minutes fast do harm; such an id now counts for nothing.
 
+**What a tester found in the first version.**
+
+- Block time stood still while it was ahead. But an epoch must last 3 s of it, so a second rejoin or key waited for the hour, and no id was forgotten. It now runs at half speed.
+  Voters allow three quarters, by a count that no block resets, so a liar cannot make it outrun real time. One rate for both was tried on paper: a voter that has lagged never regains its margin.
+- A statement from a machine 8 s fast bore out an hour, because the validator dated the closing submission by its own clock. It now has the time that was asked for.
+- `statement --until now` left out payments that had settled, since they were dated later. `now` is now after the newest block.
+
 **Cost.** Eight more bytes in a heartbeat. One payer whose clock is wrong with the validators', or a liar, can now bear out a leap at once, where
 right payers used to outvote it. No rule can prefer them and also serve right payers beside one that stays slow, since the two cases look the same.
 The third part keeps payments going then. A client library's first submission may be `expired`, and a program with its own gRPC code must date ids as
@@ -35,4 +42,4 @@ The third part keeps payments going then. A client library's first submission ma
 **Tests.** The tests of clocks that there were are unchanged. In the simulator's `clocks.rs`, these fail without the fix:
 `validators_that_restart_while_the_clocks_are_fast_learn_the_time_from_those_that_did_not`,
 `a_payer_whose_clock_is_wrong_in_another_way_bears_no_leap_out`, `the_first_payment_after_slow_clocks_are_set_settles_whatever_others_pay` and
-`a_validator_rejoins_while_block_time_is_ahead`. On real processes, so does `the_command_and_the_client_pay_while_block_time_is_ahead`.
+`validators_rejoin_while_block_time_is_ahead`. On real processes, so does `the_command_and_the_client_pay_while_block_time_is_ahead`.

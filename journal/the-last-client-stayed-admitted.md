@@ -6,8 +6,10 @@ certificate or a missing line break loses a client in silence. A third saw that 
 **Cause.** A file without a certificate counted as unusable, and an unusable change leaves the old list in force. The parser looked for a certificate only at the start of a line.
 The runbook only added certificates.
 
-**Fix.** A list without certificates admits nobody, at a start too, and is logged. The `pem` crate reads the list, and finds a certificate wherever it begins. The runbook
+**Fix.** A list without certificates admits nobody, at a start too, and is logged. Marks and indentation are taken off before the list is parsed. The runbook
 removes the lost machine's.
+
+**A wrong first fix.** The `pem` crate finds a certificate wherever it begins. A tester commented one out with `#`, which made the file unusable: the client stayed admitted, and the validator could not start.
 
 **Cost.** A wrong file in place of `clients.pem` now shuts every client out, where it used to be refused.
 

@@ -9,8 +9,8 @@ the block its parent's time. A statement that began or ended at the later paymen
 **Fix.** A leader dates each proposal at least a microsecond after its parent. The test was right, and is unchanged.
 
 **A wrong first idea.** Always adding the microsecond would stall a chain whose locked proposal is dated far ahead, since voters would refuse all its
-children. So the leader adds it only if voters will take the result: within 1 s of the clocks, or within 100 µs of the newest certified block. The second
-allowance is new. A liar that uses it in every block gains less than real time does.
+children. So the leader adds it only if voters will take the result: within 1 s of the clocks, or within 100 µs of
+[what they allow past the newest block](clocks-that-stopped-payments.md). The second allowance is new. A liar that uses it in every block gains less than real time does.
 
 **Cost.** None that can be measured.
 

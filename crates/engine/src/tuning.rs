@@ -65,8 +65,16 @@ pub const CLOCK_SAMPLE_LIFETIME: Duration = ms(1000);
 /// Validators that keep their clocks set differ by less.
 pub const TIME_AHEAD_MAX: Duration = ms(1000);
 
-/// Or ahead of the newest block, if that is later. A lying leader that adds this to every block falls behind real time.
-pub const TIME_CREEP_MAX: Duration = Duration::from_micros(100);
+/// While block time is ahead of the clocks, it runs at this share of real time, and so far past the newest block.
+pub struct CreepPace {
+    pub speed: f64,
+    pub lead_max: Duration,
+}
+pub const CREEP_PROPOSED: CreepPace = CreepPace { speed: 0.5, lead_max: ms(250) };
+/// Voters allow more, so that one which has fallen behind the leader soon takes its proposals at once again.
+pub const CREEP_ALLOWED: CreepPace = CreepPace { speed: 0.75, lead_max: ms(1000) };
+/// And this besides, for a proposal to follow its parent. A liar that adds it to every block falls behind real time.
+pub const TIME_STEP_MAX: Duration = Duration::from_micros(100);
 
 /// How far it may be behind. An id may be early by more, so a leader's slow clock cannot keep fresh submissions out.
 pub const TIME_BEHIND_MAX: Duration = ms(4000);

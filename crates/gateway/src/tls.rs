@@ -72,10 +72,11 @@ fn using<T>(setting: &'static str, work: impl FnOnce() -> Result<T, Cause>) -> R
     work().map_err(|cause| StartError::Tls { setting, cause })
 }
 
-/// This parser finds a certificate wherever it begins, as after a byte-order mark or on the line of the one before.
+/// The parser passes over a certificate that does not begin its line, which is right only for one that is commented out.
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, Cause> {
-    let sections = pem::parse_many(pem)?.into_iter().filter(|section| section.tag() == "CERTIFICATE");
-    Ok(sections.map(|section| section.into_contents().into()).collect())
+    let text = String::from_utf8_lossy(pem).replace('\u{feff}', "").replace("----------", "-----\n-----");
+    let lines: Vec<_> = text.lines().map(str::trim).collect();
+    Ok(CertificateDer::pem_slice_iter(lines.join("\n").as_bytes()).collect::<Result<_, _>>()?)
 }
 
 fn validity(chain: &[CertificateDer]) -> Result<Range<i64>, Cause> {

@@ -20,7 +20,7 @@ fn the_command_and_the_client_pay_while_block_time_is_ahead() {
     calendar.write_file("pay.csv", [(3, 4, 5)]);
     calendar.run("submit pay.csv --results results.csv").done();
     let warnings = calendar.run("status").json["warnings"].to_string();
-    assert!(warnings.contains("block time stands still"), "{warnings}");
+    assert!(warnings.contains("block time runs slowly"), "{warnings}");
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client =

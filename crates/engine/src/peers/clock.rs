@@ -6,6 +6,9 @@
 //! The validator then *holds* to the trusted time, until a payer's clock sides with the median.
 //!
 //! A start has no trusted time. It takes the median, unless a peer gives a much earlier time that nothing refutes.
+//!
+//! If block time gets ahead all the same, it runs slowly until the clocks have caught up. It must not stand, since ids
+//! expire and epochs end by it.
 
 use std::time::Duration;
 
@@ -14,7 +17,8 @@ use switchyard_types::*;
 
 use super::ranked;
 use crate::tuning::{
-    CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, TIME_AHEAD_MAX, TIME_CREEP_MAX,
+    CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, CREEP_ALLOWED, CREEP_PROPOSED,
+    CreepPace, TIME_AHEAD_MAX, TIME_STEP_MAX,
 };
 
 /// One validator's clocks. Each time here is an offset in microseconds from this process's monotonic clock.
@@ -36,11 +40,31 @@ enum Stage {
     Running,
 }
 
+/// A time that runs on from the newest block, more slowly than real time. No block makes it run faster.
+struct Creep {
+    pace: &'static CreepPace,
+    time: Timestamp,
+    at: Time,
+}
+
+impl Creep {
+    fn time(&self, now: Time, newest_block: Timestamp) -> Timestamp {
+        (self.time + (now - self.at).mul_f64(self.pace.speed)).min(newest_block + self.pace.lead_max)
+    }
+
+    fn note_block(&mut self, now: Time, [before, newest]: [Timestamp; 2]) {
+        (self.time, self.at) = (self.time(now, before).max(newest), now);
+    }
+}
+
 pub struct Clock {
     median: i64,
     trusted: i64,
     stage: Stage,
     newest_block: Timestamp,
+    /// What this validator proposes while block time is ahead, and the most that it votes for.
+    proposed: Creep,
+    allowed: Creep,
     updated: Time,
 }
 
@@ -58,7 +82,10 @@ fn is_past(from: i64, to: i64, span: Duration) -> bool {
 
 impl Clock {
     pub fn new(now: Time, own: i64) -> Self {
-        Self { median: own, trusted: own, stage: Stage::Alone, newest_block: Timestamp(0), updated: now }
+        let (stage, newest_block) = (Stage::Alone, Timestamp(0));
+        let [proposed, allowed] =
+            [&CREEP_PROPOSED, &CREEP_ALLOWED].map(|pace| Creep { pace, time: newest_block, at: now });
+        Self { median: own, trusted: own, stage, newest_block, proposed, allowed, updated: now }
     }
 
     pub fn is_known(&self) -> bool {
@@ -84,9 +111,9 @@ impl Clock {
         time_at(now, self.offset_us())
     }
 
-    /// The least time that a new block can have, by which an id is to be dated.
+    /// The time that a block would have now, by which an id is to be dated.
     pub fn block_time(&self, now: Time) -> Timestamp {
-        self.time(now).max(self.newest_block)
+        self.time(now).max(self.proposed.time(now, self.newest_block))
     }
 
     pub fn wall_time(&self, now: Time) -> Timestamp {
@@ -100,7 +127,8 @@ impl Clock {
 
     /// Voters allow a leap that they would not make themselves, since only the leader may have seen what bears it out.
     pub fn is_ahead(&self, now: Time, time: Timestamp) -> bool {
-        time > (self.wall_time(now) + TIME_AHEAD_MAX).max(self.newest_block + TIME_CREEP_MAX)
+        let crept = self.allowed.time(now, self.newest_block) + TIME_STEP_MAX;
+        time > crept.max(self.wall_time(now) + TIME_AHEAD_MAX)
     }
 
     /// The time of a proposal that holds submissions with these `ids`. It is later than its `parent`'s if voters will
@@ -122,7 +150,7 @@ impl Clock {
             (self.trusted, self.stage) = (self.median, Stage::Running);
         }
         let next = parent.max(self.newest_block) + Duration::from_micros(1);
-        if self.is_ahead(now, next) { self.block_time(now) } else { self.time(now).max(next) }
+        if self.is_ahead(now, next) { self.block_time(now) } else { self.block_time(now).max(next) }
     }
 
     /// Takes the live validators' clocks. The median is a slower one while they are few, since a slow estimate
@@ -171,7 +199,9 @@ impl Clock {
     }
 
     pub fn note_block(&mut self, now: Time, time: Timestamp) {
-        self.newest_block = time;
+        let before = std::mem::replace(&mut self.newest_block, time);
+        self.proposed.note_block(now, [before, time]);
+        self.allowed.note_block(now, [before, time]);
         if is_past(self.trusted, offset_us(time, now), CLOCK_LEAP_MAX) {
             self.trusted = offset_us(time, now);
         }

@@ -3,7 +3,6 @@
 use std::time::SystemTime;
 
 use switchyard_engine::Input;
-use switchyard_types::limits::ID_EARLY_MAX;
 use switchyard_types::*;
 use tokio::time::Instant;
 
@@ -18,9 +17,8 @@ pub fn ask_for_block(context: &Context, end: Timestamp) {
         return;
     }
     *asked_at = Some(Instant::now());
-    // If block time is held short of `end`, the asker's word that it has passed sides with the wall clocks.
-    let is_held = (context.sources.status)().is_some_and(|now| end - now.engine.network_time > ID_EARLY_MAX);
-    let id = SubmissionId::new(if is_held { now } else { end }, &[0; 10]);
+    // The id shows the asker's clock, which may bear out a leap of the validators'.
+    let id = SubmissionId::new(end, &[0; 10]);
     // Any batch makes a block. This one's only submission has no payer, so it enters none and changes nothing.
     let (nobody, reference) = (AccountId(u32::MAX), format!("{} {}", context.config.me, now.0));
     let action = Action::Transfers(vec![Transfer { from: nobody, to: nobody, amount: 0, reference }]);

@@ -100,8 +100,9 @@ impl Snapshot {
             "the validators' clocks have leapt ahead, and block time waits for a payer to agree with them"
                 .into()
         });
-        let ahead = (blocks - clocks > TIME_GAP_MAX)
-            .then(|| format!("the newest block is dated {blocks}, and block time stands still until then"));
+        let ahead = (blocks - clocks > TIME_GAP_MAX).then(|| {
+            format!("the newest block is dated {blocks}, so block time runs slowly until the clocks catch up")
+        });
         clones.chain(switch).chain(held).chain(ahead).chain(failures).chain(without_udp)
     }
 }

@@ -210,7 +210,7 @@ fn the_first_payment_after_slow_clocks_are_set_settles_whatever_others_pay() {
 }
 
 #[test]
-fn a_validator_rejoins_while_block_time_is_ahead() {
+fn validators_rejoin_while_block_time_is_ahead() {
     on_every_protocol(4, |cluster| {
         for skew_us in [HOUR_US, 0] {
             (0..4).for_each(|machine| cluster.skew_clock(machine, skew_us));
@@ -219,10 +219,14 @@ fn a_validator_rejoins_while_block_time_is_ahead() {
             cluster.run_for(seconds(2));
         }
         assert!(cluster.newest().time > cluster.true_wall_clock() + seconds(3000));
-        cluster.kill(3);
-        cluster.wipe_data(3);
-        cluster.restart(3);
-        cluster.expect_voting(&[3], SOON);
+        let (began, ahead) = (cluster.now(), cluster.newest().time);
+        for machine in [3, 2, 1] {
+            cluster.kill(machine);
+            cluster.wipe_data(machine);
+            cluster.restart(machine);
+            cluster.expect_voting(&[machine], 2 * SOON);
+        }
+        assert!(cluster.newest().time - ahead < (cluster.now() - began).mul_f64(0.6));
     });
 }
 
