@@ -15,8 +15,7 @@ The cost is that Python's BLAKE3 library shows no chaining values, so that clien
 older release stays slow until `genesis shorten` is run on it, and commands say so.
 
 Clients used the accounts for three things. A read at block 0 now takes witnesses. `audit` fetches the accounts, and checks their hash. Which member holds
-an account is given as a count for each member, which the id cannot cover. `credits` and `statement` therefore prove the accounts at the ends of a member's range.
-That is exact for a genesis that `genesis add` wrote. It would not expose a false `by_member` for a hand-made genesis whose members' accounts are mixed.
+an account is given as a count for each member, which the id cannot cover. `credits` and `statement` therefore [check it against the accounts](a-false-by-member.md).
 
 A validator keeps the accounts in binary in its data folder, with the size and time of the genesis file. It reads them from there, so they take no memory.
 

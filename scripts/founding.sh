@@ -94,7 +94,8 @@ fingerprint=$("$binary" genesis check --net draft --json | jq -r .fingerprint ||
 mkdir signatures
 for member in "${members[@]}"; do
   cp -r draft "$member/founding"
-  at "$member" genesis sign --net founding --key operator.key --fingerprint "$fingerprint" >/dev/null
+  at "$member" genesis sign --net founding --key operator.key --accounts "$PWD/$member-accounts.csv" \
+    --fingerprint "$fingerprint" >/dev/null
   cp "$member"/founding/signatures/* signatures/
 done
 expect "init before all have signed" "$(at alder init --net founding --dir . --json | jq -r .error)" unsigned

@@ -11,9 +11,12 @@ from networks import command, free_ports
 from switchyard import Client, Genesis, Network, SecretKey, Transfer
 
 ACCOUNTS_EACH = 700
+STRAY = 100
+"""An account amid the first member's, which a drafter may give to the second."""
 
 
-def test_a_short_genesis_serves_every_call(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_stray", [False, True])
+def test_a_short_genesis_serves_every_call(tmp_path: Path, has_stray: bool) -> None:
     def run(line: str) -> str:
         return subprocess.check_output(command(*line.split()), cwd=tmp_path, text=True).strip()
 
@@ -25,6 +28,9 @@ def test_a_short_genesis_serves_every_call(tmp_path: Path) -> None:
         )
         place = f"--address 127.0.0.1:{port + 3 * number} --accounts accounts.csv"
         run(f"genesis add --net draft --network-name example --name {name} {keys} {place}")
+    draft = json.loads((tmp_path / "draft/genesis.json").read_text())
+    draft["accounts"][STRAY]["member"] = int(has_stray)
+    (tmp_path / "draft/genesis.json").write_text(json.dumps(draft))
     for name in members:
         run(f"genesis sign --net draft --key {name}-operator.key")
     with ExitStack() as nodes:
@@ -48,7 +54,18 @@ def test_a_short_genesis_serves_every_call(tmp_path: Path) -> None:
                 assert [credit.transfer for credit in client.credits(1, height, member=member)] == [transfer]
 
         fields = json.loads((folder / "genesis.json").read_text())
-        fields["omitted"]["by_member"] = [ACCOUNTS_EACH + 1, ACCOUNTS_EACH - 1]
+        fields["omitted"]["by_member"] = (
+            [ACCOUNTS_EACH] * 2 if has_stray else [ACCOUNTS_EACH + 1, ACCOUNTS_EACH - 1]
+        )
         (folder / "genesis.json").write_text(json.dumps(fields))
         with Client(Network.load(folder)) as misled, pytest.raises(ValueError, match="by_member"):
             next(misled.credits(1, height, member=1))
+
+
+def test_a_client_beside_its_validator_takes_the_local_address(tmp_path: Path) -> None:
+    (tmp_path / "hosts").write_text("127.0.0.1:7400\n127.0.0.1:7403\n")
+    subprocess.check_output(
+        command("testnet", "--dir", ".", "--hosts", "hosts", "--accounts", "2"), cwd=tmp_path
+    )
+    (tmp_path / "local.toml").write_text('validator = 1\napi = "127.0.0.2:9"\n')
+    assert Network.load(tmp_path).addresses == ("127.0.0.1:7401", "127.0.0.2:9")

@@ -1,9 +1,9 @@
 //! Files that survive a power cut, and errors that name the file they concern.
 
 use std::fmt::Display;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
@@ -45,13 +45,13 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// A file that it replaces passes on its permissions, so a private one stays private.
+    /// A file that it replaces passes on its owners and permissions, so a private one stays private.
     pub fn create(path: &Path, placement: Placement) -> io::Result<Self> {
         let is_secret = matches!(placement, Placement::Secret | Placement::ReplaceSecret);
-        let kept = path.metadata().ok().filter(|_| !is_secret).map(|replaced| replaced.permissions());
+        let kept = path.metadata().ok().filter(|_| !is_secret);
         let mode = Permissions::from_mode(if is_secret || kept.is_some() { 0o600 } else { 0o666 });
         let file = tempfile::Builder::new().permissions(mode).tempfile_in(folder_of(path))?;
-        kept.map_or(Ok(()), |kept| file.as_file().set_permissions(kept))?;
+        kept.map_or(Ok(()), |kept| inherit(file.as_file(), &kept))?;
         Ok(Self { path: path.into(), placement, file })
     }
 
@@ -68,6 +68,14 @@ impl Draft {
         };
         sync_folder_of(&self.path)
     }
+}
+
+/// Only root can give a file away. If its group cannot be kept either, the new group gets no more than everybody had.
+fn inherit(file: &File, old: &Metadata) -> io::Result<()> {
+    let group = Some(old.gid());
+    let has_group = fchown(file, Some(old.uid()), group).or_else(|_| fchown(file, None, group)).is_ok();
+    let mode = if has_group { old.mode() } else { old.mode() & !0o070 | (old.mode() & 0o007) << 3 };
+    file.set_permissions(Permissions::from_mode(mode))
 }
 
 /// Writes a whole [`Draft`].

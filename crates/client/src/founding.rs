@@ -19,18 +19,18 @@ impl Client {
         Err(misfit("the validators' founding accounts do not have its fingerprint".into()))
     }
 
-    /// Confirms where a short genesis says that `member`'s founding accounts begin and end, since the network's id
-    /// does not cover that. Call it before a result depends on [`Genesis::member_of`].
+    /// Confirms which founding accounts a short genesis gives `member`, since the network's id does not cover that. It
+    /// fetches them all. Call it before a result depends on [`Genesis::member_of`].
     pub async fn confirm_founding_accounts(&self, member: ValidatorId) -> Result<(), Error> {
         let genesis = &self.network().genesis;
         let Some(counts) = genesis.omitted.as_ref().and_then(|omitted| omitted.by_member.as_ref()) else {
             return Ok(());
         };
-        let edges = [member.index(), member.index() + 1].map(|end| counts.iter().take(end).sum::<u32>());
-        let beside = edges.into_iter().flat_map(|edge| [edge.wrapping_sub(1), edge]).map(AccountId);
-        let ids: Vec<_> = beside.filter(|id| id.0 < genesis.account_count()).collect();
-        let states = self.accounts(&ids, None, Proofs::Checked).await?.accounts;
-        match ids.iter().zip(states).find(|(id, state)| genesis.member_of(**id) != Some(state.member)) {
+        let [start, end] =
+            [member.index(), member.index() + 1].map(|end| counts.iter().take(end).sum::<u32>());
+        let is_misplaced =
+            |(id, account): &(u32, Account)| (start..end).contains(id) != (account.member == member);
+        match (0..).zip(self.whole_genesis().await?.accounts).find(is_misplaced) {
             Some((id, Account { member, .. })) => Err(misfit(format!(
                 "`by_member` is wrong, since account {id} is member {member}'s: get a sound copy"
             ))),

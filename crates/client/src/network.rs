@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use switchyard_types::*;
 
@@ -52,6 +53,14 @@ struct AddressFile {
     validators: Vec<Addresses>,
 }
 
+/// Where clients on a validator's own machine reach it, if that is not where others do.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LocalFile {
+    validator: ValidatorId,
+    api: String,
+}
+
 #[derive(Clone, Debug)]
 pub struct Network {
     pub genesis: Genesis,
@@ -66,6 +75,7 @@ pub struct Network {
 impl Network {
     pub const GENESIS_FILE: &str = "genesis.json";
     pub const ADDRESS_FILE: &str = "network.toml";
+    pub const LOCAL_FILE: &str = "local.toml";
     pub const CHECKPOINT_FILE: &str = "checkpoint.json";
 
     pub fn new(genesis: Genesis, validators: Vec<Addresses>) -> Self {
@@ -76,12 +86,16 @@ impl Network {
     pub fn load(folder: &Path) -> Result<Self, FileError> {
         let genesis = read_genesis(&folder.join(Self::GENESIS_FILE))?;
         let path = folder.join(Self::ADDRESS_FILE);
-        let AddressFile { validators } =
-            toml::from_str(&read_text(&path)?).map_err(|error| FileError::new(&path, error))?;
+        let AddressFile { mut validators } = read_toml(&path)?;
         let (listed, members) = (validators.len(), genesis.members.len());
         if listed != members {
             let reason = format!("it lists {listed} validators, and the genesis has {members} members");
             return Err(FileError::new(&path, reason));
+        }
+        if let Some(path) = Some(folder.join(Self::LOCAL_FILE)).filter(|path| path.exists()) {
+            let LocalFile { validator, api } = read_toml(&path)?;
+            let unknown = || FileError::new(&path, format!("there is no validator {validator}"));
+            validators.get_mut(validator.index()).ok_or_else(unknown)?.api = api;
         }
         let tls = Some(Credentials::in_folder(folder)).filter(|tls| tls.ca.exists());
         let checkpoint = Some(folder.join(Self::CHECKPOINT_FILE)).filter(|path| path.exists());
@@ -91,11 +105,13 @@ impl Network {
 
     /// Writes the genesis and the addresses into an existing folder.
     pub fn save(&self, folder: &Path) -> Result<(), FileError> {
-        let path = folder.join(Self::ADDRESS_FILE);
-        let file = AddressFile { validators: self.validators.clone() };
-        let addresses = toml::to_string(&file).map_err(|error| FileError::new(&path, error))?;
-        write_file(&path, addresses, Placement::Replace)?;
+        write_toml(&folder.join(Self::ADDRESS_FILE), &AddressFile { validators: self.validators.clone() })?;
         write_genesis(&folder.join(Self::GENESIS_FILE), &self.genesis)
+    }
+
+    /// Sends the clients that use this very `folder` to `api` for one validator. Copies of its addresses stay fit for others.
+    pub fn save_local(folder: &Path, validator: ValidatorId, api: String) -> Result<(), FileError> {
+        write_toml(&folder.join(Self::LOCAL_FILE), &LocalFile { validator, api })
     }
 
     pub fn committee(&self) -> Committee {
@@ -106,6 +122,14 @@ impl Network {
     pub fn member_of(&self, account: AccountId) -> Option<ValidatorId> {
         self.genesis.member_of(account)
     }
+}
+
+fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    toml::from_str(&read_text(path)?).map_err(|error| FileError::new(path, error))
+}
+
+fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    write_file(path, toml::to_string(value).map_err(|error| FileError::new(path, error))?, Placement::Replace)
 }
 
 #[cfg(test)]

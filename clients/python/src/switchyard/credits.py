@@ -12,6 +12,7 @@ from .bookmark import Bookmark
 from .encoding import account_number, whole
 from .errors import Refused
 from .follow import Block, Follower
+from .founding import founding_members
 from .genesis import Genesis
 from .standing import RECOVERY_MIN_US, Standing
 from .submission import Transfer
@@ -100,10 +101,9 @@ class Feed:
         return member
 
     async def _check_claim(self) -> None:
-        """The network's id does not cover `by_member`, so the accounts at its edges are proved."""
+        """The network's id covers the accounts and not `by_member`, so that is held against them."""
         if self._claimed is None:
             return
-        own, founded = self._claimed
-        for number in {own.start - 1, own.start, own.stop - 1, own.stop}:
-            if number in founded and await self._member_of(number) != self._genesis.likely_member(number):
+        for number, member in enumerate(await founding_members(self._reads, self._genesis)):
+            if (member == self._member) != (number in self._claimed[0]):
                 raise ValueError(f"the genesis's `by_member` is wrong about account {number}")

@@ -59,11 +59,14 @@ class Genesis:
         """It leaves out the founding accounts, and still gives the network's id."""
         self._accounts: list[Account] = []
         self._member_ends: list[int] = []
+        self._head = self._encode_head(fields)
+        self.omitted_count: int = fields["omitted"]["accounts"] if self.is_short else 0
+        """How many founding accounts it leaves out."""
         if self.is_short:
             self.network_id = self._read_omitted(fields)
         else:
             self._accounts = [Account(**{**a, "key": bytes.fromhex(a["key"])}) for a in fields["accounts"]]
-            self.network_id = digest("genesis", self._encode_head(fields) + self._encode_accounts())
+            self.network_id = digest("genesis", self._head + self._encode_accounts())
 
     @classmethod
     def load(cls, path: Path) -> Self:
@@ -98,6 +101,13 @@ class Genesis:
         bounds = [0, *self._member_ends]
         return range(bounds[member], bounds[member + 1]), range(bounds[-1])
 
+    def has_accounts(self, encoded: bytes) -> bool:
+        """Whether these, each encoded, are the accounts that a short genesis leaves out."""
+        return (
+            digest("genesis", self._head + uint(self.omitted_count, 4) + encoded + optional(None))
+            == self.network_id
+        )
+
     def test_account_key(self, number: int) -> SecretKey:
         if self._test is None:
             raise ValueError("only a test network's keys can be derived")
@@ -105,9 +115,7 @@ class Genesis:
 
     def _read_omitted(self, fields: dict[str, Any]) -> bytes:
         omitted = fields["omitted"]
-        start = (
-            self._encode_head(fields) + uint(omitted["accounts"], 4) + bytes.fromhex(omitted["next_bytes"])
-        )
+        start = self._head + uint(omitted["accounts"], 4) + bytes.fromhex(omitted["next_bytes"])
         subtrees = [bytes.fromhex(subtree) for subtree in omitted["subtrees"]]
         is_subtree = len(start) >= CHUNK_BYTES and len(start).bit_count() == 1
         is_edge = is_subtree and {len(subtree) for subtree in subtrees} == {32}

@@ -6,7 +6,7 @@ import tomllib
 from dataclasses import dataclass
 from ipaddress import ip_address
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from .genesis import Genesis
 
@@ -35,8 +35,11 @@ class Network:
 
     @classmethod
     def load(cls, folder: Path) -> Self:
-        validators = tomllib.loads((folder / "network.toml").read_text(encoding="utf-8-sig"))["validators"]
-        addresses = tuple(validator["api"] for validator in validators)
+        listed = dict(enumerate(_read_toml(folder / "network.toml")["validators"]))
+        if (folder / "local.toml").exists():
+            local = _read_toml(folder / "local.toml")
+            listed[local["validator"]] = local
+        addresses = tuple(validator["api"] for validator in listed.values())
         tls_folder = folder.absolute() if (folder / "api-ca.pem").exists() else None
         checkpoint = folder.absolute() / "checkpoint.json"
         genesis = Genesis.load(folder / "genesis.json")
@@ -61,6 +64,10 @@ class Network:
             wanted = "api-ca.pem, client.pem and client.key in PEM, with a key that fits the certificate"
             raise ValueError(f"{self.tls_folder} must hold {wanted}: {error}") from error
         return context
+
+
+def _read_toml(path: Path) -> dict[str, Any]:
+    return tomllib.loads(path.read_text(encoding="utf-8-sig"))
 
 
 def split_address(address: str) -> tuple[str, int]:

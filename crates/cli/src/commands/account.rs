@@ -3,7 +3,7 @@ use switchyard_types::*;
 use super::order::OrderOptions;
 use crate::failure::Failure;
 use crate::report::Report;
-use crate::user::values;
+use crate::user::{opened, values};
 
 /// Open, freeze or re-key an account, as the member that holds it
 #[derive(clap::Args)]
@@ -48,7 +48,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let frozen = matches!(args.order, Order::Freeze(_));
     match args.order {
         Order::Open { public_key, mut options } => {
-            options.name.get_or_insert_with(|| format!("open-{:.48}", public_key.to_string()));
+            options.name.get_or_insert_with(|| opened::default_label(&public_key));
             options.give(MemberOrder::OpenAccount { key: public_key }, None).await
         }
         Order::Freeze(Target { account, options }) | Order::Unfreeze(Target { account, options }) => {

@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let (destination, client) = (Destination::reserve(&args.out)?, args.net.connect()?);
+    let (destination, client) = (Destination::reserve_checkpoint(&args.out)?, args.net.connect()?);
     let newest = client.latest_header().await?;
     client.epoch(newest.next_epoch.map_or(newest.epoch, |next| next.number)).await?;
     save(client.epochs(), destination, &args.out)

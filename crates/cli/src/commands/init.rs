@@ -120,12 +120,12 @@ impl Args {
 
 fn write_client_folder(home: &Path, network: &Network, config: &Config) -> Result<PathBuf, Failure> {
     let genesis = network.genesis.shortened().unwrap_or_else(|| network.genesis.clone());
-    let (folder, mut network) = (home.join(CLIENT_FOLDER), Network::new(genesis, network.validators.clone()));
-    if config.listen.api.ip().is_loopback() {
-        network.validators[config.validator.index()].api = config.listen.api.to_string();
-    }
+    let (folder, api) = (home.join(CLIENT_FOLDER), config.listen.api);
     create_folder(&folder)?;
-    network.save(&folder)?;
+    Network::new(genesis, network.validators.clone()).save(&folder)?;
+    if api.ip().is_loopback() && network.validators[config.validator.index()].api != api.to_string() {
+        Network::save_local(&folder, config.validator, api.to_string())?;
+    }
     Ok(folder)
 }
 

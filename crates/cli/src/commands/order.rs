@@ -7,15 +7,15 @@ use switchyard_client::{Client, Network, read_genesis};
 use switchyard_types::*;
 
 use super::{operator, switch, validator};
-use crate::failure::Failure;
+use crate::failure::{Exit, Failure};
 use crate::options::NetOptions;
 use crate::report::Report;
-use crate::user::carried;
 use crate::user::order_file::OrderFile;
 use crate::user::receipts::Summary;
 use crate::user::sending::{earlier_run, send, send_signed};
 use crate::user::signing::OperatorOptions;
 use crate::user::values;
+use crate::user::{carried, opened};
 
 const CROWDED_PAUSE: Duration = Duration::from_millis(500);
 
@@ -105,7 +105,8 @@ impl OrderOptions {
     }
 }
 
-/// A new key that another member's has crowded out is checked and sent again, for as long as the `patience` lasts.
+/// Only the look-up of its name shows an order's `conflict` to be final. One that was crowded out by another member's new
+/// key, or by another order with its id, is checked and sent again for as long as the `patience` lasts.
 async fn carry_out(
     client: &Client,
     label: Option<&str>,
@@ -119,14 +120,24 @@ async fn carry_out(
         if let Some(done) = done_before(client, label, member, order).await? {
             return Ok(done);
         }
+        let is_rekey = matches!(order, MemberOrder::RekeyValidatorAlone { .. });
         match attempt().await {
-            Err(failure)
-                if failure.is_conflict() && matches!(order, MemberOrder::RekeyValidatorAlone { .. }) => {}
-            result => return result.map(Summary::report),
+            Err(failure) if failure.is_conflict() && (is_rekey || label.is_some()) => {}
+            Ok(summary) if summary.success => return Ok(summary.report()),
+            Err(failure) if failure.exit() != Exit::Refused => return Err(failure),
+            // Another member's order may have carried the motion a moment before.
+            refused => return carried::find(client, order).await?.map_or(refused, Ok).map(Summary::report),
         }
         if Instant::now() >= deadline {
-            let message = "another member's validator has just had a new key, so nothing was done. Try again in a minute";
-            return Err(Failure::not_now("too_soon", message));
+            let cause = if is_rekey {
+                "another member's validator has just had a new key"
+            } else {
+                "another order has just had its id"
+            };
+            let not_now = || {
+                Failure::not_now("too_soon", format!("{cause}, so nothing was done. Try again in a minute"))
+            };
+            return done_before(client, label, member, order).await?.ok_or_else(not_now);
         }
         tokio::time::sleep(CROWDED_PAUSE).await;
     }
@@ -148,17 +159,21 @@ async fn done_before(
     member: ValidatorId,
     order: &MemberOrder,
 ) -> Result<Option<Report>, Failure> {
+    let mut first = None;
     if let Some(label) = label {
         let run_of = async |order| earlier_run(client, label, &Action::Member { member, order }).await;
-        let first = match (run_of(order.clone()).await, order.twin()) {
+        first = match (run_of(order.clone()).await, order.twin()) {
             (Err(failure), Some(twin)) if failure.is_conflict() => run_of(twin).await?,
             (first, _) => first?,
         };
-        if let Some(first) = first {
-            return Ok(Some(first.report()));
-        }
     }
-    Ok(carried::find(client, order).await?.map(Summary::report))
+    match (first, order) {
+        (Some(first), _) if first.success => Ok(Some(first.report())),
+        (None, MemberOrder::OpenAccount { key }) if label == Some(&opened::default_label(key)) => {
+            opened::before_upgrade(client, member, key).await
+        }
+        (refused, _) => Ok(carried::find(client, order).await?.or(refused).map(Summary::report)),
+    }
 }
 
 /// Refuses an order that the ledger would refuse, or that would stall the network.

@@ -1,3 +1,5 @@
+use std::ffi::OsString;
+use std::fs::{self, File};
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,7 +18,10 @@ use crate::failure::Failure;
 use crate::protocols;
 use crate::report::Report;
 use crate::signals::StopSignals;
+use crate::user::destination::check_replaceable;
 
+/// Within the network's folder, until all is written.
+const DRAFT_FOLDER: &str = ".unfinished-testnet";
 const VALIDATORS_DEFAULT: usize = 4;
 const BASE_PORT_DEFAULT: u16 = 7400;
 /// Validators that hold a long history take a while to replay it.
@@ -64,13 +69,14 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
+    let mut signals = StopSignals::catch()?;
     let network = if args.dir.join(Network::GENESIS_FILE).exists() {
         note!("using the network that {} holds", args.dir.display());
         Network::load(&args.dir)?
     } else {
         let spec = args.spec()?;
         note!("writing a test network to {}", args.dir.display());
-        spec.write(&args.dir)?
+        write(&spec, &args.dir)?
     };
     let (genesis, folder) = (&network.genesis, args.dir.display());
     let test = genesis.test.ok_or(switchyard_client::Error::NotTestNetwork)?;
@@ -89,7 +95,6 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     if args.hosts.is_some() {
         return Ok(report("written"));
     }
-    let mut signals = StopSignals::catch()?;
     let mut processes = own_processes(&args.dir, network.committee())?;
     let outcome = tokio::select! {
         biased;
@@ -98,6 +103,29 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     };
     processes.stop_all().await;
     outcome
+}
+
+/// A run that is killed here leaves only a draft, which the next one removes.
+fn write(spec: &Spec, folder: &Path) -> Result<Network, Failure> {
+    let draft = folder.join(DRAFT_FOLDER);
+    let failed = |error| Failure::file(&draft, error);
+    if draft.exists() {
+        fs::remove_dir_all(&draft).map_err(failed)?;
+    }
+    spec.write(&draft)?;
+    let names =
+        fs::read_dir(&draft).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
+    let mut names: Vec<OsString> = names.map_err(failed)?;
+    names.sort_by_key(|name| name == Network::GENESIS_FILE);
+    for path in names.iter().filter(|name| *name != Network::ADDRESS_FILE).map(|name| folder.join(name)) {
+        check_replaceable(&path)?;
+        if fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some()) {
+            return Err(Failure::file(&path, "it is not empty, and the folder has no genesis"));
+        }
+    }
+    names.iter().try_for_each(|name| fs::rename(draft.join(name), folder.join(name))).map_err(failed)?;
+    fs::remove_dir(&draft).and_then(|()| File::open(folder)?.sync_all()).map_err(failed)?;
+    Ok(Network::load(folder)?)
 }
 
 /// Validators that run this very executable.
@@ -165,7 +193,7 @@ impl Args {
     }
 
     fn read_hosts(&self, path: &Path) -> Result<Vec<Host>, Failure> {
-        let text = std::fs::read_to_string(path).map_err(|error| Failure::file(path, error))?;
+        let text = fs::read_to_string(path).map_err(|error| Failure::file(path, error))?;
         let mut hosts: Vec<Host> = Vec::new();
         for (number, line) in (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty()) {
             let host =

@@ -4,18 +4,15 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use switchyard_client::{Draft, Placement};
+use switchyard_client::{Draft, Network, Placement};
 
 use crate::failure::Failure;
 
 /// Enough of a file to tell what it is, even below a certificate's readable summary.
 const HEAD_BYTES: u64 = 16 << 10;
 /// What describes a network or a validator.
-const SETTINGS: [&str; 3] = [
-    switchyard_client::Network::GENESIS_FILE,
-    switchyard_client::Network::ADDRESS_FILE,
-    switchyard_node::CONFIG_FILE,
-];
+const SETTINGS: [&str; 4] =
+    [Network::GENESIS_FILE, Network::ADDRESS_FILE, Network::LOCAL_FILE, switchyard_node::CONFIG_FILE];
 
 /// Reserving it before anything is sent finds a bad path while that is still harmless.
 pub struct Destination {
@@ -29,12 +26,31 @@ impl Destination {
     }
 
     pub fn reserve_as(path: &Path, placement: Placement) -> Result<Self, Failure> {
+        if path
+            .canonicalize()
+            .is_ok_and(|real| [path, &real].iter().any(|name| name.ends_with(Network::CHECKPOINT_FILE)))
+        {
+            return Err(Failure::file(
+                path,
+                "it holds a checkpoint, so it is not replaced: name another file",
+            ));
+        }
+        Self::reserve_unless_precious(path, placement)
+    }
+
+    /// Only a checkpoint may take the place of one.
+    pub fn reserve_checkpoint(path: &Path) -> Result<Self, Failure> {
+        Self::reserve_unless_precious(path, Placement::Replace)
+    }
+
+    fn reserve_unless_precious(path: &Path, placement: Placement) -> Result<Self, Failure> {
         if path.metadata().is_ok_and(|existing| !existing.is_file()) || path.to_string_lossy().ends_with('/')
         {
             return Err(Failure::file(path, "it is not a regular file"));
         }
         check_replaceable(path)?;
-        let draft = Draft::create(path, placement)
+        // A link stays, and the file behind it is replaced.
+        let draft = Draft::create(&path.canonicalize().unwrap_or(path.into()), placement)
             .map_err(|error| Failure::file(path, format!("it cannot be written: {}", error.kind())))?;
         Ok(Self { path: path.into(), draft })
     }
@@ -72,7 +88,7 @@ pub fn check_replaceable(path: &Path) -> Result<(), Failure> {
         "a key or a certificate"
     } else if text.starts_with("SWYDDISK") {
         "a validator's data"
-    } else if SETTINGS.iter().any(|name| real.ends_with(name)) {
+    } else if SETTINGS.iter().any(|name| real.ends_with(name) || path.ends_with(name)) {
         "a network's settings"
     } else {
         return Ok(());

@@ -8,6 +8,7 @@ pub mod holder;
 pub mod job;
 pub mod money_file;
 pub mod motion_file;
+pub mod opened;
 pub mod order_file;
 pub mod payment_file;
 pub mod receipts;

@@ -33,6 +33,9 @@ pub struct OrderFile {
     order: String,
     /// The time in the first id.
     from: Timestamp,
+    /// The rest of each id. Files of earlier releases have none, and take it from the order.
+    #[serde(default)]
+    salt: Option<[u8; 10]>,
     signatures: Vec<Signature>,
 }
 
@@ -55,8 +58,16 @@ impl OrderFile {
         let name = name.unwrap_or_else(|| format!("order-{}", hex::encode(rand::random::<[u8; 16]>())));
         let from = Timestamp(0) + (now() - Timestamp(0)).saturating_sub(CLOCK_ERROR_MAX);
         let (encoded, signatures) = (hex::encode(encode(&order)), Vec::new());
-        let mut file =
-            Self { network, member, key: key.public_key(), name, order: encoded, from, signatures };
+        let mut file = Self {
+            network,
+            member,
+            key: key.public_key(),
+            name,
+            order: encoded,
+            from,
+            salt: Some(rand::random()),
+            signatures,
+        };
         let steps = 0..(CLOCK_ERROR_MAX + valid).div_duration_f64(ID_STEP) as u32;
         file.signatures = steps
             .map(|step| Submission::sign(&network, key, file.content(order.clone(), step)).signature)
@@ -69,7 +80,7 @@ impl OrderFile {
         let name = Name::of_job(&self.name, &action);
         let id = SubmissionId::new(
             self.from + ID_STEP * step,
-            name.job.first_chunk().expect("a job has 16 bytes"),
+            self.salt.as_ref().unwrap_or(name.job.first_chunk().expect("a job has 16 bytes")),
         );
         Content { id, name: Some(name), action }
     }
@@ -131,5 +142,37 @@ impl Signed {
             text,
             json!({"status": "signed", "member": member, "name": name, "valid_until": until}),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn orders_that_differ_only_in_name_share_no_id_and_an_older_file_keeps_its_own() {
+        let key = SecretKey::from_seed(&[1; 32]);
+        let order = MemberOrder::OpenAccount { key: key.public_key() };
+        let sign = |name: &str| {
+            let signed = OrderFile::sign(
+                Digest::ZERO,
+                &key,
+                ValidatorId(0),
+                order.clone(),
+                Some(name.into()),
+                ID_STEP,
+            );
+            OrderFile { from: Timestamp(0), ..signed.file }
+        };
+        let id = |file: &OrderFile| file.content(order.clone(), 0).id;
+        assert_ne!(id(&sign("till-1")), id(&sign("till-2")));
+
+        let mut older = serde_json::to_value(sign("till-1")).unwrap();
+        older.as_object_mut().unwrap().remove("salt");
+        let job = Name::of_job("", &Action::Member { member: ValidatorId(0), order: order.clone() }).job;
+        assert_eq!(
+            id(&serde_json::from_value(older).unwrap()),
+            SubmissionId::new(Timestamp(0), job.first_chunk().unwrap())
+        );
     }
 }

@@ -1,6 +1,9 @@
 //! What founding refuses. `scripts/founding.sh` takes the whole way that works.
 
-use serde_json::json;
+use std::process::Stdio;
+
+use rustix::pty;
+use serde_json::{Value, json};
 
 use crate::fixture::*;
 
@@ -113,4 +116,55 @@ fn only_a_first_set_up_claims_never_to_have_voted() {
     init("--dir first --key alder.validator").fails(2, "set up here already");
     init("--dir second --key alder.validator --replace 0").done();
     assert!(folder.path("first/mark").exists() && !folder.path("second/mark").exists());
+}
+
+fn edit_draft(folder: &Folder, honest: &str, change: impl FnOnce(&mut Value)) {
+    let mut genesis = serde_json::from_str(honest).unwrap();
+    change(&mut genesis);
+    folder.write("draft/genesis.json", &genesis.to_string());
+}
+
+#[test]
+fn a_founder_does_not_sign_accounts_that_the_drafter_has_changed() {
+    let folder = Folder::new();
+    let [own, drafters] = ["own", "drafters"].map(|file| keygen(&folder, file));
+    folder.write("own.csv", &format!("key,balance\n{own},7\n{own},3\n"));
+    add(&folder, "alder", "--network-name example").done();
+    add(&folder, "birch", "--accounts own.csv").done();
+    let (honest, sign) = (folder.read("draft/genesis.json"), "genesis sign --net draft --key birch.operator");
+    let shown = || folder.run("genesis check --net draft").json["holdings"][1].take();
+    let honest_holding = shown();
+    for (field, value) in
+        [("key", json!(drafters)), ("balance", json!(2)), ("frozen", json!(true)), ("member", json!(0))]
+    {
+        edit_draft(&folder, &honest, |genesis| genesis["accounts"][1][field] = value);
+        assert_ne!(shown(), honest_holding);
+        folder.run(&format!("{sign} --accounts own.csv")).fails(1, "nothing was signed");
+    }
+    let terminal =
+        pty::openpt(pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC).unwrap();
+    let typed = folder.command(sign).arg("--json").stdin(terminal).stdout(Stdio::piped()).spawn().unwrap();
+    Ran::of(typed).fails(2, "give --accounts");
+    assert!(!folder.path("draft/signatures").exists());
+    edit_draft(&folder, &honest, |_| ());
+    folder.run(&format!("{sign} --accounts own.csv")).done();
+}
+
+#[test]
+fn a_genesis_from_a_fast_clock_is_not_signed() {
+    let folder = signed_by_its_one_member();
+    let ahead = switchyard_client::now() + std::time::Duration::from_secs(3600);
+    edit_draft(&folder, &folder.read("draft/genesis.json"), |genesis| genesis["time"] = json!(ahead));
+    folder.run("genesis sign --net draft --key alder.operator").fails(1, "still to come");
+}
+
+#[test]
+fn only_a_client_beside_its_validator_is_sent_to_loopback() {
+    let folder = signed_by_its_one_member();
+    folder.run("init --net draft --dir home --key alder.validator").done();
+    let api = |net| switchyard_client::Network::load(&folder.path(net)).unwrap().validators.remove(0).api;
+    for file in ["genesis.json", "network.toml"] {
+        folder.write(file, &folder.read(&format!("home/client/{file}")));
+    }
+    assert_eq!(["home/client", "."].map(api), ["127.0.0.1:7401", "alder.invalid:7401"]);
 }

@@ -16,6 +16,10 @@ const CHECKING: &str = "checking the founding accounts";
 
 /// Four members, whose accounts all have `account.key`, and hold their own number plus 100.
 fn found() -> Folder {
+    found_with(|_| ())
+}
+
+fn found_with(change: fn(&mut Value)) -> Folder {
     let folder = Folder::new();
     let keygen = |file: &str| {
         let path = folder.path(file);
@@ -33,6 +37,9 @@ fn found() -> Folder {
         let rest = format!("--name m{member} --address {name}:{port} --accounts accounts.csv");
         folder.run(&format!("genesis add --net draft --network-name example {keys} {rest}")).done();
     }
+    let mut draft = serde_json::from_str(&folder.read("draft/genesis.json")).unwrap();
+    change(&mut draft);
+    folder.write("draft/genesis.json", &draft.to_string());
     (0..4).for_each(|member| {
         drop(folder.run(&format!("genesis sign --net draft --key operator-{member}")).done())
     });
@@ -113,6 +120,19 @@ fn clients_and_auditors_need_only_the_short_form() {
     edit(folder, |genesis| genesis["omitted"]["by_member"] = json!([600, 601, 599, 600]));
     folder.run(&credits).fails(2, "`by_member` is wrong");
     folder.run(statement).fails(2, "`by_member` is wrong");
+}
+
+#[test]
+fn a_by_member_that_is_true_at_its_edges_hides_no_account() {
+    let net = start(found_with(|genesis| genesis["accounts"][100]["member"] = json!(2)));
+    net.folder.run("transfer --key account.key --from 0 --to 100 --amount 7 --name one").done();
+    edit(&net.folder, |genesis| genesis["omitted"]["by_member"] = json!([600, 600, 600, 600]));
+    for line in [
+        "credits --member 2 --from-height 1 --until-height 1",
+        "statement --member 2 --since 2020-01-01 --until now",
+    ] {
+        net.folder.run(line).fails(2, "account 100 is member 2's");
+    }
 }
 
 #[test]

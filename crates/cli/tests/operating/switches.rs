@@ -75,3 +75,23 @@ fn a_key_is_not_replaced_with_no_voter_to_spare_unless_it_is_that_of_one_that_is
     rekey(3, "").done();
     rekey(0, "--accept-stall").done();
 }
+
+#[test]
+fn a_member_whose_own_order_came_second_gets_the_result_of_the_one_that_carried_the_motion() {
+    let Net { folder, processes: _running } = &Net::start(10);
+    folder.run("switch propose motion.json --to raft --at-height 1000000").done();
+    (0..4).for_each(|member| _ = folder.run(&format!("switch approve motion.json --member {member}")).done());
+    folder.run("switch submit motion.json --member 2 --sign-to late.json --valid-hours 1").done();
+    let carried = folder.run("switch submit motion.json --member 1").done();
+    // As if member 2 had made its checks just before.
+    let late: Value = serde_json::from_str(&folder.read("late.json")).unwrap();
+    let order = borsh::from_slice(&hex::decode(late["order"].as_str().unwrap()).unwrap()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = client.network().genesis.test.unwrap().key(TestKey::Operator(ValidatorId(2)));
+        let action = Action::Member { member: ValidatorId(2), order };
+        let signed = client.sign(&key, Some(Name::of_job("ours", &action)), action);
+        assert_eq!(client.submit(&signed, None).await.unwrap().outcomes(), [Outcome::Lapsed]);
+    });
+    assert_eq!(folder.run("switch submit motion.json --member 2 --name ours").done()["id"], carried["id"]);
+}

@@ -82,3 +82,25 @@ fn a_bad_configuration_is_named() {
     folder.run("node --config config.toml").fails(2, "validatr");
     folder.run("node --config missing.toml").fails(2, "missing.toml");
 }
+
+#[test]
+fn a_folder_whose_writing_was_cut_short_is_written_again() {
+    let folder = Folder::new();
+    folder.write("hosts", "one.invalid:7400\none.invalid:7403\n");
+    let mut killed = folder.spawn("testnet --dir net --hosts hosts --accounts 1000000");
+    let has_begun = || {
+        ["net", "net/.unfinished-testnet"]
+            .iter()
+            .any(|net| folder.path(net).join("validator-1/mark").exists())
+    };
+    while !has_begun() && killed.try_wait().unwrap().is_none() {
+        std::thread::yield_now();
+    }
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    assert_eq!(folder.run("testnet --dir net --hosts hosts --accounts 10").done()["state"], "written");
+    std::fs::remove_file(folder.path("net/genesis.json")).unwrap();
+    let key = folder.read("net/validator-0/validator.key");
+    folder.run("testnet --dir net --hosts hosts --accounts 10 --seed 1").fails(2, "net/");
+    assert_eq!(folder.read("net/validator-0/validator.key"), key);
+}

@@ -147,3 +147,24 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     check(&net.folder, "--validator 1");
     check(&net.folder, "--validator 2");
 }
+
+#[test]
+fn a_key_whose_account_was_opened_without_a_name_gets_no_second() {
+    let mut net = Net::unpack("pbft");
+    net.start_all();
+    let key = SecretKey::from_seed(&[7; 32]).public_key();
+    let opened = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&net.folder.path("")).unwrap(), Options::default()).unwrap();
+        let operator = client.network().genesis.test.unwrap().key(TestKey::Operator(ValidatorId(1)));
+        let action = Action::Member { member: ValidatorId(1), order: MemberOrder::OpenAccount { key } };
+        client.submit(&client.sign(&operator, None, action), None).await.unwrap().outcomes()[0]
+    });
+    let open = |options| {
+        let account =
+            &net.folder.run(&format!("account open --public-key {key} {options}")).done()["account"];
+        Outcome::Opened(AccountId(number(account) as u32))
+    };
+    assert_eq!(open("--member 1"), opened);
+    assert_ne!(open("--member 1 --name second"), opened);
+    assert_ne!(open("--member 2"), opened);
+}

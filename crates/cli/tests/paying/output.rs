@@ -97,7 +97,8 @@ fn no_output_replaces_a_key_or_what_a_network_needs() {
     std::os::unix::fs::symlink("account.key", folder.path("link")).unwrap();
     folder.write("client.key", "-----BEGIN PRIVATE KEY-----\nAAAA\n-----END PRIVATE KEY-----\n");
     let key = folder.read("account.key");
-    for file in ["account.key", "link", "client.key", "validator-0/mark", "genesis.json"] {
+    (0..2).for_each(|_| _ = folder.run("checkpoint --out checkpoint.json").done());
+    for file in ["account.key", "link", "client.key", "validator-0/mark", "genesis.json", "checkpoint.json"] {
         for line in [
             "transfer --from 1 --to 2 --amount 5 --receipt",
             "receipt --from 1 --name rent --receipt",
@@ -119,4 +120,21 @@ fn verify_exits_with_0_only_if_all_in_the_receipt_settled() {
     folder.run("receipt --from 1 --name wages --receipt receipt.json");
     let ran = folder.run("verify --genesis genesis.json receipt.json");
     assert!(ran.exit == 1 && ran.json["valid"] == true && ran.json["status"] == "insufficient_funds");
+}
+
+#[test]
+fn an_output_keeps_its_group_and_the_link_that_leads_to_it() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write("shared.json", "");
+    // Root may give a file any group, and anybody else one of its own.
+    let groups = rustix::process::getgroups().unwrap().into_iter().map(|group| group.as_raw());
+    for group in groups.chain([4711]) {
+        std::os::unix::fs::chown(folder.path("shared.json"), None, Some(group)).ok();
+    }
+    let group = || std::os::unix::fs::MetadataExt::gid(&folder.path("shared.json").metadata().unwrap());
+    let before = group();
+    std::os::unix::fs::symlink("shared.json", folder.path("link")).unwrap();
+    folder.run("transfer --from 1 --to 2 --amount 5 --receipt link").done();
+    folder.run("verify --genesis genesis.json shared.json").done();
+    assert_eq!(group(), before);
 }

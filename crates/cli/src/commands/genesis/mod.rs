@@ -1,16 +1,25 @@
 mod add;
+mod holdings;
 mod shorten;
 mod signatures;
 
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde_json::json;
 use switchyard_client::{Network, key_file};
 use switchyard_types::*;
 
+use self::holdings::Holding;
 use crate::failure::{Exit, Failure};
 use crate::protocols;
 use crate::report::Report;
+use crate::user::money_file::Checks;
+use crate::user::values::show_time;
+
+/// No block is older than the genesis, so one that is dated later than this would make payments expire.
+const AHEAD_MAX: Duration = Duration::from_secs(limits::ID_LATE_MAX.as_secs() / 2);
 
 /// Draft, sign and check the genesis of a real network
 #[derive(clap::Args)]
@@ -22,18 +31,27 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Step {
     Add(Box<add::Args>),
-    /// Sign the finished genesis as a founder
-    Sign {
-        #[command(flatten)]
-        draft: Draft,
-        /// The member's operator key
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
-    },
+    Sign(SignArgs),
     /// Show the genesis and its fingerprint, and check that every member has signed it
     Check(Draft),
     /// Leave the accounts out of a client's genesis.json, so that commands start at once. The fingerprint stays
     Shorten(Draft),
+}
+
+/// Compare the member's accounts in the finished genesis with its own file, and sign as a founder
+#[derive(clap::Args)]
+#[command(mut_group("Checks", |checks| checks.requires("accounts")))]
+struct SignArgs {
+    #[command(flatten)]
+    draft: Draft,
+    /// The member's operator key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The member's own copy of the opening accounts that it gave the drafter
+    #[arg(long, value_name = "CSV")]
+    accounts: Option<PathBuf>,
+    #[command(flatten)]
+    checks: Checks,
 }
 
 #[derive(clap::Args)]
@@ -49,7 +67,7 @@ pub struct Draft {
 pub fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Add(args) => add::run(*args),
-        Step::Sign { draft, key } => sign(&draft, &key),
+        Step::Sign(args) => sign(&args),
         Step::Check(draft) => check(&draft),
         Step::Shorten(folder) => shorten::run(&folder),
     }
@@ -107,15 +125,41 @@ impl Draft {
     }
 }
 
-fn sign(draft: &Draft, key: &Path) -> Result<Report, Failure> {
+fn sign(SignArgs { draft, key, accounts, checks }: &SignArgs) -> Result<Report, Failure> {
     let (genesis, operator) = (draft.load()?.genesis, key_file::read(key)?);
     let is_ours = |id: &ValidatorId| genesis.members[id.index()].operator_key == operator.public_key();
     let member = genesis.committee().validators().find(is_ours);
     let member =
         member.ok_or_else(|| Failure::file(key, "it is no member's operator key in this genesis"))?;
+    if genesis.time > switchyard_client::now() + AHEAD_MAX {
+        let message = format!(
+            "the genesis is dated {}, which by this machine's clock is still to come, and until then every payment would \
+             expire. Set the clock that is wrong. If it is the drafter's, wait for that time or draft the genesis anew",
+            show_time(genesis.time)
+        );
+        return Err(Failure::refused("dated_ahead", message));
+    }
+    match accounts {
+        Some(path) => holdings::compare(&genesis, member, path, checks)?,
+        None if is_attended() && genesis.accounts.iter().any(|account| account.member == member) => {
+            let message = "give --accounts with your own copy of your opening accounts: the drafter could have changed \
+                           their keys or balances";
+            return Err(Failure::input("usage", message));
+        }
+        None => {}
+    }
     let path = signatures::write(&draft.net, &genesis, member, &operator)?.display().to_string();
     let text = format!("{}signed as member {member}: send {path} to the other founders", describe(&genesis));
-    Ok(Report::new(text, json!({ "fingerprint": genesis.id(), "member": member, "signature_file": path })))
+    let json = json!({
+        "fingerprint": genesis.id(), "member": member, "signature_file": path, "accounts_compared": accounts.is_some(),
+        "holding": Holding::all(&genesis)[member.index()],
+    });
+    Ok(Report::new(text, json))
+}
+
+/// A program that signs has the member's holding in the answer to compare.
+fn is_attended() -> bool {
+    std::io::stdin().is_terminal() || std::io::stdout().is_terminal() || std::io::stderr().is_terminal()
 }
 
 fn check(draft: &Draft) -> Result<Report, Failure> {
@@ -124,6 +168,7 @@ fn check(draft: &Draft) -> Result<Report, Failure> {
         let json = json!({
             "valid": true, "short": true, "fingerprint": genesis.id(), "name": genesis.name,
             "protocol": genesis.protocol, "members": genesis.members, "accounts": genesis.account_count(),
+            "time": show_time(genesis.time),
         });
         let verdict = "this is the short form: its fingerprint is worked out from all that is shown";
         return Ok(Report::new(describe(&genesis) + verdict, json));
@@ -136,7 +181,8 @@ fn check(draft: &Draft) -> Result<Report, Failure> {
     let json = json!({
         "valid": unsigned.is_empty(), "fingerprint": genesis.id(), "name": genesis.name,
         "protocol": genesis.protocol, "members": genesis.members, "accounts": genesis.accounts.len(),
-        "money": money(genesis.accounts.iter()), "unsigned": unsigned,
+        "money": money(genesis.accounts.iter()), "unsigned": unsigned, "time": show_time(genesis.time),
+        "holdings": Holding::all(&genesis),
     });
     Ok(Report::new(describe(&genesis) + &verdict, json).exit(exit))
 }
@@ -154,19 +200,15 @@ fn money<'a>(accounts: impl Iterator<Item = &'a Account>) -> u64 {
 /// All that a founder should read before signing. Names are quoted, since another member wrote them.
 fn describe(genesis: &Genesis) -> String {
     let Genesis { name, protocol, accounts, .. } = genesis;
-    let mut text = format!("network      {name:?}, starting on {protocol}\n");
-    let mut holdings = vec![(0, 0); genesis.members.len()];
-    for account in accounts {
-        let (count, money) = &mut holdings[account.member.index()];
-        (*count, *money) = (*count + 1, *money + account.balance);
-    }
+    let mut text =
+        format!("network      {name:?}, starting on {protocol}\ndated        {}\n", show_time(genesis.time));
     let is_long = genesis.omitted.is_none();
-    for (id, (Member { name, validator_key, operator_key }, (count, money))) in
-        genesis.members.iter().zip(holdings).enumerate()
+    for (id, (Member { name, validator_key, operator_key }, holding)) in
+        genesis.members.iter().zip(Holding::all(genesis)).enumerate()
     {
-        let held = if is_long { format!(": {count} accounts holding {money}") } else { String::new() };
+        let (held, keys) = if is_long { holding.describe() } else { Default::default() };
         text += &format!("member {id:<6}{name:?}{held}\n");
-        text += &format!("  validator  {validator_key}\n  operator   {operator_key}\n");
+        text += &format!("  validator  {validator_key}\n  operator   {operator_key}\n{keys}");
     }
     text += &match is_long {
         true => format!("money        {} in {} accounts\n", money(accounts.iter()), accounts.len()),

@@ -193,7 +193,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let genesis = &client.network().genesis;
             let approved = MotionFile::<Decision>::load_all(&files, genesis)?.into_approved(genesis)?;
             let path = checkpoint.unwrap_or_else(|| files[0].with_extension("checkpoint.json"));
-            let destination = Destination::reserve(&path)?;
+            let destination = Destination::reserve_checkpoint(&path)?;
             let findings = submit(&client, &approved, &asking).await?;
             let recovered = recovered(&approved.motion, findings.epoch());
             Ok(checkpoint::save(findings.epochs, destination, &path)?.followed_by(recovered))
