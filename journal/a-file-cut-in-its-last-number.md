@@ -16,5 +16,8 @@ digits after a comma are a doubt in any notation, with the letter O as a zero. O
 **What failed.** For a while any number after an amount was a doubt. That refused every comma file with plain invoice numbers, so it is
 taken back, and the tests of ordinary files are as they were in 0.5.0.
 
+A model that tested the fix found that a last row with a cell of two lines escaped it: the file's last line was compared with the row's first.
+The reader now asks whether the file ends within the row.
+
 **Cost.** A whole file that ends in an amount needs its last line break, or its total. One case of an older test, which had such a file pay,
 now quotes the amount.

@@ -10,4 +10,8 @@
 
 **Test.** `a_space_before_a_quotation_mark_is_refused`.
 
+**What failed.** At first the refusal came before the name was looked up. A model that tested the fix found that a job which 0.5.0 had begun
+could then not be finished, and that the advice led to paying twice. Such a job now keeps its first reading:
+`a_file_with_a_space_before_a_quotation_mark_pays_only_if_an_earlier_release_has_begun_it`.
+
 **Cost.** Such a file must be mended by hand.

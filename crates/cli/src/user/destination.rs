@@ -26,15 +26,7 @@ impl Destination {
     }
 
     pub fn reserve_as(path: &Path, placement: Placement) -> Result<Self, Failure> {
-        if path
-            .canonicalize()
-            .is_ok_and(|real| [path, &real].iter().any(|name| name.ends_with(Network::CHECKPOINT_FILE)))
-        {
-            return Err(Failure::file(
-                path,
-                "it holds a checkpoint, so it is not replaced: name another file",
-            ));
-        }
+        check_no_checkpoint(path)?;
         Self::reserve_unless_precious(path, placement)
     }
 
@@ -48,7 +40,7 @@ impl Destination {
         {
             return Err(Failure::file(path, "it is not a regular file"));
         }
-        check_replaceable(path)?;
+        check_not_precious(path)?;
         // A link stays, and the file behind it is replaced.
         let draft = Draft::create(&path.canonicalize().unwrap_or(path.into()), placement)
             .map_err(|error| Failure::file(path, format!("it cannot be written: {}", error.kind())))?;
@@ -74,8 +66,20 @@ impl Destination {
     }
 }
 
-/// Refuses a path at which a key, a certificate, a validator's data or a network's settings would be lost.
 pub fn check_replaceable(path: &Path) -> Result<(), Failure> {
+    check_no_checkpoint(path).and_then(|()| check_not_precious(path))
+}
+
+fn check_no_checkpoint(path: &Path) -> Result<(), Failure> {
+    let is_named_so = |name: &Path| name.ends_with(Network::CHECKPOINT_FILE);
+    match path.canonicalize().is_ok_and(|real| is_named_so(path) || is_named_so(&real)) {
+        true => Err(Failure::file(path, "it holds a checkpoint, so it is not replaced: name another file")),
+        false => Ok(()),
+    }
+}
+
+/// Refuses a path at which a key, a certificate, a validator's data or a network's settings would be lost.
+fn check_not_precious(path: &Path) -> Result<(), Failure> {
     let Some(real) = path.canonicalize().ok().filter(|real| real.is_file()) else { return Ok(()) };
     let mut head = Vec::new();
     File::open(&real).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head)).map_err(|error| {

@@ -3,6 +3,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use switchyard_client::{Client, Network, Options, read_genesis};
 use switchyard_harness::processes::Processes;
@@ -144,6 +145,22 @@ impl Net {
             self.processes.wait_ready(&client, PATIENCE).await.unwrap();
         });
     }
+}
+
+/// Lets `child` run in short turns until the `condition` holds, and leaves it stopped.
+pub fn step_until(child: &Child, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    signal(child, Signal::STOP);
+    while !condition() {
+        assert!(Instant::now() < deadline, "it got no further");
+        signal(child, Signal::CONT);
+        std::thread::sleep(Duration::from_millis(20));
+        signal(child, Signal::STOP);
+    }
+}
+
+pub fn signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_child(child), signal).unwrap();
 }
 
 pub fn number(value: &Value) -> u64 {

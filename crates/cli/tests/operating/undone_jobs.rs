@@ -1,8 +1,6 @@
 //! Payment files that a recovery undoes.
 
-use std::time::Duration;
-
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
@@ -35,15 +33,9 @@ fn a_job_that_waits_through_a_recovery_calls_no_undone_line_settled() {
     let rows: String = (10..100).map(|payer| format!("{payer},2,1\n").repeat(2000)).collect();
     doomed.net.folder.write("wages.csv", &format!("from,to,amount\n{rows}"));
     let job = doomed.net.folder.spawn("submit wages.csv --name wages --results results.csv --timeout 120");
-    let signal = |signal| kill_process(Pid::from_child(&job), signal).unwrap();
-    // It runs only in short turns, so it is still at work when its first receipts have reached it.
-    while gained(&doomed, 2) < 25_000 {
-        signal(Signal::CONT);
-        std::thread::sleep(Duration::from_millis(5));
-        signal(Signal::STOP);
-    }
+    step_until(&job, || gained(&doomed, 2) >= 25_000);
     doomed.recover(&ALL);
-    signal(Signal::CONT);
+    signal(&job, Signal::CONT);
     let ran = Ran::of(job);
     assert!(number(&ran.json["settled_total"]) <= gained(&doomed, 2), "{ran:?}");
     ran.fails(4, "recovered the network");

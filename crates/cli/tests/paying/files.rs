@@ -347,6 +347,18 @@ fn a_new_name_with_a_space_at_its_end_pays_nothing_and_an_old_one_keeps_its_resu
     assert_eq!(balance(folder, 2), OPENING + 10);
 }
 
+#[test]
+fn a_file_with_a_space_before_a_quotation_mark_pays_only_if_an_earlier_release_has_begun_it() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write("pay.csv", "from,to,amount,reference\n1, 2, 10\n3, 2, 20, \"rent\"\n");
+    folder.run("submit pay.csv --name new").fails(2, "a space stands before");
+    let Action::Transfers(mut read) = action_of([(1, 2, 10), (3, 2, 20)]) else { unreachable!() };
+    read[1].reference = "\"rent\"".into();
+    send_as(folder, Name::of_job("begun", &Action::Transfers(read)), (1, 2, 10));
+    assert_eq!(folder.run("submit pay.csv --name begun").done()["repeats"], 1);
+    assert_eq!(balance(folder, 2), OPENING + 30);
+}
+
 /// As two runs of release 0.4.0 could leave it.
 #[test]
 fn a_name_that_two_files_have_shared_out_is_finished_and_reported_for_each() {

@@ -5,12 +5,13 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use rustix::process::Signal;
 use switchyard_client::{Cause, Client, Network, Options, now};
 use switchyard_node::Config;
 use switchyard_types::*;
 
 use crate::calendar::{Calendar, DAY, OPENING, PAYERS};
-use crate::fixture::{Ran, number};
+use crate::fixture::{Ran, number, signal, step_until};
 
 /// They are busy enough that every validator prunes all that there was before.
 fn pass_nine_days(calendar: &mut Calendar) {
@@ -119,6 +120,22 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
     calendar.run("submit wages.csv --name wages --results again.csv --validator 3");
     assert!(calendar.net.folder.read("again.csv") == calendar.net.folder.read("finished.csv"));
     assert_eq!(calendar.balance(4), OPENING + PAID);
+}
+
+#[test]
+fn a_job_through_one_validator_signs_anew_when_its_ids_expire() {
+    const LINES: u64 = 500_000;
+    let mut calendar = Calendar::start(None);
+    calendar.write_file("wages.csv", (0..LINES).map(|_| (3, 4, 1)));
+    let job =
+        calendar.spawn("submit wages.csv --name wages --results results.csv --validator 0 --timeout 120");
+    // So many are more than go ahead of the first receipt.
+    step_until(&job, || calendar.balance(4) > OPENING + 130_000);
+    calendar.pass(Duration::from_secs(120));
+    calendar.run("transfer --from 1 --to 2 --amount 1").done();
+    signal(&job, Signal::CONT);
+    assert_eq!(Ran::of(job).done()["settled"], LINES);
+    assert_eq!(calendar.balance(4), OPENING + LINES);
 }
 
 #[test]

@@ -58,8 +58,18 @@ pub fn threads() -> usize {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     let mut layout = PaymentFile::new(args.only_refused);
-    let Records { records: transfers, lines, total } =
-        money_file::read(&args.file, &mut layout, &args.checks)?;
+    // An earlier release may have begun a file that is now refused. Mended, that would be another job.
+    let (Records { records: transfers, lines, total }, unless_begun) =
+        match money_file::read(&args.file, &mut layout, &args.checks) {
+            Ok(records) => (records, None),
+            Err(refusal) if args.name.is_none() || args.only_refused => return Err(refusal),
+            Err(refusal) => {
+                match money_file::read(&args.file, &mut layout, &Checks { is_begun: true, ..args.checks }) {
+                    Ok(records) => (records, Some(refusal)),
+                    Err(_) => return Err(refusal),
+                }
+            }
+        };
     let client = args.net.connect()?;
     let label = match layout.first_job.clone().or_else(|| args.name.clone()) {
         Some(label) => label,
@@ -80,6 +90,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let job = Arc::new(Job::new(client.clone(), recoveries, label.clone(), transfers));
     let mut earlier = job.check_name().await?;
     if earlier.is_empty() {
+        unless_begun.map_or(Ok(()), Err)?;
         values::check_new_name(&label)?;
     }
     let keys = Arc::new(keys(&client, held, &job).await?);

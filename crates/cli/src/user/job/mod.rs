@@ -266,18 +266,14 @@ impl Job {
                 progress.inc(receipt.outcomes().len() as u64);
             };
             let Err(error) = client.submit_in_order(&parts, None, confirmed).await else { break };
-            // The name makes it safe to sign anew. An id that expires while still young means a slow clock.
-            let aged = switchyard_client::now() - oldest.content.id.time() > limits::ID_LATE_MAX / 2;
+            // The name makes it safe to sign anew on anybody's word. It is of use while the job gets on, or time has passed.
+            let gets_on = progress.position() > reached;
+            let aged = client.id_time() - oldest.content.id.time() > limits::ID_LATE_MAX / 2;
             paid.error = match error {
                 // Every part has its verdict, and `Earlier` reports the lapse.
                 Error::UsedBeforeUpgrade { .. } => None,
                 Error::Refused { cause: Cause::Expired, .. } if aged => None,
-                // One validator's word will do, as long as the job gets on.
-                Error::Unknown { last: Some(Cause::Expired), .. }
-                    if aged && progress.position() > reached =>
-                {
-                    None
-                }
+                Error::Unknown { last: Some(Cause::Expired), .. } if gets_on => None,
                 Error::Refused { cause: Cause::Used, .. } => self.recall_next(&mut paid).await.err(),
                 error => Some(error),
             };

@@ -30,6 +30,9 @@ pub struct Checks {
     /// Do nothing unless the file's amounts add up to this, in minor units
     #[arg(long, value_name = "AMOUNT")]
     pub expect_total: Option<u128>,
+    /// Its job has been begun, so the reading that a quotation mark after a space had then must stand.
+    #[arg(skip)]
+    pub is_begun: bool,
 }
 
 /// One kind of file.
@@ -96,7 +99,8 @@ pub fn parse<L: Layout>(
     let read = Records { records: Vec::new(), lines: Vec::new(), total: 0 };
     let mut body = Body { layout, columns, read, problems, doubts: Vec::new(), widest: None };
     for row in rows {
-        if let Err(cause) = body.take(&row, sheet.unended_line == Some(row.line), || *is_ragged) {
+        let spaces = if checks.is_begun { Ok(()) } else { row.check_spaces() };
+        if let Err(cause) = spaces.and_then(|()| body.take(&row, sheet.ends_in(&row), || *is_ragged)) {
             body.problems.push(at(row.line)(cause));
         }
     }

@@ -6,6 +6,8 @@ use serde::Serialize;
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 /// How far down the header may be, below titles.
 const TITLE_ROWS_MAX: usize = 20;
+const KEEP_MARK: &str =
+    "to keep a quotation mark as text, write it twice inside a quoted cell, as in \"\"\"Acme\"";
 
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct Problem {
@@ -23,8 +25,8 @@ pub struct Sheet {
     delimiter: u8,
     /// How many rows stand above the header.
     pub titles: usize,
-    /// The last line, if it has no line break.
-    pub unended_line: Option<usize>,
+    /// The file itself had no last line break.
+    is_unended: bool,
 }
 
 impl Sheet {
@@ -40,7 +42,7 @@ impl Sheet {
             let line = 1 + line_breaks(text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default());
             return Err(at(line)("this is not UTF-8: save the file as \"CSV UTF-8\"".into()));
         }
-        let unended_line = (!text.ends_with(['\r', '\n'])).then(|| 1 + line_breaks(&text));
+        let is_unended = !text.ends_with(['\r', '\n']);
         let text = text.into_owned() + "\n";
         let is_header = |row: Row| required.iter().all(|name| row.places(name).next().is_some());
         let under =
@@ -48,7 +50,12 @@ impl Sheet {
         let (last, others) = required.split_last().expect("some column is required");
         let no_header = || at(1)(format!("no header names the columns {} and {last}", others.join(", ")));
         let (delimiter, titles) = DELIMITERS.into_iter().find_map(under).ok_or_else(no_header)?;
-        Ok(Self { text, delimiter, titles, unended_line })
+        Ok(Self { text, delimiter, titles, is_unended })
+    }
+
+    /// Whether the file ends within this row.
+    pub fn ends_in(&self, row: &Row) -> bool {
+        self.is_unended && row.end == self.text.len()
     }
 
     /// Those that are not blank: the titles, the header and the rest.
@@ -63,7 +70,12 @@ pub struct Row<'a> {
     pub cells: StringRecord,
     /// As it stands in the file.
     text: &'a str,
+    end: usize,
     delimiter: char,
+}
+
+fn quoted(cell: &str) -> String {
+    format!("\"{}\"", cell.replace('"', "\"\""))
 }
 
 /// Counts LF, CRLF and a lone CR alike.
@@ -90,7 +102,7 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row<'_>> {
         let start = end - row.len();
         line += line_breaks(&text[counted_to..start]);
         (counted_to, read_to) = (start, end);
-        Some(Row { line, cells, text: row, delimiter: delimiter.into() })
+        Some(Row { line, cells, text: row, end, delimiter: delimiter.into() })
     };
     std::iter::from_fn(next).filter(|row| row.cells.iter().any(|cell| !cell.trim().is_empty()))
 }
@@ -129,21 +141,25 @@ impl Row<'_> {
         if resembles_a_row(self.text) { Err(cause.into()) } else { Ok(()) }
     }
 
-    /// A quotation begins at its cell's first byte, and may run over several lines only if it ends properly and hides no row.
-    pub(super) fn check_quotations(&self, resembles_a_row: fn(&str) -> bool) -> Result<(), String> {
-        let remedy =
-            "to keep a quotation mark as text, write it twice inside a quoted cell, as in \"\"\"Acme\"";
-        let quoted = |cell: &str| format!("\"{}\"", cell.replace('"', "\"\""));
+    /// A quotation begins only at its cell's first byte.
+    pub(super) fn check_spaces(&self) -> Result<(), String> {
         let opens_late =
             |cell: &str| cell.trim_start().starts_with('"') && !self.text.contains(&quoted(cell));
-        if self.cells.iter().any(|cell| cell.starts_with(char::is_whitespace) && opens_late(cell)) {
-            return Err(format!("a space stands before a quotation mark: take the space out, or, {remedy}"));
+        match self.cells.iter().any(|cell| cell.starts_with(char::is_whitespace) && opens_late(cell)) {
+            true => {
+                Err(format!("a space stands before a quotation mark: take the space out, or, {KEEP_MARK}"))
+            }
+            false => Ok(()),
         }
+    }
+
+    /// A cell may run over several lines only if it is quoted properly and hides no row.
+    pub(super) fn check_quotations(&self, resembles_a_row: fn(&str) -> bool) -> Result<(), String> {
         for cell in self.cells.iter().filter(|cell| cell.contains(['\r', '\n'])) {
             let after = self.text.split_once(&quoted(cell)).map(|(_, after)| after);
             let edges = [self.delimiter, '\r', '\n'];
             if !after.is_some_and(|after| after.starts_with(edges)) {
-                return Err(format!("a quotation mark is not closed at the end of its cell: {remedy}"));
+                return Err(format!("a quotation mark is not closed at the end of its cell: {KEEP_MARK}"));
             }
             let is_ditto =
                 cell.trim_start_matches(' ').starts_with(edges) && cell.matches(self.delimiter).count() >= 2;
@@ -151,7 +167,7 @@ impl Row<'_> {
                 let last = self.line + line_breaks(self.text.trim_end_matches(['\r', '\n']));
                 return Err(format!(
                     "quotation marks join this line and what looks like another row, as far as line \
-                     {last}: put each row on one line, and {remedy}"
+                     {last}: put each row on one line, and {KEEP_MARK}"
                 ));
             }
         }

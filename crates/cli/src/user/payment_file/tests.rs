@@ -247,6 +247,8 @@ fn a_file_that_is_cut_anywhere_is_refused_or_pays_only_lines_of_the_whole() {
     for whole in [
         "from,to,amount\n10,200,1000\n10,210,250000\n",
         "amount;from;to\r\n1000;10;200\r\n250000;10;210\r\n",
+        "from,to,note,amount\n10,200,\"Acme\nQuay Street\",250000\n",
+        "amount,note,from,to\n500,\"Acme\r\nQuay Street\",10,200\r\n",
         "to,amount,from,note\n200,1000,10\n210,250000,10\n",
     ] {
         let meant = parse(whole.as_bytes(), &Checks::default()).unwrap().records;
