@@ -323,7 +323,7 @@ impl Validator for Service {
         let (job, result) = (job_mark(&name.unwrap().job), Some(FirstResult::new(id, 0, &entry.outcomes)));
         let first = bytes(&FirstUse { height, time: id.time(), job, result });
         let first_uses = vec![if conduct == Conduct::Omits { Bytes::new() } else { first }];
-        Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2, needs_job: true }))
+        Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2 }))
     }
 
     /// A name is old unless it begins with `new`.
