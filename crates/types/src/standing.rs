@@ -61,4 +61,21 @@ impl EpochChain {
             seal.slot.sequence >= certificate.statement.slot.sequence || seal.slot.round.is_decided();
         height >= last.height || epoch == last.epoch && is_other_end
     }
+
+    /// Checks that `certificate` makes proposals of `epoch` final on this chain. If they made no block, the `newest` may
+    /// be the last of the epoch before.
+    pub fn check_commit(
+        &self,
+        epoch: EpochNumber,
+        newest: &Header,
+        certificate: &Certificate,
+    ) -> Result<(), ProofError> {
+        if self.rules_out_seal(epoch, &certificate.statement) {
+            Err(ProofError::OutsideEpoch { height: newest.height, epoch })
+        } else if newest.epoch == epoch {
+            self.check_header(newest, certificate)
+        } else {
+            self.signers(epoch)?.check_certificate(newest, certificate)
+        }
+    }
 }

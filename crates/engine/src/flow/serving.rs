@@ -39,7 +39,7 @@ impl Core {
             Some(offer) if self.is_logged(&offer.proposal) => {
                 self.on_proposals(from, Vec::new(), Some(offer.certificate))
             }
-            Some(offer) if !self.fetcher.may_skip_to(offer.header.height, &self.peers) => {}
+            Some(offer) if !self.fetcher.may_skip_to(&offer, &self.peers) => {}
             _ => self.outbox.push(Output::Stored { peer: from, bytes }),
         }
     }

@@ -10,6 +10,8 @@
 //! 4. Fewer peers will do if all who are ahead have pruned, and the rest have long been too few to go on. After a loss
 //!    of disks, they may have nobody else to learn the chain from.
 //! 5. Never skip to a proposal that is in your log. Commit it by the offer's certificate.
+//!
+//! Nobody lies in a crash epoch, and one peer alone may hold its newest block. So there one peer's word will do.
 
 use switchyard_types::*;
 
@@ -18,6 +20,7 @@ use super::requester::patience;
 use crate::Output;
 use crate::peers::Peers;
 use crate::tuning::SNAPSHOT_REMINDER;
+use crate::wire::Offer;
 
 /// Further behind than this, a snapshot is quicker than a replay.
 const REPLAY_BLOCKS_MAX: u64 = 10_000;
@@ -43,9 +46,16 @@ impl Skipping {
     }
 
     /// Rule 2.
-    pub fn allows(&self, height: Height, peers: &Peers) -> bool {
-        let reached = peers.others().filter(|&peer| peers[peer].position.height >= height);
-        self.trusts_few || reached.count() > peers.committee().liars_max()
+    pub fn allows(&self, Offer { opening, header, .. }: &Offer, peers: &Peers) -> bool {
+        let reached = peers.others().filter(|&peer| peers[peer].position.height >= header.height);
+        // The download checks the opening. With none, the tip is of the first epoch, and so of this validator's.
+        let is_crash = match opening.as_ref().and_then(|opening| opening.header.next_epoch.as_ref()) {
+            Some(opened) => opened.model == FaultModel::Crash,
+            None => peers.liars_max == 0,
+        };
+        self.trusts_few
+            || is_crash && header.next_epoch.is_none()
+            || reached.count() > peers.committee().liars_max()
     }
 
     /// Rules 1, 3 and 4.
@@ -61,11 +71,10 @@ impl Skipping {
         }
         let ahead: ValidatorSet = context.reached(position.sequence.next()).collect();
         let pruned = ahead.iter().filter(|&peer| self.pruned.contains(peer)).count();
-        let (are_many, all_pruned) =
-            (ahead.len() > committee.liars_max(), pruned > 0 && pruned == ahead.len());
+        let (are_many, all_pruned) = (ahead.len() > peers.liars_max, pruned > 0 && pruned == ahead.len());
         let rest = committee.validators().filter(|&its| peers.is_voter(now, its) && !ahead.contains(its));
         let has_reason = match are_many {
-            true => is_far || pruned > committee.liars_max(),
+            true => is_far || all_pruned || pruned > committee.liars_max(),
             false => all_pruned && rest.count() < chain.epochs.current().quorum(),
         };
         let must_wait = !are_many || !(all_pruned || chain.sealed().is_empty());

@@ -104,10 +104,15 @@ impl Survey {
     }
 }
 
-/// Checks and keeps those of `handoffs` whose headers are new.
+/// Checks and keeps those of `handoffs` whose headers are new. A recovery among them displaces what it gave up.
 pub(super) fn learn(epochs: &mut EpochChain, handoffs: &[Handoff]) -> Result<(), ProofError> {
-    handoffs.iter().try_for_each(|handoff| match epochs.handoffs().after(handoff.header.epoch).first() {
-        Some(kept) if kept.header == handoff.header => Ok(()),
-        _ => epochs.extend(handoff),
-    })
+    if handoffs.iter().any(|handoff| handoff.recovery().is_some() && !epochs.holds(handoff)) {
+        let theirs = epochs.branch(handoffs)?;
+        if epochs.gives_way_to(&theirs, None) {
+            *epochs = theirs;
+        }
+    }
+    handoffs
+        .iter()
+        .try_for_each(|handoff| if epochs.holds(handoff) { Ok(()) } else { epochs.extend(handoff) })
 }

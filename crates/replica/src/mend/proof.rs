@@ -90,6 +90,6 @@ impl Proof {
         if !is_sealed {
             return Err(ProofError::WrongBlock { height: self.height }.into());
         }
-        Ok(epochs.signers(self.point.epoch)?.check_certificate(newest, certificate)?)
+        Ok(epochs.check_commit(self.point.epoch, newest, certificate)?)
     }
 }

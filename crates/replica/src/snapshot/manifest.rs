@@ -58,7 +58,7 @@ impl TipProof {
             None if epoch == EpochNumber(1) => {}
             _ => return Err(ProofError::UnknownEpoch { epoch }),
         }
-        epochs.check_header(header, certificate)
+        epochs.check_commit(header.epoch, header, certificate)
     }
 }
 

@@ -122,6 +122,13 @@ impl Chain {
         self
     }
 
+    /// Goes on in ordinary rounds.
+    pub fn continued(mut self, commits: usize) -> Self {
+        self.round = Round(0);
+        (0..commits).for_each(|_| self.grow());
+        self
+    }
+
     fn begin_era(&mut self, key: TestKey, action: Action) {
         let content = Content { id: SubmissionId::new(self.time, &[0; 10]), name: None, action };
         let submission = Submission::sign(self.epochs.network(), &self.test.key(key), content);

@@ -7,6 +7,7 @@ mod download;
 mod faults;
 mod formats;
 mod gaps;
+mod given_up;
 mod history;
 mod machine;
 mod mending;

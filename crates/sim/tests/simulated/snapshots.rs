@@ -146,3 +146,23 @@ fn a_snapshot_whose_handoff_has_no_seals_is_not_stored() {
         assert_eq!(downloads(cluster), [6]);
     });
 }
+
+/// Never more than two of five are away.
+#[test]
+fn in_a_crash_epoch_one_peer_shows_laggards_that_they_are_behind_and_gives_them_its_snapshot() {
+    run(Setup { retain: Some(seconds(1)), segment_bytes: 4 << 10, ..eager("raft", 5) }, |cluster| {
+        let cut = cluster.isolate(&[3, 4]);
+        cluster.set_load(Some(millis(10)));
+        cluster.expect("they are far behind", seconds(60), |cluster| cluster.newest().height > Height(300));
+        cluster.set_load(None);
+        cluster.run_for(seconds(1));
+        [0, 1].into_iter().for_each(|holder| cluster.kill(holder));
+        let (slow, newest) = (Effect::Delay(millis(400)), cluster.newest().height);
+        cluster.impose(Rule::one_way(&[2], &[3, 4], slow).only(&[Topic::Other]));
+        cluster.lift(cut);
+        cluster.run_for(millis(700));
+        assert_eq!([3, 4].map(|laggard| cluster.status(laggard).unwrap().network_height), [newest; 2]);
+        cluster.expect("they load a snapshot", SOON, |cluster| downloads(cluster) == [3, 4]);
+        all_settle(cluster, &[2, 3, 4]);
+    });
+}
