@@ -295,6 +295,9 @@ impl Mender {
             turn.proof.take_step(self.epochs.network(), &step)?;
             patch.push(&step)?;
             let Some((certificate, header)) = end else { continue };
+            if self.stands_still() && self.is_given_up_by(&header, &certificate) {
+                return Err(StoreError::GivenUp { height: self.history.tip().height }.into());
+            }
             turn.proof.check_end(&self.epochs, &certificate, &header)?;
             if header.time < *since && patch.reach().point == from.point {
                 return Err(Flaw::Missing);
@@ -314,6 +317,15 @@ impl Mender {
             }
         }
         Ok(())
+    }
+
+    /// Whether this ends the epoch by a recovery that stands in place of a handoff of the log's.
+    fn is_given_up_by(&self, header: &Header, certificate: &Certificate) -> bool {
+        let branch =
+            || self.epochs.branch(&[Handoff { header: header.clone(), certificate: certificate.clone() }]);
+        certificate.statement.slot.round.is_decided()
+            && self.epochs.check_commit(header.epoch, header, certificate).is_err()
+            && branch().is_ok_and(|theirs| self.epochs.gives_way_to(&theirs, None))
     }
 
     /// The engine cannot tell whether a recovery within the hole is of the log's own chain. It is not if the log is
