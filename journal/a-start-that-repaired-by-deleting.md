@@ -27,8 +27,9 @@ knows its votes, and whether it can rebuild its ledger.
 Five tests asserted the deletion or the needless amnesia, and were replaced: `damage_past_the_mark_is_told_from_a_torn_tail`,
 `damaged_snapshots_cost_only_a_longer_replay`, `a_pruned_log_without_its_snapshots_starts_afresh_as_a_follower`,
 `lost_names_are_made_again_from_a_whole_log_and_fetched_after_a_pruned_one` and
-`a_validator_with_a_flipped_byte_says_why_it_follows_and_recovers_from_its_peers`. The seeded properties are unchanged, but their fixture now
-lets a sound peer end a standstill.
+`a_validator_with_a_flipped_byte_says_why_it_follows_and_recovers_from_its_peers`. The seeded properties keep their seeds and assertions, and those that harm a disk
+let a sound peer end a standstill. A second model judged my first versions too lax: the fixture ended every standstill unasked, and the simulator's test no longer said in
+which epoch the validator must vote. A start must now need no peer unless the test says so, and a validator that lost only a block must vote in the same epoch.
 
 **Rejected.** Turning the log's tail into patches and going back to the hole. It copies up to the whole history on a disk that is failing, loses the
 undecided proposals, and so makes every validator with a rotten block forgetful. A snapshot as soon as damage is found helps only if it is found in time.

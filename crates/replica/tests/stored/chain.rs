@@ -108,7 +108,8 @@ impl Chain {
     pub fn parted_from(mut chain: Self, commits: usize) -> Self {
         chain.random = ChaCha8Rng::seed_from_u64(u64::MAX);
         chain.names_used += 1_000_000;
-        let (member, key) = (ValidatorId(3), SecretKey::from_seed(&[3; 32]));
+        let eras = chain.epochs.handoffs().iter().filter(|handoff| handoff.begins_era()).count();
+        let (member, key) = (ValidatorId(3), SecretKey::from_seed(&[3 + eras as u8; 32]));
         let order = MemberOrder::rekey_validator(chain.epochs.network(), member, &key);
         chain.begin_era(TestKey::Operator(member), Action::Member { member, order });
         (0..commits).for_each(|_| chain.grow());

@@ -122,7 +122,7 @@ fn one_spoilt_byte_in_any_segment_or_patch_costs_at_most_one_commit() {
                 machine.spoil(&name, offset);
                 let lost = lost(&machine.start_alone().unwrap());
                 assert!(lost.len() <= 1, "byte {offset} of {name} has cost the commits {lost:?}");
-                let recovered = machine.recover();
+                let recovered = machine.recover_with_help();
                 assert!(
                     recovered.amnesia.is_some() || machine.is_whole(&recovered),
                     "byte {offset} of {name}"
@@ -140,7 +140,7 @@ fn a_lost_sector_is_amnesia_only_near_the_newest_votes() {
         for offset in (0..written(&original, &name)).step_by(512) {
             let machine = original.backup();
             machine.data.break_sector(&name, offset);
-            let recovered = machine.recover();
+            let recovered = machine.recover_with_help();
             let is_recent = name == last && (offset < 2048 || offset + 8192 > written(&original, &name));
             assert!(is_recent || recovered.amnesia.is_none(), "byte {offset} of {name}");
             let checkpoint = original.backup().recover().checkpoint;
@@ -169,7 +169,7 @@ fn a_checkpoint_that_rests_on_a_lost_one_is_amnesia() {
     let name = machine.files(".log").pop().unwrap();
     machine
         .spoil(&name, contents(&machine, &name).windows(100).position(|it| it == [2; 100]).unwrap() as u64);
-    let recovered = machine.recover();
+    let recovered = machine.recover_with_help();
     assert!(recovered.amnesia.unwrap().contains("is damaged") && recovered.tip == CHAIN.tip);
 }
 
@@ -206,8 +206,9 @@ fn patches_and_snapshots_outlast_the_whole_log() {
 
 #[test]
 fn holes_in_several_epochs_are_filled_although_the_first_took_a_handoff() {
-    let chain = Chain::new(7, 120);
-    let ends: Vec<_> = (0..chain.commits.len()).filter(|at| chain.commits[*at].handoff().is_some()).collect();
+    let chain = Chain::parted_from(Chain::parted_from(Chain::new(7, 5), 5), 10);
+    let ends_era = |at: &usize| chain.commits[*at].handoff().is_some_and(|handoff| handoff.begins_era());
+    let ends: Vec<_> = (0..chain.commits.len()).filter(ends_era).collect();
     let (machine, _) = Machine::at_tip(&chain, QUIET);
     for lost in [ends[0], ends[1] + 1] {
         spoil_bytes(&machine, &encode(&chain.commits[lost].certificate));
@@ -288,12 +289,12 @@ fn no_mix_of_damage_and_crashes_in_the_repair_costs_a_block_that_the_first_start
         let before = lost(&machine.backup().start_alone().unwrap());
         for _ in 0..3 {
             machine.data.fail_after(Some(random.random_range(0..24)));
-            _ = machine.start();
+            _ = machine.start_with_help();
             machine.crash(Some(random.random()));
         }
         let after = lost(&machine.start_alone().unwrap());
         assert!(after.iter().all(|number| before.contains(number)), "{before:?} became {after:?}");
-        let recovered = machine.recover();
+        let recovered = machine.recover_with_help();
         assert!(recovered.amnesia.is_some() || machine.is_whole(&recovered));
         let mut process = machine.run_to(usize::MAX);
         process.ask(&[&PEER], 10).unwrap();

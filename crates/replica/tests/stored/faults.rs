@@ -85,7 +85,7 @@ fn a_flipped_byte_is_harmless_or_reported_and_never_gives_a_wrong_answer() {
     for_each_seed(|machine, random| {
         machine.run_to(random.random_range(1..machine.chain.turns.len()));
         machine.data.flip(random.random());
-        let process = machine.start().unwrap();
+        let process = machine.start_with_help().unwrap();
         let recovered = &process.replica.recovered;
         assert!(recovered.amnesia.is_some() || machine.is_whole(recovered));
         for height in (1..=recovered.tip.header.height.0).map(Height) {
@@ -109,13 +109,13 @@ fn no_crash_during_a_repair_makes_a_damaged_disk_look_intact() {
             1 => machine.data.wipe(),
             _ => machine.data.flip(random.random()),
         }
-        let has_lost = machine.backup().recover().amnesia.is_some();
+        let has_lost = machine.backup().recover_with_help().amnesia.is_some();
         for _ in 0..4 {
             let disk: &MemoryDisk = if random.random() { &machine.mark } else { &machine.data };
             disk.fail_after(Some(random.random_range(0..16)));
-            _ = machine.start();
+            _ = machine.start_alone();
             machine.crash(Some(random.random()));
-            assert_eq!(machine.backup().recover().amnesia.is_some(), has_lost);
+            assert_eq!(machine.backup().recover_with_help().amnesia.is_some(), has_lost);
         }
     });
 }
@@ -129,7 +129,7 @@ fn an_unreadable_sector_in_any_file_stops_no_start_and_never_passes_for_a_torn_e
         let name = &names[random.random_range(..names.len())];
         let size = disk.open(name).unwrap().unwrap().size().unwrap();
         disk.break_sector(name, random.random_range(..=size));
-        let recovered = machine.recover();
+        let recovered = machine.recover_with_help();
         assert!(recovered.amnesia.is_some() || machine.is_whole(&recovered));
         assert_eq!(machine.run_to(usize::MAX).history().tip(), machine.chain.tip.header);
     });

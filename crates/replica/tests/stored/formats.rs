@@ -106,7 +106,7 @@ fn any_file_may_be_cut_short_or_overwritten_with_garbage() {
         let offset = random.random_range(..=file.size().unwrap()) >> random.random_range(0..8);
         let garbage: Vec<u8> = (0..random.random_range(1..600)).map(|_| random.random()).collect();
         if random.random() { file.truncate(offset) } else { file.write(offset, &garbage) }.unwrap();
-        let recovered = machine.recover();
+        let recovered = machine.recover_with_help();
         assert!(recovered.amnesia.is_some() || machine.is_whole(&recovered));
     }
 }

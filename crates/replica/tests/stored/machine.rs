@@ -104,8 +104,13 @@ impl<'a> Machine<'a> {
         copy.sync().and_then(|()| self.data.sync()).unwrap();
     }
 
-    /// If it stands still, a sound peer supplies what it asks for, and it starts again as a node would.
+    /// It must need nothing from its peers.
     pub fn start(&self) -> Result<Process<'a>, ReplicaError> {
+        self.start_alone().inspect(|process| assert_eq!(process.replica.recovered.standstill, None))
+    }
+
+    /// For a harmed disk. If it stands still, a sound peer supplies what it asks for, and it starts again as a node would.
+    pub fn start_with_help(&self) -> Result<Process<'a>, ReplicaError> {
         let mut process = self.start_alone()?;
         while process.replica.recovered.standstill.is_some() {
             let holder = || Machine::at_tip(self.chain, NO_SNAPSHOTS).1.replica.reader;
@@ -122,6 +127,10 @@ impl<'a> Machine<'a> {
 
     pub fn recover(&self) -> Recovered {
         self.start().unwrap().replica.recovered
+    }
+
+    pub fn recover_with_help(&self) -> Recovered {
+        self.start_with_help().unwrap().replica.recovered
     }
 
     /// Starts, follows the chain up to `turn`, and lets the chores catch up.
@@ -169,10 +178,15 @@ impl<'a> Process<'a> {
         let mut begun = chain.commits.iter().filter_map(|commit| Epoch::after(&commit.handoff()?.header));
         let expected = begun.find(|epoch| epoch.config.number == Point::of(tip).epoch);
         assert_eq!(*epochs.current(), expected.or(Epoch::after(&chain.genesis.header())).unwrap());
-        assert!(
-            replica.recovered.standstill.is_some()
-                || replica.reader.history().handoffs() == *epochs.handoffs()
-        );
+        let held = replica.reader.history().handoffs();
+        if replica.recovered.standstill.is_some() {
+            // The log may prove later epochs than the replay has reached.
+            let is_true =
+                |handoff: &Handoff| chain.commits.iter().any(|its| its.handoff().as_ref() == Some(handoff));
+            assert!(held.epoch() >= epochs.handoffs().epoch() && held.iter().all(is_true));
+        } else {
+            assert_eq!(held, *epochs.handoffs());
+        }
         let height = tip.header.height;
         let process = Self { replica, chain, next_turn, now: Time(0) };
         process.check_accounts(height).unwrap();

@@ -137,7 +137,7 @@ fn a_missing_segment_is_damage() {
     for file in machine.files(".log").iter().skip(1) {
         let copy = machine.backup();
         copy.data.remove(file).unwrap();
-        let recovered = copy.recover();
+        let recovered = copy.recover_with_help();
         assert!(recovered.amnesia.is_some() || copy.is_whole(&recovered), "{file}");
     }
 }

@@ -58,17 +58,23 @@ fn a_validator_with_a_flipped_byte_says_why_it_follows_and_recovers_from_its_pee
             cluster.flip_byte(2);
             cluster.restart(2);
         }
+        let Phase::Following { reason } = cluster.status(2).unwrap().phase else { unreachable!() };
+        let epoch = cluster.epoch().config.number;
         cluster.heal_network();
+        if !reason.starts_with("it must fetch") {
+            return expect_readmitted(cluster, 2);
+        }
         cluster.expect_voting(&[2], seconds(15));
+        assert_eq!(cluster.status(2).unwrap().epoch, epoch, "it lost only a block, and needs no rejoin");
         cluster.settle(2, &cluster.honest(), SOON);
     });
 }
 
-/// Where the last checkpoint of a segment lies, by the format in `docs/storage.md`.
-fn last_checkpoint(segment: &[u8]) -> usize {
+/// A byte of each checkpoint in a segment, by the format in `docs/storage.md`.
+fn checkpoints(segment: &[u8]) -> Vec<usize> {
     let length = |frame: usize| Some(u32::from_le_bytes(*segment.get(frame + 20..)?.first_chunk()?) as usize);
     let frames = std::iter::successors(Some(48), |&frame| Some(frame + length(frame).filter(|it| *it > 0)?));
-    frames.filter(|frame| segment.get(frame + 24) == Some(&11)).last().unwrap() + 30
+    frames.filter(|frame| segment.get(frame + 24) == Some(&11)).map(|frame| frame + 30).collect()
 }
 
 #[test]
@@ -77,11 +83,24 @@ fn a_validator_with_a_flipped_byte_in_its_votes_waits_for_a_new_epoch() {
         all_settle(cluster, &[0, 1, 2, 3]);
         cluster.run_for(seconds(1));
         cluster.isolate(&[2]);
-        cluster.flip_chosen_byte(2, last_checkpoint);
+        cluster.flip_chosen_byte(2, |segment| checkpoints(segment).pop().unwrap());
         cluster.restart(2);
         assert!(is_following(cluster, 2));
         cluster.heal_network();
         expect_readmitted(cluster, 2);
+    });
+}
+
+#[test]
+fn validators_that_all_restart_with_an_old_checkpoint_damaged_have_forgotten_nothing() {
+    on_every_protocol(4, |cluster| {
+        all_settle(cluster, &[0, 1, 2, 3]);
+        cluster.run_for(seconds(1));
+        for machine in 0..4 {
+            cluster.flip_chosen_byte(machine, |segment| checkpoints(segment)[1 + machine]);
+        }
+        (0..4).for_each(|machine| cluster.restart(machine));
+        cluster.expect_voting(&[0, 1, 2, 3], SOON);
     });
 }
 
