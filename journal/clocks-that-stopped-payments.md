@@ -31,7 +31,9 @@ Following only as far as an id reaches would let a payer who is ten minutes fast
 
 - Block time stood still while it was ahead. But an epoch must last 3 s of it, so a second rejoin or key waited for the hour, and no id was forgotten. It now runs at half speed.
   Voters allow three quarters, by a count that no block resets, so a liar cannot make it outrun real time. One rate for both was tried on paper: a voter that has lagged never regains its margin.
-- A statement from a machine 8 s fast bore out an hour, because the validator dated the closing submission by its own clock. It now has the time that was asked for.
+- A statement from a machine 8 s fast bore out an hour, because the validator dated the closing submission by its own clock. It now has the time that was asked for, as `the_submission_that_closes_a_period_shows_the_askers_clock_and_not_the_validators` checks.
+- Under `raft`, two of four took a proposal dated an hour ahead while the others were down. No leader could be elected without it, and the others refused it, so the chain stood for the hour.
+  0.5.0 did so too after a start with fast clocks. It is now taken once nothing has committed for 6 s: `a_proposal_that_half_took_while_the_clocks_were_fast_does_not_stall_the_chain`.
 - `statement --until now` left out payments that had settled, since they were dated later. `now` is now after the newest block.
 
 **Cost.** Eight more bytes in a heartbeat. One payer whose clock is wrong with the validators', or a liar, can now bear out a leap at once, where

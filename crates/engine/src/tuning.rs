@@ -20,6 +20,8 @@ pub const DISTANCE_FORGETTING: Duration = ms(6000);
 
 /// The wall clocks are followed as far as this past the time that is trusted. Ids outlive so small an error.
 pub const CLOCK_LEAP_MAX: Duration = ms(10_000);
+/// How long the others have to elect a leader that lacks a proposal from the future.
+pub const FUTURE_STALL_MAX: Duration = ms(6000);
 /// The trusted time gains on the monotonic clock by at most one part in this many.
 pub const CLOCK_SLEW_DIVISOR: u32 = 100;
 /// A clock that is slower by less holds nothing back: were it the right one, payments would still not expire.

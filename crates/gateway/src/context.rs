@@ -44,7 +44,7 @@ impl Context {
             view: View::new(history.tip().height, history.handoffs()),
             confirmed: Mutex::default(),
             allowance: Allowance::new(CLIENT_BYTES_MAX),
-            room: Room::new(config.connections_bytes),
+            room: Room::new(config.connections_bytes, config.sockets_max),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),
             door: Door::default(),
             batch_interval_us: AtomicU64::new(0),

@@ -24,6 +24,8 @@ pub struct Config {
     pub buffer_cap_bytes: usize,
     /// The part of it that clients' connections share.
     pub connections_bytes: usize,
+    /// How many the limit on open files leaves them.
+    pub sockets_max: usize,
 }
 
 /// The rest of the validator. No callback may block.

@@ -73,7 +73,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_stream_that_is_not_read_holds_one_message_and_is_then_ended() {
-        let (places, caller) = (Arc::new(Semaphore::new(1)), connect(&Room::new(1 << 20)).unwrap());
+        let (places, caller) =
+            (Arc::new(Semaphore::new(1)), connect(&Room::new(1 << 20, usize::MAX)).unwrap());
         let mut replies =
             Outlet::spawn(caller, places.clone().try_acquire_owned().unwrap(), |outlet| async move {
                 loop {

@@ -69,8 +69,10 @@ pub struct Hidden {
 
 impl Room {
     /// Idle connections can take half of it.
-    pub fn new(bytes: usize) -> Arc<Self> {
-        let connections_max = CONNECTIONS_MAX.min(bytes / 2 / CONNECTION_OVERHEAD_BYTES);
+    pub fn new(bytes: usize, sockets_max: usize) -> Arc<Self> {
+        let besides_newcomers = sockets_max / (PLACES_PER_NEWCOMER + 1) * PLACES_PER_NEWCOMER;
+        let connections_max =
+            CONNECTIONS_MAX.min(bytes / 2 / CONNECTION_OVERHEAD_BYTES).min(besides_newcomers);
         Arc::new(Self { allowance: Allowance::new(bytes), connections_max, places: Mutex::default() })
     }
 
@@ -241,7 +243,7 @@ pub mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn strangers_give_way_to_anyone_and_idle_clients_only_to_a_call() {
-        let room = Room::new(4 * CONNECTION_OVERHEAD_BYTES);
+        let room = Room::new(4 * CONNECTION_OVERHEAD_BYTES, usize::MAX);
         let [(first, _), (second, _), (_stranger, stranger_task)] =
             [(); 3].map(|()| connect_task(&room).unwrap());
         assert_eq!([first.begin_call(), second.begin_call()], [Ok(()); 2]);
@@ -259,7 +261,7 @@ pub mod tests {
 
     #[tokio::test]
     async fn an_overdrawn_room_closes_the_largest_and_no_more() {
-        let room = Room::new(10 << 20);
+        let room = Room::new(10 << 20, usize::MAX);
         let callers = [(); 3].map(|()| connect(&room).unwrap());
         let [_small, largest, _last] =
             [(0, 1), (1, 6), (2, 4)].map(|(who, mib)| callers[who].charge(mib << 20));

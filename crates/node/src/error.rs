@@ -30,6 +30,10 @@ pub enum NodeError {
     NotTestNetwork,
     #[error("{0}: set `buffer_cap_mib` to at least {mib}, or leave it out", mib = .0.needed_bytes.div_ceil(1 << 20))]
     Cap(#[from] CapTooSmall),
+    #[error(
+        "it may open only {limit} files, and needs {needed}: raise `ulimit -Hn` or the unit's `LimitNOFILE`"
+    )]
+    TooFewFiles { limit: usize, needed: usize },
     #[error("another validator process is using {}: stop it first", path.display())]
     InUse { path: PathBuf },
     #[error("cannot listen on {address}, which is `listen.{setting}`: {cause}")]

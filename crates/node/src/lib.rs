@@ -18,6 +18,7 @@
 mod clock;
 mod config;
 mod consensus;
+mod descriptors;
 mod error;
 mod folder;
 mod fork;
@@ -33,10 +34,11 @@ mod watcher;
 mod workers;
 
 pub use config::*;
+pub use descriptors::allow_many_files;
 pub use error::NodeError;
 pub use folder::set_up;
 pub use interposer::{Direct, Interposer};
 pub use listen::listen;
 pub use monitor::allocations::Counting;
-pub use start::{allow_many_files, run, run_with};
+pub use start::{run, run_with};
 pub use switchyard_transport::{Wan, WanError};

@@ -105,3 +105,24 @@ fn streams_that_take_no_answers_stay_in_their_room() {
     let empty_submissions = message(&[0x0a, 0].repeat(4000));
     assert_stays_in_its_room(&calls("SubmitStream", 1, &empty_submissions.repeat(125), false));
 }
+
+#[test]
+fn silent_connections_leave_descriptors_for_the_data() {
+    const LIMIT: usize = 400;
+    let validator = Validator::among(1);
+    let (status, log) = validator.start("ulimit -n 100;").end();
+    assert!(status == Some(2) && log.contains("may open only 100 files"), "{log}");
+
+    let running = validator.start(&format!("ulimit -n {LIMIT};"));
+    validator.await_page("/readyz", "200 OK");
+    let (ports, mut silent) =
+        ([validator.listen.peer, validator.listen.api, validator.listen.http], Vec::new());
+    for _ in 0..250 {
+        silent.extend(ports.map(|port| TcpStream::connect(port).unwrap()));
+    }
+    // These come after the silent ones at their ports.
+    validator.await_page("/readyz", "200 OK");
+    assert_eq!(validator.transfer().end().0, Some(0));
+    let open = fs::read_dir(format!("/proc/{}/fd", running.0.id())).unwrap().count();
+    assert!(open < LIMIT - 32, "{open} files are open");
+}

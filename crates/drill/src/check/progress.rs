@@ -24,12 +24,15 @@ pub fn check(case: &Case, figures: &Figures, findings: &mut Findings) {
             describe,
         );
     }
-    for Write { submission, span, answer, .. } in
-        load(case).filter(|write| !case.timeline.is_overloaded(write.span))
+    let attempts =
+        case.record.writes.iter().filter(|write| matches!(write.route, Route::Client | Route::Abandoned));
+    for Write { submission, route, span, answer } in
+        attempts.filter(|write| !case.timeline.is_overloaded(write.span))
     {
-        // Only an outage that outlasts its id excuses a transfer without a receipt.
+        // Only an outage excuses a failed attempt, and the last one only once its id has lapsed.
+        let may_fail = *route == Route::Abandoned || span.length() + ID_AGE_SLACK >= limits::ID_LATE_MAX;
         let answered =
-            matches!(answer, Answer::Receipt(_)) || span.length() + ID_AGE_SLACK >= limits::ID_LATE_MAX;
+            matches!(answer, Answer::Receipt(_)) || may_fail && !case.timeline.excused(*span).is_zero();
         let in_time = case.timeline.counted(*span).as_millis() <= case.limits.wait_max_ms.into();
         let describe = || {
             format!(

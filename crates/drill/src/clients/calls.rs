@@ -28,9 +28,17 @@ impl Scene {
     pub async fn submit_by_client(&self, submission: Submission, due: Time) {
         let result = loop {
             match self.client.submit(&submission, None).await {
-                Err(Error::Unknown { .. } | Error::Unavailable { .. } | Error::Behind { .. })
+                Err(error @ (Error::Unknown { .. } | Error::Unavailable { .. } | Error::Behind { .. }))
                     if self.recorder.since(due).length() < limits::ID_LATE_MAX =>
                 {
+                    let (submission, span, answer) =
+                        (submission.clone(), self.recorder.since(due), client_failure(error));
+                    self.recorder.note(Event::Write(Write {
+                        submission,
+                        route: Route::Abandoned,
+                        span,
+                        answer,
+                    }));
                     tokio::time::sleep(RESUBMIT_PAUSE).await
                 }
                 result => break result,

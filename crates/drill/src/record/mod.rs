@@ -67,6 +67,8 @@ pub enum Route {
     Direct(ValidatorId),
     /// One attempt on a bare stream to an honest validator, as part of an overload.
     Flood(ValidatorId),
+    /// An attempt through the Rust client that failed, and was made again.
+    Abandoned,
 }
 
 /// Where a receipt says that a submission is.

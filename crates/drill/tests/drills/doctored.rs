@@ -194,6 +194,10 @@ fn a_wrong_balance_or_an_answer_from_another_height() {
 #[test]
 fn a_stall_or_an_unanswered_transfer_with_no_fault_to_excuse_it() {
     breaks(Promise::Progress, "got None", |record| acknowledged(record).answer = Answer::None);
+    breaks(Promise::Progress, "got None", |record| {
+        let failed = Write { route: Route::Abandoned, answer: Answer::None, ..acknowledged(record).clone() };
+        record.writes.push(failed);
+    });
     breaks(Promise::Progress, "no receipt for", |record| {
         record.end.as_mut().unwrap().load.ended.0 += 6_000_000
     });

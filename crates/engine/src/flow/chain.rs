@@ -4,18 +4,20 @@ use std::sync::Arc;
 
 use super::*;
 use crate::chain::tree::Backing;
-use crate::tuning::{CLOCK_LEAP_MAX, FETCH_POLL, FETCH_POLL_HURRIED};
+use crate::tuning::{FETCH_POLL, FETCH_POLL_HURRIED};
 
 const HURRIED_PROPOSALS_MAX: u64 = 32;
 
 impl Core {
-    /// Under any protocol, a proposal from the future is taken only once it is certified.
     pub(super) fn accept_proposal(&mut self, proposal: Proposal) {
-        let lead = proposal.time - self.peers.clock.wall_time(self.now).max(self.chain.tip.time);
-        let is_certified = || {
-            self.chain.tree.wants.get(&proposal.id()).is_some_and(|want| want.backing == Backing::Certificate)
-        };
-        if lead <= CLOCK_LEAP_MAX || is_certified() {
+        let is_certified = self
+            .chain
+            .tree
+            .wants
+            .get(&proposal.id())
+            .is_some_and(|want| want.backing == Backing::Certificate);
+        if is_certified || self.peers.clock.admits(self.now, proposal.time, self.chain.epochs.current().model)
+        {
             self.chain.accept(self.now, proposal, &mut self.mempool.pool);
         }
     }

@@ -18,7 +18,7 @@ use switchyard_types::*;
 use super::ranked;
 use crate::tuning::{
     CLOCK_DISSENT_MIN, CLOCK_DISSENT_SPAN, CLOCK_LEAP_MAX, CLOCK_SLEW_DIVISOR, CREEP_ALLOWED, CREEP_PROPOSED,
-    CreepPace, TIME_AHEAD_MAX, TIME_STEP_MAX,
+    CreepPace, FUTURE_STALL_MAX, TIME_AHEAD_MAX, TIME_STEP_MAX,
 };
 
 /// One validator's clocks. Each time here is an offset in microseconds from this process's monotonic clock.
@@ -65,6 +65,8 @@ pub struct Clock {
     /// What this validator proposes while block time is ahead, and the most that it votes for.
     proposed: Creep,
     allowed: Creep,
+    /// When a proposal from the future was first refused, if nothing has been committed since.
+    refusing_since: Option<Time>,
     updated: Time,
 }
 
@@ -85,7 +87,16 @@ impl Clock {
         let (stage, newest_block) = (Stage::Alone, Timestamp(0));
         let [proposed, allowed] =
             [&CREEP_PROPOSED, &CREEP_ALLOWED].map(|pace| Creep { pace, time: newest_block, at: now });
-        Self { median: own, trusted: own, stage, newest_block, proposed, allowed, updated: now }
+        Self {
+            median: own,
+            trusted: own,
+            stage,
+            newest_block,
+            proposed,
+            allowed,
+            refusing_since: None,
+            updated: now,
+        }
     }
 
     pub fn is_known(&self) -> bool {
@@ -129,6 +140,13 @@ impl Clock {
     pub fn is_ahead(&self, now: Time, time: Timestamp) -> bool {
         let crept = self.allowed.time(now, self.newest_block) + TIME_STEP_MAX;
         time > crept.max(self.wall_time(now) + TIME_AHEAD_MAX)
+    }
+
+    /// Whether to keep a proposal of this `time` that is not certified. Under the crash model, half of the logs may
+    /// hold one from a spell of fast clocks, and no leader can then go on without it. A leap is better than that stall.
+    pub fn admits(&mut self, now: Time, time: Timestamp, model: FaultModel) -> bool {
+        time - self.wall_time(now).max(self.newest_block) <= CLOCK_LEAP_MAX
+            || model == FaultModel::Crash && now - *self.refusing_since.get_or_insert(now) > FUTURE_STALL_MAX
     }
 
     /// The time of a proposal that holds submissions with these `ids`. It is later than its `parent`'s if voters will
@@ -199,6 +217,7 @@ impl Clock {
     }
 
     pub fn note_block(&mut self, now: Time, time: Timestamp) {
+        self.refusing_since = None;
         let before = std::mem::replace(&mut self.newest_block, time);
         self.proposed.note_block(now, [before, time]);
         self.allowed.note_block(now, [before, time]);

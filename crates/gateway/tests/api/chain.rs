@@ -44,7 +44,11 @@ impl Chain {
     }
 
     pub fn with(settings: Settings) -> Self {
-        let genesis = Arc::new(TEST.genesis(Committee::new(4), "raft", FaultModel::Crash, START));
+        Self::since(START, settings)
+    }
+
+    pub fn since(start: Timestamp, settings: Settings) -> Self {
+        let genesis = Arc::new(TEST.genesis(Committee::new(4), "raft", FaultModel::Crash, start));
         let disks = Disks::memory(&MemoryDisk::new(), &MemoryDisk::new());
         switchyard_replica::set_up(&disks, &genesis).unwrap();
         let accounts = || (0..TEST.accounts).map(|account| genesis.account(AccountId(account)).unwrap());
@@ -55,7 +59,7 @@ impl Chain {
             genesis,
             epochs,
             replica: replica.unwrap(),
-            now: START,
+            now: start,
             ids: 0,
         }
     }

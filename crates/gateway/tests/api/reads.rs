@@ -335,3 +335,16 @@ async fn a_large_commit_comes_in_small_pieces() {
     }
     assert!(received == commits);
 }
+
+#[tokio::test]
+async fn the_submission_that_closes_a_period_shows_the_askers_clock_and_not_the_validators() {
+    let end = Timestamp(1_600_000_000_000_000);
+    let chain = Chain::since(Timestamp(end.0 / 2), Default::default());
+    let mut validator = Validator::start_on(chain, "127.0.0.1:0", None).unwrap();
+    let (mut api, request) = (validator.api(), HeightAtRequest { time_us: end.0, close: true });
+    tokio::spawn(async move { api.get_height_at(request).await });
+    let token = validator.next_read().await;
+    validator.gateway.read_settled(token, Some(Height(0)));
+    let batch = validator.next_batch().await;
+    assert_eq!(batch.submissions().next().unwrap().0.content.id.time(), end);
+}

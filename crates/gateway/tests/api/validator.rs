@@ -59,6 +59,7 @@ impl Validator {
             tls,
             buffer_cap_bytes: 1 << 28,
             connections_bytes: CONNECTIONS_BYTES,
+            sockets_max: usize::MAX,
         };
         let is_unconfirmed = Arc::new(AtomicBool::new(false));
         let unconfirmed = is_unconfirmed.clone();

@@ -101,7 +101,8 @@ impl Snapshot {
                 .into()
         });
         let ahead = (blocks - clocks > TIME_GAP_MAX).then(|| {
-            format!("the newest block is dated {blocks}, so block time runs slowly until the clocks catch up")
+            "the newest block is dated ahead of the clocks, so block time runs slowly until they catch up"
+                .into()
         });
         clones.chain(switch).chain(held).chain(ahead).chain(failures).chain(without_udp)
     }

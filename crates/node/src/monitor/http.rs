@@ -33,19 +33,23 @@ const METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
 type Response = hyper::Response<Full<Bytes>>;
 
 /// Serves until the returned value is dropped.
-pub fn serve(listener: std::net::TcpListener, monitor: Arc<Monitor>) -> io::Result<impl Sized> {
+pub fn serve(
+    listener: std::net::TcpListener,
+    sockets_max: usize,
+    monitor: Arc<Monitor>,
+) -> io::Result<impl Sized> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let context = runtime.enter();
     listener.set_nonblocking(true)?;
-    runtime.spawn(accept_all(TcpListener::from_std(listener)?, monitor));
+    runtime.spawn(accept_all(TcpListener::from_std(listener)?, sockets_max.min(CONNECTIONS_MAX), monitor));
     drop(context);
     let (running, stopped) = oneshot::channel::<()>();
     std::thread::Builder::new().name("monitor".into()).spawn(move || runtime.block_on(stopped).ok())?;
     Ok(running)
 }
 
-async fn accept_all(listener: TcpListener, monitor: Arc<Monitor>) {
-    let mut connections = Lobby::new(CONNECTIONS_MAX);
+async fn accept_all(listener: TcpListener, places: usize, monitor: Arc<Monitor>) {
+    let mut connections = Lobby::new(places);
     loop {
         match listener.accept().await {
             Ok((socket, from)) => {

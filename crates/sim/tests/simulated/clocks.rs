@@ -243,3 +243,25 @@ fn a_later_payment_has_a_later_time_although_the_clocks_step_back() {
         }
     });
 }
+
+#[test]
+fn a_proposal_that_half_took_while_the_clocks_were_fast_does_not_stall_the_chain() {
+    on_every_protocol(4, |cluster| {
+        cluster.run_for(seconds(16));
+        (0..4).for_each(|machine| cluster.skew_clock(machine, HOUR_US));
+        cluster.run_for(seconds(3));
+        let absent = &cluster.others(&[cluster.leader().unwrap(), 3])[..2];
+        absent.iter().for_each(|&machine| cluster.pause(machine));
+        submit_dated(cluster, HOUR_US);
+        cluster.run_for(millis(500));
+        absent.iter().for_each(|&machine| cluster.kill(machine));
+        (0..4).for_each(|machine| cluster.skew_clock(machine, 0));
+        cluster.run_for(seconds(2));
+        absent.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.run_for(seconds(10));
+
+        let before = cluster.newest().height;
+        submit_dated(cluster, 0);
+        cluster.expect("a block is made", SOON, |cluster| cluster.newest().height > before);
+    });
+}

@@ -1,0 +1,43 @@
+//! How the limit on open files is shared, so that no number of connections leaves storage or the links without any.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use switchyard_transport::Connector;
+use switchyard_types::Committee;
+
+use crate::NodeError;
+
+/// For the data, the listeners and the threads' own descriptors.
+const OWN_FILES: usize = 96;
+const CONNECTIONS_MIN: usize = 32;
+/// Of what is left for connections, the HTTP port gets one part in so many.
+const PARTS_PER_HTTP: usize = 4;
+
+/// The most connections that each port may have open.
+#[derive(Clone, Copy)]
+pub(crate) struct Connections {
+    pub api: usize,
+    pub http: usize,
+}
+
+impl Connections {
+    pub fn allowed(committee: Committee) -> Result<Self, NodeError> {
+        allow_many_files();
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize;
+        let reserved = OWN_FILES + Connector::sockets_max(committee);
+        let spare = limit.saturating_sub(reserved);
+        if spare < CONNECTIONS_MIN {
+            return Err(NodeError::TooFewFiles { limit, needed: reserved + CONNECTIONS_MIN });
+        }
+        let http = spare / PARTS_PER_HTTP;
+        Ok(Self { api: spare - http, http })
+    }
+}
+
+/// The usual soft limit of 1,024 is less than a large network takes: three for each peer of a validator, and one
+/// for each validator that a client asks.
+pub fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}
