@@ -10,6 +10,9 @@ decision undid its receipts.
 **Fix.** `GetHandoffs` gives that proof whether or not the chain is known to stand. While a validator answers and has not proved its height, `propose`, `show` and
 `submit` refuse with `unproved`.
 
-**Tests.** `a_survivor_that_hears_no_peer_still_shows_a_recovery_its_blocks`, `a_validator_that_has_not_proved_its_height_is_not_passed_over`.
+That alone was not enough. The decision then kept a block that no other validator could fetch, and `submit` ended in `unknown`. So the commands also refuse while too few have a link
+to a holder of that block, and say whose links to mend.
+
+**Tests.** `a_survivor_that_hears_no_peer_is_not_passed_over_by_a_recovery`, `a_validator_that_has_not_proved_its_height_is_not_passed_over`.
 
 **Cost.** A liar that claims a false height now has to be named with `--without`.

@@ -17,6 +17,9 @@ All receipts since the first recovery were undone, and the true validator halted
 If nobody holds the remembered chain any more, the members can still go back to the older one, with `--accept-loss`. That is why memory alone halts nobody:
 it also takes a peer that says it holds the recovery.
 
+One peer's proof is not enough where both chains have recovered since they parted. Release 0.5.0 may have ranked those two by a wrong clock, and one old disk would then
+have halted the whole network. There it still takes more than f peers.
+
 **A wrong guess.** Mending `propose` looked enough. But by then the empty disks hold the wrong chain and must be wiped again, so the network stays stalled.
 
 **Tests.** `a_decision_is_drafted_on_the_chain_with_the_later_recovery_although_another_is_longer`,

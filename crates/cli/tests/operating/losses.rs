@@ -122,7 +122,7 @@ fn cut_off_validator_0(doomed: &Doomed) {
 }
 
 #[test]
-fn a_survivor_that_hears_no_peer_still_shows_a_recovery_its_blocks() {
+fn a_survivor_that_hears_no_peer_is_not_passed_over_by_a_recovery() {
     let mut doomed = Doomed::start();
     let height = doomed.pay_each(2..4)["height"].clone();
     doomed.await_height(&height);
@@ -131,9 +131,9 @@ fn a_survivor_that_hears_no_peer_still_shows_a_recovery_its_blocks() {
     start(&mut doomed, &[0]);
     doomed.restore(&[1, 2, 3]);
     await_answers(&doomed, &ALL);
-    let proposed = doomed.run("recover propose decision.json --accept-loss").done();
-    assert!(number(&proposed["certified_height"]) + 1 >= number(&height), "{proposed}");
-    assert_eq!(proposed["no_answer"], json!([]));
+    doomed
+        .run("recover propose decision.json --accept-loss --timeout 1")
+        .fails(3, "Mend their links to validator 0");
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn a_recovery_outranks_one_from_the_future_that_only_the_validators_remember() {
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
     doomed.run("recover propose first.json --accept-loss").done();
     let mut first: Value = serde_json::from_str(&doomed.net.folder.read("first.json")).unwrap();
-    first["motion"]["rank"] = json!(number(&first["motion"]["rank"]) + 24 * 3600 * 1_000_000);
+    first["motion"]["rank"] = json!(number(&first["motion"]["rank"]) + 3600 * 1_000_000);
     doomed.net.folder.write("first.json", &first.to_string());
     approve(&doomed.net.folder, "recover approve first.json");
     doomed.run("recover submit first.json").done();

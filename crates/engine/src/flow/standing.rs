@@ -27,7 +27,11 @@ impl Core {
         let checks = news.map(|handoff| handoff.certificate.signatures.len()).sum();
         if self.lineages.lacks_proof_from(from, own) && self.peers.afford_checks(self.now, from, checks) {
             // An honest peer may be answering for an era that this validator has left.
-            own.branch(handoffs).into_iter().for_each(|theirs| self.learn_chain(theirs));
+            if let Ok(theirs) = own.branch(handoffs)
+                && self.lineages.is_enough_for(own, &theirs)
+            {
+                self.learn_chain(theirs);
+            }
         }
     }
 

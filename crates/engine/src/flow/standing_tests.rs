@@ -121,6 +121,18 @@ fn one_peers_proof_of_a_recovery_halts_a_survivor_and_its_word_does_not() {
 }
 
 #[test]
+fn one_peer_does_not_halt_a_chain_that_has_a_recovery_of_its_own() {
+    let mut core = survivor();
+    let (own, rival) = (recovery(&core, 8), recovery(&core, 9));
+    core.chain.epochs.extend(&own).unwrap();
+    for (peer, halts) in [(PEERS[0], false), (PEERS[1], true)] {
+        hear_of(&mut core, peer, &rival);
+        core.on_recovery(peer, std::slice::from_ref(&rival));
+        assert_eq!(core.halted, halts);
+    }
+}
+
+#[test]
 fn a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer() {
     let mut core = survivor();
     hear_attestation(&mut core, PEERS[0], false);

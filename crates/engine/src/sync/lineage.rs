@@ -61,6 +61,13 @@ impl Lineages {
         }
     }
 
+    /// Whether the proof of `theirs` will do. Where both chains have recovered since they parted, only their ranks tell
+    /// which did so later, and a clock may have set those. One peer must not then halt a network with an old recovery.
+    pub fn is_enough_for(&self, own: &EpochChain, theirs: &EpochChain) -> bool {
+        own.handoffs().recoveries().all(|recovery| theirs.holds(recovery))
+            || self.recovered.len() > own.current().committee().liars_max()
+    }
+
     pub fn start_epoch(&mut self, own: &EpochChain) {
         self.later.take_if(|later| own.later_recoveries(later).next().is_none());
         self.recovered.retain(|_, its| *its > own.newest_recovery());

@@ -17,7 +17,7 @@ const ACCOUNTS_UNSEEN: u32 = 1 << 16;
 /// The word of fewer validators than can lie retires no more than this.
 const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
 /// In microseconds. A rank that is further ahead than this could leave no room for later ones.
-const RANK_LEAD_MAX: u64 = 366 * 24 * 3600 * 1_000_000;
+const RANK_LEAD_MAX: u64 = 24 * 3600 * 1_000_000;
 
 pub struct Findings {
     /// The highest block whose certificate some validator has shown.
@@ -193,6 +193,17 @@ impl Findings {
         (last.header.hash() != base.block || last.recovery().is_some()).then_some(last.header.height)
     }
 
+    /// The validators that lack the certified block, and hear nobody who has it, if the rest are no quorum.
+    pub fn cut_off(&self) -> Vec<ValidatorId> {
+        let holders = self.those(|view| view.engine.height == self.certified.height);
+        let hears_one =
+            |view: &View| view.engine.peers.iter().any(|peer| peer.live && holders.contains(&peer.validator));
+        let cut_off = self.those(|view| !holders.contains(&view.validator) && !hears_one(view));
+        let quorum = self.signers.quorum();
+        let matters = (quorum..quorum + cut_off.len()).contains(&self.views.len());
+        if matters { cut_off } else { Vec::new() }
+    }
+
     /// The validators that cannot seal, since they run with other keys than those of the epoch.
     fn unlisted(&self) -> Vec<ValidatorId> {
         self.those(|view| view.engine.key.is_some_and(|key| key != self.signers.keys[view.validator.index()]))
@@ -344,6 +355,14 @@ impl Findings {
                 );
             }
             Err(Failure::not_now("not_enough_validators", message).with("other_key", unlisted))
+        } else if !self.cut_off().is_empty() {
+            let message = format!(
+                "these validators cannot fetch block {height}, since they have no link to any that holds it: {}. Mend \
+                 their links to validator {}",
+                list(&self.cut_off()),
+                self.holder
+            );
+            Err(Failure::not_now("not_enough_validators", message).with("cut_off", self.cut_off()))
         } else {
             Ok(())
         }

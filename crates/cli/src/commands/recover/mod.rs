@@ -76,7 +76,15 @@ impl Asking {
         let proof_in =
             |path: &PathBuf| Ok(verify::check(path, EpochChain::new(&client.network().genesis))?.0.finality);
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
-        Ok(Findings::gather(client, &self.without).await?.with_receipts(client, proofs).await)
+        let deadline = Instant::now() + self.net.timeout;
+        loop {
+            let findings = Findings::gather(client, &self.without).await?;
+            // The links of a validator that has just started may yet come up.
+            if findings.cut_off().is_empty() || Instant::now() > deadline {
+                return Ok(findings.with_receipts(client, proofs).await);
+            }
+            sleep(DELIVERY_INTERVAL).await;
+        }
     }
 
     /// A client that believes `epochs`. The folder's checkpoint may pin others, which the recovery is about to give up.
