@@ -183,6 +183,15 @@ def test_an_old_receipt_stands_only_if_more_say_so_than_can_lie(monkeypatch: pyt
             assert client.submit(PAID).receipt == RECEIPT
 
 
+def test_a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    made_ns = check_receipt(GENESIS, RECEIPT).time_us * 1000
+    monkeypatch.setattr(time, "time_ns", lambda: made_ns + 20 * 10**9 * len(SUBMITTED_TO))
+    with hearing(RECEIPT, None, None, None, timeout_seconds=1) as client, pytest.raises(Unanswered):
+        client.submit(PAID)
+
+
 def changed(receipt: bytes, part: bytes) -> bytes:
     return receipt.replace(part, bytes([part[0] ^ 1]) + part[1:])
 

@@ -180,6 +180,17 @@ def test_a_client_serves_one_event_loop_after_another(network: Network) -> None:
     asyncio.run(use(is_last=True))
 
 
+def test_a_client_that_moves_between_live_event_loops_leaves_no_connections_behind(network: Network) -> None:
+    client = AsyncClient(network)
+    with asyncio.Runner() as one, asyncio.Runner() as other:
+        before = len(os.listdir("/dev/fd"))
+        for runner in [one, other] * 50:
+            runner.run(client.account(6))
+        assert len(os.listdir("/dev/fd")) < before + 50
+        other.run(client.close())
+        one.run(asyncio.sleep(0))
+
+
 def test_a_thread_reaches_a_named_host_after_the_main_thread_has_returned(folder: Path) -> None:
     program = """if True:
         import dataclasses, pathlib, sys, threading, switchyard

@@ -93,9 +93,10 @@ impl Client {
     /// asked to make one. Fails with [`Error::Behind`] if none comes within the timeout.
     pub async fn close_period(&self, time: Timestamp) -> Result<Header, Error> {
         let deadline = Instant::now() + self.timeout;
-        let close = |link: Arc<Link>| async move {
-            Ok(link.api.clone().get_height_at(HeightAtRequest { time_us: time.0, close: true }).await?)
-        };
+        // Only a time near the validators' clocks ends a hold on block time. But this machine's clock may be fast, and
+        // they close nothing that is still to come, so it asks for each in turn.
+        let present = Timestamp(crate::now().0.saturating_sub(limits::ID_EARLY_MAX.as_micros() as u64));
+        let mut ends = [time.max(present), time];
         loop {
             let newest = self.latest_header().await?;
             if newest.time >= time {
@@ -105,7 +106,10 @@ impl Client {
                 return Err(Error::Behind { detail: "the period has not ended on the chain".into() });
             }
             // If this validator fails, another is asked in the next round.
+            let request = HeightAtRequest { time_us: ends[0].0, close: true };
+            let close = |link: Arc<Link>| async move { Ok(link.api.clone().get_height_at(request).await?) };
             self.read(Some(self.any_validator()), close).await.ok();
+            ends.reverse();
             sleep(CLOSING_POLL_INTERVAL).await;
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use switchyard_api::question::Call;
 use switchyard_api::{Cause, HandoffsReply, HandoffsRequest};
 use switchyard_types::*;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::Link;
@@ -21,25 +21,35 @@ use crate::{Client, Error, now};
 
 /// No recovery is decided and carried out in less.
 const RECOVERY_MIN: Duration = Duration::from_secs(1);
+/// A receipt that takes longer is asked about. Under load many take over a second, and a question is more load.
+const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Of a call's timeout. Were the whole spent waiting for a turn, thousands of calls would each ask as they gave up.
 const TURN_WAIT_SHARE: f64 = 0.9;
 
-/// When the witnesses were last asked, and the height that they had all reached. Calls take turns, and so share that.
+/// Calls take turns to ask, and share the answer.
 #[derive(Default)]
-pub(crate) struct Witnessed(Mutex<Option<(Instant, Height)>>);
+pub(crate) struct Witnessed {
+    turn: Mutex<()>,
+    /// When the witnesses were last asked, and the height that they had all reached. It wakes all that wait at once,
+    /// since a lock passes on only once in each round of a busy runtime.
+    word: watch::Sender<Option<(Instant, Height)>>,
+}
 
 /// The newest recovery that a client knew when it asked for a proof.
 #[derive(Clone, Copy)]
 pub(crate) struct Asking(Option<Round>);
 
-/// Whether `time` lies between `start` and now by this machine's clock, give or take what no recovery fits in.
-pub(crate) fn is_since(start: Timestamp, time: Timestamp) -> bool {
-    start <= time + RECOVERY_MIN && time <= now() + RECOVERY_MIN
+/// Whether no recovery fits between `time` and now, by this machine's clock.
+pub(crate) fn is_present(time: Timestamp) -> bool {
+    let now = now();
+    (now - time).max(time - now) <= RECOVERY_MIN
 }
 
-pub(crate) fn is_present(time: Timestamp) -> bool {
-    is_since(now(), time)
+/// Whether `time` lies within a call that `began` then, and so lately that the call has not waited through a recovery.
+pub(crate) fn is_lately_in_call(began: Timestamp, time: Timestamp) -> bool {
+    let now = now();
+    began - time <= RECOVERY_MIN && now - time <= RECEIPT_DELAY_MAX && time - now <= RECOVERY_MIN
 }
 
 impl Client {
@@ -88,9 +98,16 @@ impl Client {
         let unconfirmed = |cause: &dyn Display| Error::Unavailable {
             detail: format!("too few validators say that no recovery has undone block {height}: {cause}"),
         };
-        let turn = timeout(self.timeout.mul_f64(TURN_WAIT_SHARE), self.shared.witnessed.0.lock()).await;
-        let mut witnessed = turn.map_err(|_| unconfirmed(&"an earlier question is still open"))?;
-        while !has_news() && !witnessed.is_some_and(covers) {
+        let Witnessed { turn, word } = &self.shared.witnessed;
+        let mut words = word.subscribe();
+        let _turn = tokio::select! {
+            biased;
+            _ = words.wait_for(|word| word.is_some_and(covers)) => return Ok(!has_news()),
+            turn = timeout(self.timeout.mul_f64(TURN_WAIT_SHARE), turn.lock()) => {
+                turn.map_err(|_| unconfirmed(&"an earlier question is still open"))?
+            }
+        };
+        while !has_news() && !word.borrow().is_some_and(covers) {
             let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
             let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
             let (asked_at, mut reached) = (Instant::now(), Vec::new());
@@ -103,7 +120,7 @@ impl Client {
             };
             match client.race(plan, |validator| witness(client.link(validator).clone(), height), judge).await
             {
-                Ok(lowest) => *witnessed = lowest.map(|lowest| (asked_at, lowest)),
+                Ok(lowest) => _ = word.send_replace(lowest.map(|lowest| (asked_at, lowest))),
                 Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
                 Err(error) => return Err(unconfirmed(&error)),
             }

@@ -19,7 +19,7 @@ use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
-use crate::standing::is_since;
+use crate::standing::is_lately_in_call;
 use crate::{Client, Confirmation, Error, now};
 
 /// More than this only wait. Without a limit, a process that is offered more than it can check falls so far
@@ -211,7 +211,8 @@ impl Client {
             }
             let receipt = answer?;
             // A submission that was signed or ordered just now was in no earlier block, so it needs no witnesses.
-            let is_new = is_since(began, receipt.id().time()) || is_since(began, receipt.header().time);
+            let is_new =
+                [receipt.id().time(), receipt.header().time].iter().any(|its| is_lately_in_call(began, *its));
             if is_new && receipt.id() == outgoing.content.id {
                 return Ok(receipt);
             }

@@ -28,7 +28,7 @@ from .results import (
     witnesses_needed,
 )
 from .sieve import Sieve
-from .standing import Standing, is_since, now_us
+from .standing import Standing, is_lately_in_call, now_us
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
 from .submitter import Submitter
 from .v1 import validator_pb2 as api
@@ -71,10 +71,13 @@ class AsyncClient:
     async def close(self) -> None:
         """Calls that are running end as `Unanswered`. A later call opens new connections."""
         self._enter_loop()
+        for validators in self._take_connections():
+            await validators.close()
+
+    def _take_connections(self) -> list[Validators]:
         used = self._submitter.validators if self._submitter else None, self._reads
         self._submitter = self._reads = self._standing = self._sieve = None
-        for validators in filter(None, used):
-            await validators.close()
+        return [validators for validators in used if validators]
 
     def sign(self, key: SecretKey, transfers: Iterable[Transfer], name: str | None = None) -> Submission:
         """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
@@ -125,7 +128,9 @@ class AsyncClient:
             recovery, began_us = self._proved.recovery_round, now_us()
             receipt = await self._first_receipt(submission)
             # A submission that was signed or ordered just now was in no earlier block.
-            is_new = is_since(began_us, (own_id.int >> 80) * 1000) or is_since(began_us, receipt.time_us)
+            is_new = any(
+                is_lately_in_call(began_us, its) for its in (receipt.time_us, (own_id.int >> 80) * 1000)
+            )
             if is_new and receipt.submission.content.id == own_id:
                 return receipt
             if await self._witnesses().holds(receipt.height, receipt.time_us, recovery):
@@ -211,7 +216,9 @@ class AsyncClient:
         """Connections and timers belong to the event loop that made them, and end with it."""
         if (loop := asyncio.get_running_loop()) is not self._loop:
             self._loop = loop
-            self._submitter = self._reads = self._standing = self._sieve = None
+            for validators in self._take_connections():
+                if not validators.loop.is_closed():
+                    asyncio.run_coroutine_threadsafe(validators.close(), validators.loop)
 
     def _reader(self, account: int | None = None) -> Validators:
         self._enter_loop()

@@ -23,7 +23,7 @@ from .link import Link
 from .race import Begun, Race, in_tasks
 from .receipt import Entry
 from .setback import SETBACKS, Word
-from .standing import Standing, is_since, now_us
+from .standing import Standing, is_present
 from .v1 import validator_pb2 as api
 from .validators import Validator, Validators
 
@@ -131,7 +131,7 @@ class Follower:
             explained = is_busy * (len(reply.block) + len(reply.finality)) / SLOW_LINE_BYTES_PER_SECOND
             self._waited += waited
             self._idled += max(0.0, waited - explained)
-            if is_since(now_us(), block.header.time_us):
+            if is_present(block.header.time_us):
                 self._waited = self._idled = 0.0
             return source, block
 

@@ -26,6 +26,8 @@ T = TypeVar("T")
 
 # No recovery is decided and carried out in less.
 RECOVERY_MIN_US = 1_000_000
+# A receipt that takes longer is asked about. Under load many take over a second, and a question is more load.
+RECEIPT_DELAY_MAX_US = 5_000_000
 # Of a call's timeout. Were the whole spent waiting for a turn, thousands would each ask as they gave up.
 TURN_WAIT_SHARE = 0.9
 
@@ -34,9 +36,15 @@ def now_us() -> int:
     return time.time_ns() // 1000
 
 
-def is_since(start_us: int, time_us: int) -> bool:
-    """Whether that time lies between `start_us` and now, give or take what no recovery fits in."""
-    return start_us - RECOVERY_MIN_US <= time_us <= now_us() + RECOVERY_MIN_US
+def is_present(time_us: int) -> bool:
+    """Whether no recovery fits between that time and now, by this machine's clock."""
+    return abs(now_us() - time_us) <= RECOVERY_MIN_US
+
+
+def is_lately_in_call(began_us: int, time_us: int) -> bool:
+    """Whether that time lies within a call, and so lately that the call has not waited through a recovery."""
+    now = now_us()
+    return max(began_us - RECOVERY_MIN_US, now - RECEIPT_DELAY_MAX_US) <= time_us <= now + RECOVERY_MIN_US
 
 
 class Standing:
@@ -45,7 +53,7 @@ class Standing:
     def __init__(self, reads: Validators, cross_check: bool) -> None:
         self._reads, self._proved = reads, reads.home.proved
         self.is_needed = cross_check and reads.witnesses > 1
-        self._turn = asyncio.Lock()
+        self._question_ended: asyncio.Event | None = None
         self._heard_at, self._height = -inf, 0
 
     async def checked(self, ask: Callable[[], Awaitable[T]], place: Callable[[T], tuple[int, int]]) -> T:
@@ -59,7 +67,7 @@ class Standing:
         """Whether a block stands that was proved after `recovery`. If not, there is news, so ask again."""
         if not self.is_needed or height == 0:
             return True
-        began, is_new = time.monotonic(), is_since(now_us(), made_us)
+        began, is_new = time.monotonic(), is_present(made_us)
 
         def is_covered() -> bool:
             """A new block may be beyond the height that the witnesses had a moment ago."""
@@ -77,22 +85,30 @@ class Standing:
         def judge(heights: list[int], witnesses: int) -> int:
             return 0 if has_news() else witnesses - len(heights)
 
-        if is_covered():
-            return not has_news()
-        try:
-            async with asyncio.timeout(self._reads.timeout_seconds * TURN_WAIT_SHARE):
-                await self._turn.acquire()
-        except TimeoutError:
-            raise Unanswered(f"too few validators say that no recovery has undone block {height}") from None
-        try:
-            if not has_news() and not is_covered():
+        while not has_news() and not is_covered():
+            if self._question_ended is not None:
+                await self._await_turn(self._question_ended, height, began)
+                continue
+            ended = self._question_ended = asyncio.Event()
+            try:
                 asked_at, race = time.monotonic(), Race(self._reads, in_tasks(attempt), judge)
                 heights = await race.run(width=self._reads.witnesses, began=began)
                 if not has_news():
                     self._heard_at, self._height = asked_at, min(heights)
-        finally:
-            self._turn.release()
+            finally:
+                self._question_ended = None
+                ended.set()
         return not has_news()
+
+    async def _await_turn(self, ended: asyncio.Event, height: int, began: float) -> None:
+        """All wake at once. A lock would pass on only once in each round of a busy event loop."""
+        try:
+            async with asyncio.timeout(
+                began + self._reads.timeout_seconds * TURN_WAIT_SHARE - time.monotonic()
+            ):
+                await ended.wait()
+        except TimeoutError:
+            raise Unanswered(f"too few validators say that no recovery has undone block {height}") from None
 
     async def _learn_from(self, link: Link) -> api.HandoffsReply:
         request = api.HandoffsRequest(known_epoch=ALL_EPOCHS)

@@ -1,5 +1,7 @@
 //! Seeing one submission through, or finding what an earlier run under its name did.
 
+use std::time::Duration;
+
 use switchyard_client::{Cause, Client, Error, FirstUses, Proofs};
 use switchyard_types::*;
 
@@ -7,6 +9,8 @@ use crate::failure::Failure;
 use crate::user::receipts::{Run, Summary};
 use crate::user::signing::operators_after;
 use crate::user::values::show_time;
+
+const PRUNED_RECEIPT_WAIT: Duration = Duration::from_secs(3);
 
 pub async fn send(
     client: &Client,
@@ -107,6 +111,8 @@ async fn first_result(
         return Err(conflict(&name.label, first, &found));
     }
     let lookup = Lookup::Name { label: name.label.clone(), part: 0 };
+    // The result is known already, so a frozen validator that may hold what the others have pruned gets only a moment.
+    let client = if first.height < found.oldest { &client.with_timeout(PRUNED_RECEIPT_WAIT) } else { client };
     let receipt = client.receipt(scope_of(action), &lookup).await.ok();
     let summary = match receipt.filter(|receipt| receipt.height() == first.height) {
         Some(receipt) if receipt.entry().submission.content.action == *action => Summary::of(receipt),

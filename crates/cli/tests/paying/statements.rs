@@ -1,3 +1,4 @@
+use crate::calendar::Calendar;
 use crate::fixture::{Net, number};
 use crate::{OPENING, new_key};
 
@@ -86,4 +87,13 @@ fn a_long_statement_is_the_same_in_a_file_on_standard_output_and_in_json() {
     assert_eq!(columns(&csv, &[0]).len(), LINES + 2);
     assert!(folder.run(&statement).done()["csv"] == csv);
     assert!(folder.command(&statement).output().unwrap().stdout == csv.as_bytes());
+}
+
+#[test]
+fn a_statement_until_now_holds_every_payment_although_block_time_is_ahead_of_the_clock() {
+    let calendar = Calendar::start(None);
+    calendar.run("transfer --from 1 --to 2 --amount 5").done();
+    // This command alone has the true clock, which is over 12 hours behind.
+    let statement = "statement --account 2 --since 2020-01-01 --until now --out rows.csv";
+    assert_eq!(calendar.net.folder.run(statement).done()["closing_balance"], calendar.balance(2));
 }

@@ -58,6 +58,8 @@ pub enum Conduct {
     Murmurs,
     /// Opens a stream of movements, and sends nothing on it.
     Withholds,
+    /// Has a submission ordered, and keeps the receipt for six seconds.
+    HoldsBack,
 }
 
 pub struct Fake {
@@ -227,7 +229,12 @@ impl Validator for Service {
             request.into_inner().flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
         let answer =
             move |(number, submission): (usize, Bytes)| stream::iter(fake.answer(number as u64, &submission));
-        Ok(Response::new(stream::select(pulses, submissions.enumerate().flat_map(answer)).boxed()))
+        let answers = submissions.enumerate().flat_map(answer);
+        if *self.0.conduct.lock() == Conduct::HoldsBack {
+            let late = answers.then(|answer| tokio::time::sleep(Duration::from_secs(6)).map(|()| answer));
+            return Ok(Response::new(late.boxed()));
+        }
+        Ok(Response::new(stream::select(pulses, answers).boxed()))
     }
 
     /// Gives proofs for the latest state only.

@@ -85,3 +85,12 @@ async fn a_follower_that_has_waited_learns_that_its_last_block_was_given_up() {
     tokio::time::sleep(Duration::from_millis(1_100)).await;
     assert!(matches!(follower.confirm(&header).await, Err(Error::GivenUp { kept_height: Height(0), .. })));
 }
+
+#[tokio::test]
+async fn a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses() {
+    let mut conducts = [Down; VALIDATORS];
+    conducts[0] = HoldsBack;
+    let net = Fakes::start(&conducts);
+    let end = net.client.with_timeout(Duration::from_secs(7)).submit(&net.payment(5, None), None).await;
+    assert!(matches!(end, Err(Error::Unknown { .. })), "{end:?}");
+}

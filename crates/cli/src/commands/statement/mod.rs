@@ -25,8 +25,8 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = values::time)]
     since: Timestamp,
     /// The first moment not covered, which must have passed
-    #[arg(long, value_name = "TIME", value_parser = values::time)]
-    until: Timestamp,
+    #[arg(long, value_name = "TIME", value_parser = until)]
+    until: Until,
     /// Write the CSV here instead of printing it
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -34,27 +34,54 @@ pub struct Args {
     net: NetOptions,
 }
 
+#[derive(Clone, Copy)]
+enum Until {
+    Now,
+    Time(Timestamp),
+}
+
+fn until(text: &str) -> Result<Until, String> {
+    if text == "now" { Ok(Until::Now) } else { values::time(text).map(Until::Time) }
+}
+
+fn require_period(since: Timestamp, until: Timestamp) -> Result<(), Failure> {
+    let message = "--until is the first moment not covered, so it must be after --since";
+    (since < until).then_some(()).ok_or_else(|| Failure::input("usage", message))
+}
+
+/// The period's end, and a header after which no block can fall within the period.
+async fn close(client: &Client, until: Until) -> Result<(Timestamp, Header), Failure> {
+    let until = match until {
+        Until::Time(time) => time,
+        Until::Now => match (now(), client.latest_header().await?) {
+            // Block time is ahead of this machine's clock. Each proposal is dated after the one before.
+            (now, newest) if newest.time >= now => return Ok((Timestamp(newest.time.0 + 1), newest)),
+            (now, _) => now,
+        },
+    };
+    match client.close_period(until).await {
+        Err(Error::Behind { .. }) if until > now() => Err(Failure::not_now(
+            "behind",
+            "--until is still to come: for a statement so far, give --until now",
+        )),
+        newest => Ok((until, newest?)),
+    }
+}
+
 pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
-    if args.until <= args.since {
-        return Err(Failure::input(
-            "usage",
-            "--until is the first moment not covered, so it must be after --since",
-        ));
+    if let Until::Time(until) = args.until {
+        require_period(args.since, until)?;
     }
     let client = args.net.connect()?;
     let holder = args.holder.holder(&client.network().genesis)?;
     let mut sink = Sink::new(args.out.as_deref(), json)?;
-    let newest = client.close_period(args.until).await.map_err(|error| match error {
-        Error::Behind { .. } if args.until > now() => {
-            Failure::not_now("behind", "--until is still to come: for a statement so far, give --until now")
-        }
-        error => error.into(),
-    })?;
+    let (until, newest) = close(&client, args.until).await?;
+    require_period(args.since, until)?;
     let recovery = client.epochs().newest_recovery();
     let (first, last) =
-        (client.height_before(args.since, &newest).await?, client.height_before(args.until, &newest).await?);
+        (client.height_before(args.since, &newest).await?, client.height_before(until, &newest).await?);
     let accounts = accounts_of(&client, holder, last).await?;
-    let closing = position(&client, &accounts, args.until, last, u32::MAX).await?;
+    let closing = position(&client, &accounts, until, last, u32::MAX).await?;
     let opening =
         position(&client, &accounts, args.since, first, account_count(&client, first).await?).await?;
     let mut books = Books::open(&accounts, &opening);

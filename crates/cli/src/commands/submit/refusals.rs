@@ -50,10 +50,10 @@ pub async fn check(
         .await
 }
 
-/// None if it is pruned.
+/// None if it is pruned, or no validator that answers holds it.
 async fn receipt(client: &Client, payer: AccountId, lookup: Lookup) -> Result<Option<Confirmation>, Error> {
     match client.for_bulk().receipt(Scope::Account(payer), &lookup).await {
-        Err(Error::Pruned { .. }) => Ok(None),
+        Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
         receipt => receipt.map(Some),
     }
 }
