@@ -24,7 +24,7 @@ impl Seek {
 
     /// The end of the commit that the peer has named, if that is certified and lies within the gap.
     pub fn check(&self, epochs: &EpochChain, (certificate, header): &(Certificate, Header)) -> Option<Reach> {
-        epochs.check_header(header, certificate).ok()?;
+        epochs.check_commit(header.epoch, header, certificate).ok()?;
         let point = match &header.next_epoch {
             Some(next) => Point { epoch: next.number, sequence: Sequence(0) },
             None => Point { epoch: header.epoch, sequence: certificate.statement.slot.sequence },
