@@ -20,6 +20,6 @@ Their sets and sources are compared and never used as an index.
 note and its batches' lengths leave over 20 KiB, which `engine/tests/sizes.rs` already showed.
 
 **Tests.** `strangers.rs` in the simulator, with the liar `strangers`; the first aborted as the real validators did. The new `scrambler` changes any bytes of a message that still decode,
-signs again, and tells everybody the same. It would not have found this bug, since it does not grow a handover out of an empty memo.
+signs again, and tells everybody the same. On 1,540 seeds it found nothing further. It would not have found this bug, since it does not grow a handover out of an empty memo.
 
 **Cost.** One pass over each message's names.

@@ -88,3 +88,26 @@ fn no_field_that_a_leader_changes_and_signs_again_stops_a_validator_or_the_chain
         cluster.audit();
     }
 }
+
+/// Here the lies are also about plans, pieces, snapshots and the history that is mended.
+#[test]
+fn no_field_that_a_relay_or_a_source_of_history_changes_stops_a_validator() {
+    for seed in 0..std::env::var("SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
+        println!("seed {seed}");
+        let map = Some(Map::new(vec![vec![1, 30], vec![30, 1]]));
+        let pruning = Setup { retain: Some(seconds(1)), segment_bytes: 4 << 10, ..Setup::new("panel", 13) };
+        let mut cluster = quiet(Setup { seed, map, delay_max: millis(1), ..pruning });
+        cluster.set_load(Some(millis(60)));
+        let followers = cluster.others(&[cluster.leader().unwrap()]);
+        cluster.wipe_data(followers[0]);
+        cluster.run_for(seconds(3));
+        for &liar in followers[1..3].iter().chain(&cluster.leader()) {
+            cluster.corrupt(liar, liars::scrambler(seed, [60, 5][seed as usize % 2]));
+        }
+        cluster.setup.retain = None;
+        cluster.restart(followers[0]);
+        cluster.expect_voting(&[followers[0]], seconds(30));
+        cluster.serve(&cluster.honest(), seconds(4), SOON);
+        cluster.audit();
+    }
+}
