@@ -17,7 +17,11 @@ A validator reports a batch as overdue only with the one before it, so the leade
 **What failed.** Waiting for each batch to commit before cutting the next needs no change on the wire, but adds a commit's time to most payments of a busy stream, so it was not built.
 A leader that waits without limit can be deposed by an origin that names a batch which never comes. At first the rule for reports left out batches in quarantine, and an origin whose batches had to be fetched is put there.
 
-**What remains.** A batch that a quorum has reported waits one round trip for its predecessor. If every holder that the leader asks takes longer than that, it goes first. A lying leader can order batches as it likes.
+**A bug in the fix.** That tester also found the rule for reports quadratic in a peer's queue. One liar with 16,000 ranked batches kept every consensus thread busy. It now uses a set.
+Two more searches of a whole queue went with it: for the next batch to propose, and for the rank of a fetched one.
+
+**What remains.** A batch that a quorum has reported waits one round trip for its predecessor. If every holder that the leader asks takes longer than that, it goes first. Any liar that is sent a batch can put its signed submissions into batches of its own,
+and a later tester did so. No rule between validators can stop that, since nothing that the client signs says what came before. The parts of a name do say so.
 
 **Tests.** `order.rs` in the simulator, of which two fail without the ranks, and two in `gateway/tests/api/submit.rs`.
 

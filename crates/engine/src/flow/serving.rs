@@ -6,7 +6,7 @@ use switchyard_protocol::Recipient;
 use super::*;
 use crate::sync::fetcher::Fetching;
 use crate::sync::server::answer_from_memory;
-use crate::wire::{Lane, Offer, Request};
+use crate::wire::{Lane, Offer, Position, Request};
 
 impl Core {
     pub(super) fn fetch_missing(&mut self) {
@@ -39,9 +39,18 @@ impl Core {
             Some(offer) if self.is_logged(&offer.proposal) => {
                 self.on_proposals(from, Vec::new(), Some(offer.certificate))
             }
-            Some(offer) if !self.fetcher.may_skip_to(&offer, &self.peers) => {}
+            Some(offer) if !self.fetcher.may_skip_to(&offer, &self.peers) || self.is_given_up(&offer) => {}
             _ => self.outbox.push(Output::Stored { peer: from, bytes }),
         }
+    }
+
+    /// The download learns of recoveries only from the peers that answer it in time.
+    fn is_given_up(&self, Offer { opening, header, .. }: &Offer) -> bool {
+        let (own, opened) =
+            (self.chain.position(), opening.as_ref().and_then(|its| Epoch::after(&its.header)));
+        let era = opened.map_or(own.era, |epoch| epoch.era());
+        !self.lineages.is_given_up(own)
+            && self.lineages.is_given_up(Position { epoch: header.epoch, height: header.height, era, ..own })
     }
 
     fn is_logged(&self, proposal: &Proposal) -> bool {

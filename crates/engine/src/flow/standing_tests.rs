@@ -2,7 +2,7 @@
 
 use super::batches_tests::{KEYS, laggard};
 use super::*;
-use crate::wire::{Heartbeat, Lineage, Position};
+use crate::wire::{Heartbeat, Lineage, Offer, Position};
 
 const PEERS: [ValidatorId; 3] = [ValidatorId(1), ValidatorId(2), ValidatorId(3)];
 const LATER: Time = Time(5_000_000);
@@ -169,4 +169,23 @@ fn a_certified_rival_of_the_newest_block_is_a_fork_unless_a_decision_certifies_i
         let (halt, _) = halt_for(decision(&survivor(), 9, true).round(), height);
         assert!(matches!(halt, Some(Halt::Stranded { .. })), "{halt:?}");
     }
+}
+
+#[test]
+fn no_offer_that_a_known_recovery_gave_up_reaches_the_download() {
+    let mut core = laggard(Height(9));
+    let (standing, rival) = (recovery(&core, 9), recovery(&core, 8));
+    core.on_remembered(core.chain.epochs.branch(std::slice::from_ref(&standing)).unwrap());
+    let (parent, sequence, round, proposer, time, memo, batches) = Default::default();
+    let proposal = Proposal::new(ProposalContent { parent, sequence, round, proposer, time, memo, batches });
+    let passes = |opening: Option<Handoff>| {
+        let Handoff { header, certificate } = certify(&core, (Round(0), 5), proposal.id(), 5);
+        let header = Header { epoch: EpochNumber(1 + u64::from(opening.is_some())), ..header };
+        let offer = Offer { opening, header, proposal: proposal.clone(), certificate };
+        core.on_stored(PEERS[0], encode(&(Offer::KIND, offer)));
+        let mut outputs = Vec::new();
+        core.stagger.pass(core.now, false, &mut core.outbox, &mut outputs);
+        outputs.iter().any(|output| matches!(output, Output::Stored { .. }))
+    };
+    assert_eq!([None, Some(rival), Some(standing)].map(passes), [false, false, true]);
 }

@@ -288,11 +288,11 @@ impl Mempool {
                 let is_kept_out = move |queued: &Queued| {
                     quarantine.applies(source, queued.id, queued.since) && !pool.is_pinned(queued.id)
                 };
-                let mut due: Vec<(&Queued, bool)> = Vec::new();
+                let (mut due, mut due_ids) = (Vec::new(), Set::default());
                 for queued in self.pool.queue(source) {
                     // So a batch becomes available no sooner than the one before it.
                     let is_met = |before| {
-                        due.iter().rev().any(|(its, _)| its.id == before)
+                        due_ids.contains(&before)
                             || progress.proposed.contains(&before)
                             || self.pool.committed_after(before).is_some()
                     };
@@ -304,6 +304,7 @@ impl Mempool {
                             || queued.rank.after.is_none_or(is_met))
                     {
                         due.push((queued, is_late));
+                        due_ids.insert(queued.id);
                     }
                 }
                 // Validators may have got an origin's batches in different orders, so the origin's own choice goes first.

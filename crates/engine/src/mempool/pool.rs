@@ -26,6 +26,8 @@ const PINNED_ORIGINS_MAX: usize = 2;
 /// It also joins any queue that is this short or fits a manifest, or liars could take those places and keep it from
 /// being reported.
 const SHORT_QUEUE_MAX: usize = 64;
+/// A leader looks past so many batches that wait for another, such as those that an origin left when it crashed.
+const WAITING_PASSED_MAX: usize = 64;
 
 pub struct Pooled {
     pub batch: Batch,
@@ -34,6 +36,8 @@ pub struct Pooled {
     pub origins: ValidatorSet,
     /// An origin that says it has sent the batch to everybody.
     pub spread_by: Option<ValidatorId>,
+    /// The last that a sender gave it, for a leader that fetches it.
+    pub rank: Rank,
     refreshed: Time,
 }
 
@@ -176,6 +180,7 @@ impl Pool {
             checked: self.vouched.contains(&id),
             origins: ValidatorSet::default(),
             spread_by: None,
+            rank: Rank::default(),
             refreshed: now,
         };
         let held = self.held.entry(id).or_insert(new);
@@ -205,6 +210,7 @@ impl Pool {
         let found = queue.iter().rposition(|queued| queued.id == batch.id).filter(|_| rank.number > 0);
         let Some(mut place) = found else { return };
         queue[place].rank = rank;
+        self.held.get_mut(&batch.id).expect("a queued batch is held").rank = rank;
         let is_earlier =
             |queued: &Queued| queued.is_released || (1..=rank.number).contains(&queued.rank.number);
         let later = queue.range(..place).rev().take_while(|queued| !is_earlier(queued));
@@ -214,12 +220,6 @@ impl Pool {
             queue.swap(place - 1, place);
             place -= 1;
         }
-    }
-
-    /// What its origin said of it.
-    pub fn rank_of(&self, id: BatchId) -> Rank {
-        let mut queued = self.origins(id).iter().flat_map(|origin| self.queue(origin));
-        queued.find(|queued| queued.id == id).map(|queued| queued.rank).unwrap_or_default()
     }
 
     /// Releases each batch that has been available for `patience`, and all before it. True if any was waiting.
@@ -370,10 +370,9 @@ impl Pool {
             let rest = (from..).zip(self.shares[source.index()].queue.range(from..));
             let is_met = |before| taken.contains(&before) || self.committed.contains_key(&before);
             let is_free = |queued: &Queued| queued.is_released || queued.rank.after.is_none_or(is_met);
-            let mut rest = rest.filter(|(_, queued)| {
-                !taken.contains(&queued.id) && is_free(queued) && eligible(source, queued)
-            });
-            let (place, queued) = rest.next().filter(|(_, queued)| self.checked(queued.id).is_some())?;
+            let rest = rest.filter(|(_, queued)| !taken.contains(&queued.id) && eligible(source, queued));
+            let first = rest.take(WAITING_PASSED_MAX).find(|(_, queued)| is_free(queued));
+            let (place, queued) = first.filter(|(_, queued)| self.checked(queued.id).is_some())?;
             Some((queued.turn, source, place, queued.id))
         };
         let sources = (0..self.shares.len() as u16).map(ValidatorId);

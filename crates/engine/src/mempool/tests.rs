@@ -423,3 +423,26 @@ fn missing_pieces_give_a_leader_one_fetch_more_and_no_longer() {
     };
     assert_eq!((missed_after(false), missed_after(true)), (Some(ms(500)), Some(ms(650))));
 }
+
+/// The search that this guards against took hundreds of times as long. The best of five runs leaves out any pauses.
+#[test]
+#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
+fn ranks_add_little_to_the_work_of_reporting_a_liars_long_queue() {
+    let [plain, ranked] = [false, true].map(|has_ranks| {
+        let mut mempool = Mempool::new(ME, committee(), 16 << 20, 1);
+        quarantine(&mut mempool, LIAR);
+        let (proposed, now) = (batch(0, 9).id(), outlook(Time(0)));
+        for number in 1..=20_000 {
+            let held = hold(&mut mempool, LIAR, batch(number, 2));
+            mempool.pool.rank(held, Rank { number: number.into(), after: has_ranks.then_some(proposed) });
+        }
+        let progress = Progress { proposed: [proposed].into_iter().collect(), ..idle() };
+        let run = |_| {
+            let start = std::time::Instant::now();
+            assert_eq!(mempool.report(&now, &progress, Height(0)).0.len(), REPORTS_PER_ORIGIN_MAX);
+            start.elapsed()
+        };
+        (0..5).map(run).min().unwrap()
+    });
+    assert!(ranked < plain * 20 + ms(100), "{ranked:?} against {plain:?}");
+}

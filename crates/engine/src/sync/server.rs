@@ -39,8 +39,8 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
             Some(
                 batches
                     .iter()
-                    .filter_map(|&id| mempool.pool.checked(id))
-                    .map(|batch| Message::Fetched(batch.clone(), mempool.pool.rank_of(batch.id())))
+                    .filter_map(|&id| mempool.pool.get(id).filter(|held| held.checked))
+                    .map(|held| Message::Fetched(held.batch.clone(), held.rank))
                     .collect(),
             )
         }
