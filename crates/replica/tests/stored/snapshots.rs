@@ -35,6 +35,20 @@ fn a_snapshot_that_a_crash_cut_short_is_taken_again_by_the_next_start() {
 }
 
 #[test]
+fn a_validator_that_is_restarted_more_often_than_a_snapshot_takes_still_gets_new_ones() {
+    let chain = Chain::new(4, 60);
+    let machine = Machine::new(&chain, SETTINGS);
+    for _ in 0..4 {
+        let mut process = machine.start().unwrap();
+        (0..2).for_each(|_| process.do_chores().unwrap());
+        let end = chain.turns.len().min(process.next_turn + chain.turns.len() / 3);
+        (process.next_turn..end).for_each(|_| _ = process.take_turn().unwrap());
+    }
+    let newest = machine.files(".snapshot").pop().expect("it has a snapshot");
+    assert!(newest > format!("{:020}", chain.tip.header.height.0 / 2));
+}
+
+#[test]
 fn damaged_snapshots_cost_only_a_longer_replay() {
     let chain = Chain::new(4, 60);
     for (harm, offset) in HARMS.into_iter().flat_map(|harm| [(harm, 100), (harm, 5000)]) {
