@@ -22,6 +22,13 @@ have halted the whole network. There it still takes more than f peers.
 
 **A wrong guess.** Mending `propose` looked enough. But by then the empty disks hold the wrong chain and must be wiped again, so the network stays stalled.
 
+A model testing the fix found two more ways to the same loss:
+
+- The given-up chain had replaced the keys that sealed the recovery, so neither chain gave way, and the longer won. `propose` now refuses until a checkpoint or `--without` settles it:
+  `a_recovery_by_keys_that_a_longer_chain_has_replaced_is_disputed_until_a_checkpoint_settles_it`.
+- A `raft` majority had recovered, and the only own disks were those that had missed it. The risk now counts those who would remember a recovery against the chain's least quorum:
+  `own_disks_rule_no_loss_out_if_a_raft_majority_may_have_recovered_without_them`.
+
 **Tests.** `a_decision_is_drafted_on_the_chain_with_the_later_recovery_although_another_is_longer`,
 `a_given_up_chain_comes_back_only_by_an_accepted_loss_and_is_not_served_until_then`, `one_peers_proof_of_a_recovery_halts_a_survivor_and_its_word_does_not`.
 

@@ -11,12 +11,16 @@ runbook said, paid Bob.
 beside their marks, so a second recovery from the same backups goes past the first. The decision adds 65,536 for those that nobody remembers, and `--next-account` raises it.
 One liar's count can retire at most 1,048,576 more.
 
+A model testing this fix deleted those files between two recoveries, and got one number twice. So a decision's rank now also says where its numbers begin, and any checkpoint of it
+tells the next drafter.
+
 | Option | Verdict |
 |---|---|
 | Leave a gap | Clients count accounts by searching for the first that does not exist, and read them in runs. |
 | A new ledger version | The restored chain is in the old version until after the recovery. |
 | **A longer memo in the decision's proposal** | Chosen. No stored block has one, so all of them execute as before. |
 
-**Tests.** `no_account_number_is_given_out_twice_in_two_recoveries_from_one_backup`, `an_accepted_loss_retires_account_numbers_but_not_one_of_an_older_release`.
+**Tests.** `no_account_number_is_given_out_twice_in_three_recoveries_from_one_backup`, `an_accepted_loss_retires_account_numbers_but_not_one_of_an_older_release`.
 
-**Cost.** About 3 MB of state, and 0.2% of all numbers, for each accepted loss. If every mark is lost too, and more than 65,536 accounts were undone, only the members know.
+**Cost.** About 3 MB of state, and 0.2% of all numbers, for each accepted loss. If every mark is lost too, only the members know of more than 65,536 undone accounts, or of an earlier recovery
+whose checkpoint the drafter lacks. They must then give `--next-account`.

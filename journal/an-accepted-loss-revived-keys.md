@@ -6,7 +6,7 @@
 
 **Cause.** A recovery takes back the whole state, and the only record of what had followed was in the lost data.
 
-**Fix.** Validators keep their handoffs beside their marks, and those prove which validator and operator keys were replaced. The decision lists them, with any pending switch, so
+**Fix.** Validators keep their handoffs beside their marks, and those prove which validator and operator keys were replaced. The decision lists them, with any pending switch and any protocol that comes back, so
 `approve` shows them offline and each approval signs them. It also says that all orders are undone. The runbook keeps clients out until the members have given those again.
 
 The keys are shown, and not carried over. A member may have lost the new key in the same disaster, and nobody can tell that from the handoffs. Freezes and accounts' keys are in no handoff, so only the members can list them.

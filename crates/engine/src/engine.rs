@@ -48,7 +48,7 @@ impl Engine {
             Input::Durable { ticket } => core.on_durable(ticket),
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
             Input::Downloading => core.on_downloading(),
-            Input::Decision(decision) => core.on_decision(decision),
+            Input::Decision(decision) => core.on_decision(*decision),
             Input::Remembered(epochs) => core.on_remembered(*epochs),
         }
         self.deliver_events();

@@ -53,7 +53,7 @@ pub enum Input {
     /// The download that [`Output::WantSnapshot`] began has gained a true piece.
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.
-    Decision(Verified<Decision>),
+    Decision(Box<Verified<Decision>>),
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
 }

@@ -98,13 +98,15 @@ pub struct EngineStatus {
     /// Every validator, this one included.
     pub peers: Vec<PeerStatus>,
     pub evidence: Vec<Equivocation>,
-    /// These four are what a decision to recover is drafted from.
+    /// These five are what a decision to recover is drafted from.
     pub frontier: Frontier,
     #[serde(default)]
     pub turn: Option<Turn>,
     pub start: StartId,
     #[serde(default)]
     pub key: Option<PublicKey>,
+    #[serde(default)]
+    pub attests: bool,
     pub counters: Counters,
 }
 

@@ -17,7 +17,7 @@ pub async fn recover(context: &Context, request: RecoverRequest) -> Result<Recov
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| {
         context.sources.memory.note_decision(approved.clone());
-        (context.sources.engine)(Input::Decision(decision));
+        (context.sources.engine)(Input::Decision(decision.into()));
     });
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));

@@ -80,6 +80,8 @@ pub struct Undone {
     /// The members whose replaced keys come back into force.
     pub validator_keys: Vec<ValidatorId>,
     pub operator_keys: Vec<ValidatorId>,
+    /// A switch has left it, and it runs again.
+    pub protocol: Option<String>,
     /// It is pending again, though a lost block may have cancelled it.
     pub switch: Option<Switch>,
 }

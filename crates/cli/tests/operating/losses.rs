@@ -60,25 +60,68 @@ fn after_a_second_disaster() -> (Doomed, Value) {
     (doomed, height)
 }
 
+fn forget(doomed: &Doomed, validators: &[u16]) {
+    for validator in validators {
+        fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).unwrap();
+    }
+}
+
+fn await_halt_of_validator_0(doomed: &Doomed) {
+    doomed.net.folder.await_status(|_| doomed.net.folder.path("validator-0/data/given-up").exists());
+}
+
 #[test]
 fn empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first() {
-    for are_new_machines in [false, true] {
-        let (mut doomed, height) = after_a_second_disaster();
-        for validator in [2, 3].into_iter().filter(|_| are_new_machines) {
-            fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).unwrap();
-        }
-        let survivor = doomed.net.folder.spawn("node --config validator-0/config.toml");
-        start(&mut doomed, &[2, 3]);
-        doomed.net.folder.await_status(|status| status["validators"][0]["answered"] == true);
-        let read = doomed.run("receipt --from 0 --name n500 --validator 0 --timeout 3");
-        start(&mut doomed, &[1]);
-        Ran::of(survivor).fails(2, "without this validator's block");
-        read.fails(3, "know that its chain stands");
+    let (mut doomed, height) = after_a_second_disaster();
+    start(&mut doomed, &[0, 2, 3]);
+    await_answers(&doomed, &[0, 2, 3]);
+    doomed
+        .run("receipt --from 0 --name n500 --validator 0 --timeout 3")
+        .fails(3, "know that its chain stands");
+    start(&mut doomed, &[1]);
+    await_halt_of_validator_0(&doomed);
+    await_stall_from(&doomed.net.folder, &[1, 2, 3], &height);
+    decide(&doomed, "second.json");
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
+}
 
-        await_stall_from(&doomed.net.folder, &[1, 2, 3], &height);
-        decide(&doomed, "second.json");
-        assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
+/// Validator 3 stays away, so the new machines never hear enough to be sure of the chain.
+#[test]
+fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
+    let mut doomed = Doomed::start();
+    let key = doomed.run("keygen --out new.key").done()["public_key"].clone();
+    doomed
+        .run(&format!("operator propose change.json --member 1 --public-key {}", key.as_str().unwrap()))
+        .done();
+    approve(&doomed.net.folder, "operator approve change.json");
+    doomed.run("operator submit change.json --member 0").done();
+    await_noted(&doomed, &ALL, |handoffs, _| !handoffs.is_empty());
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.net.processes.kill_all();
+    [1, 2].into_iter().for_each(|validator| wipe(&doomed, validator));
+    forget(&doomed, &[1, 2]);
+    start(&mut doomed, &[0, 1, 2]);
+    await_answers(&doomed, &[0, 1, 2]);
+    doomed.run("recover propose decision.json --accept-loss").done();
+    for signer in ["--member 0", "--key new.key", "--member 2"] {
+        doomed.run(&format!("recover approve decision.json {signer}")).done();
     }
+    doomed.run("recover submit decision.json").done();
+    assert_eq!(doomed.run("balance 1").done()["balance"], 1003);
+}
+
+#[test]
+fn a_decision_names_the_protocol_that_it_goes_back_to() {
+    let mut doomed = Doomed::start();
+    doomed.run("switch now --to hotstuff --in-blocks 3").done();
+    await_noted(&doomed, &ALL, |handoffs, _| !handoffs.is_empty());
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    assert_eq!(
+        doomed.run("recover propose decision.json --accept-loss").done()["undone"]["protocol"],
+        "pbft"
+    );
 }
 
 #[test]
@@ -153,14 +196,20 @@ fn a_recovery_outranks_one_from_the_future_that_only_the_validators_remember() {
     await_noted_recovery(&doomed, &ALL);
     doomed.recover(&[1, 2, 3]);
     start(&mut doomed, &[0]);
-    doomed.net.folder.await_status(|_| doomed.net.folder.path("validator-0/data/given-up").exists());
+    await_halt_of_validator_0(&doomed);
 }
 
 #[test]
-fn no_account_number_is_given_out_twice_in_two_recoveries_from_one_backup() {
+fn no_account_number_is_given_out_twice_in_three_recoveries_from_one_backup() {
     let mut doomed = Doomed::start();
     let mut given = Vec::new();
-    for (round, holder) in ["alice", "bob", "carol"].into_iter().enumerate() {
+    for (round, holder) in ["alice", "bob", "carol", "dave"].into_iter().enumerate() {
+        // The last time no validator remembers anything, and only the drafter's checkpoint is left.
+        if round == 3 {
+            doomed.net.processes.kill_all();
+            forget(&doomed, &ALL);
+            doomed.net.folder.write("checkpoint.json", &doomed.net.folder.read("decision.checkpoint.json"));
+        }
         if round > 0 {
             doomed.recover(&ALL);
         }

@@ -9,6 +9,9 @@ use crate::wire::{Heartbeat, Position, Request};
 
 /// Members need longer than this to restore their disks and to decide on a recovery.
 const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
+/// How long a validator that remembers nothing waits to hear of a recovery. It must then copy what there is, or the members
+/// could not recover with it. If that chain was given up, it serves none of it, and halts once it learns so.
+const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(10);
 
 impl Core {
     pub fn on_remembered(&mut self, epochs: EpochChain) {
@@ -69,12 +72,14 @@ impl Core {
 
     /// The only peers to catch up from, if not all will do. Just after a start there are none, until so many have
     /// been heard that one of them took part in any recovery, and that is proved. One that remembers nothing waits
-    /// for that however long it takes.
+    /// for that a while longer.
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
         let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
-        let is_lost =
-            self.is_following() && !self.lineages.remembers && !self.lineages.is_informed(&self.chain.epochs);
+        let is_lost = self.recovery.age(self.now) < NEWCOMER_WAIT_MAX
+            && self.is_following()
+            && !self.lineages.remembers
+            && !self.lineages.is_informed(&self.chain.epochs);
         if is_lost || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs)) {
             return Some(ValidatorSet::default());
         }
@@ -91,9 +96,12 @@ impl Core {
         self.peers.others().filter(|&peer| self.peers[peer].position != Position::default())
     }
 
-    /// One that has lost both its data and its record may have taken part in a recovery without knowing it.
+    /// One that has lost both its data and its record may have taken part in a recovery without knowing it. One that
+    /// stands still shows a place from before its newest blocks.
     pub(super) fn attests(&self) -> bool {
-        (self.lineages.remembers || !self.is_following()) && !self.lineages.lacks_recovery()
+        (self.lineages.remembers || !self.is_following())
+            && !self.lineages.lacks_recovery()
+            && !self.recovery.stands_still()
     }
 
     /// Whether so many validators now attest its chain that one of them would have taken part in any later recovery.

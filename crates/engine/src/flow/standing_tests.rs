@@ -149,6 +149,15 @@ fn a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_pee
 }
 
 #[test]
+fn a_validator_that_remembers_nothing_copies_a_lone_peer_in_the_end_and_still_serves_nothing() {
+    let mut core = survivor();
+    core.follow("its disk is empty".into());
+    core.now = LATER + ms(5_000);
+    hear_attestation(&mut core, PEERS[0], true);
+    assert!(core.is_guided_by(PEERS[0]) && !core.is_chain_confirmed());
+}
+
+#[test]
 fn a_certified_rival_of_the_newest_block_is_a_fork_unless_a_decision_certifies_it() {
     let halt_for = |round, height| {
         let mut core = survivor();

@@ -50,6 +50,7 @@ impl Core {
             frontier: self.frontier(),
             turn: self.chain.turn_at(self.frontier()),
             start: start_id(self.config.nonce),
+            attests: self.attests(),
             key: Some(self.guard.public_key),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }

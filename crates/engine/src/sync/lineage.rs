@@ -27,8 +27,6 @@ pub struct Lineages {
     later: Option<EpochChain>,
     /// The round of the latest decision by which the members give up whatever they cannot find.
     loss_accepted: Option<Round>,
-    /// The members have given it a decision, and so have chosen a chain.
-    has_decision: bool,
     /// Whether each peer that has been heard attests its chain.
     attesters: Map<ValidatorId, bool>,
     /// It has its record from beside the mark, whatever became of its data.
@@ -83,7 +81,6 @@ impl Lineages {
     }
 
     pub fn take_decision(&mut self, decision: &Decision) {
-        self.has_decision = true;
         self.loss_accepted = self.loss_accepted.max(decision.accepts_loss.then(|| decision.round()));
     }
 
@@ -91,10 +88,7 @@ impl Lineages {
     pub fn is_informed(&self, own: &EpochChain) -> bool {
         let (size, attesters) =
             (own.current().committee().size(), self.attesters.values().filter(|is| **is).count());
-        self.has_decision
-            || self.later.is_some()
-            || attesters > size - own.least_quorum()
-            || self.attesters.len() + 1 == size
+        self.later.is_some() || attesters > size - own.least_quorum() || self.attesters.len() + 1 == size
     }
 
     /// The later chain, unless the members have decided to do without it, or an honest peer holds a later one still.

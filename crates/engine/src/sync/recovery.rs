@@ -59,9 +59,13 @@ impl Recovery {
         matches!(self.state, State::Asking)
     }
 
+    pub fn age(&self, now: Time) -> std::time::Duration {
+        now - self.started
+    }
+
     /// Whether peers that are up may have yet to be heard.
     pub fn is_young(&self, now: Time) -> bool {
-        now - self.started < FULL_QUORUM_WAIT
+        self.age(now) < FULL_QUORUM_WAIT
     }
 
     pub fn voting_since(&self) -> Option<Time> {

@@ -116,23 +116,43 @@ impl Answer {
         )
     }
 
-    /// Whether it has passed the recoveries of `standing`, or has yet to come to them.
-    fn is_on(&self, standing: &EpochChain) -> bool {
-        self.chain.later_recoveries(standing).next().is_none()
+    fn place(&self, standing: &EpochChain) -> Place {
+        let has_passed = self.chain.later_recoveries(standing).next().is_none();
+        if standing.later_recoveries(&self.chain).next().is_some() {
+            Place::Disputed
+        } else if has_passed
             || standing.has_era(self.chain.current().era()) && !self.is_ruled_out_by(standing)
+        {
+            Place::Standing
+        } else {
+            Place::GivenUp
+        }
     }
 }
 
-/// Says of each answer whether it is on the chain with the latest recovery that any of them holds.
-pub fn on_standing_chain(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<bool> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// It has passed the recoveries of the chain that stands, or has yet to come to them.
+    Standing,
+    GivenUp,
+    /// It holds a later recovery still, by keys that the other chain has replaced. Only the members can tell which is true.
+    Disputed,
+}
+
+/// Where each answer is, beside the chain with the latest recovery that any of them holds.
+pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place> {
     let is_credible = |answer: &Answer| checkpoint.is_none_or(|checkpoint| answer.heeds(checkpoint));
+    let is_pinned = |recovery: &Handoff| checkpoint.is_some_and(|checkpoint| checkpoint.holds(recovery));
     let standing = answers.iter().filter(|answer| is_credible(answer)).reduce(|best, answer| {
-        if best.chain.gives_way_to(&answer.chain, answer.decision.as_ref()) { answer } else { best }
+        let gives_way = best.chain.gives_way_to(&answer.chain, answer.decision.as_ref())
+            || best.chain.later_recoveries(&answer.chain).any(is_pinned);
+        if gives_way { answer } else { best }
     });
-    answers
-        .iter()
-        .map(|answer| is_credible(answer) && standing.is_some_and(|its| answer.is_on(&its.chain)))
-        .collect()
+    let place = |answer: &Answer| match standing.map(|standing| answer.place(&standing.chain)) {
+        Some(Place::Standing) if !is_credible(answer) => Place::GivenUp,
+        place => place.unwrap_or(Place::GivenUp),
+    };
+    answers.iter().map(place).collect()
 }
 
 /// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or into a later epoch.
@@ -142,6 +162,51 @@ pub fn lost<'a>(kept: &EpochChain, known: impl Iterator<Item = &'a EpochChain>) 
             && its.has_era(kept.current().era())
             && its.current().epoch > kept.current().epoch
     };
-    let beyond = known.filter(|its| kept.gives_way_to(its, None) || leads_on(its));
+    let beyond = known.filter(|its| kept.later_recoveries(its).next().is_some() || leads_on(its));
     beyond.max_by_key(|its| (its.newest_recovery(), its.current().epoch)).cloned()
+}
+
+#[cfg(test)]
+mod tests {
+    use switchyard_engine::EngineStatus;
+
+    use super::*;
+    use crate::commands::status::sample_status;
+
+    const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+
+    /// The first epoch has ended with block 1, in `round`, and with so many new keys.
+    fn answer(height: u64, round: u64, new_keys: u8) -> Answer {
+        let genesis = KEYS.genesis(Committee::new(4), "any", FaultModel::Byzantine, Timestamp(0));
+        let (remembered, parent) = (EpochChain::new(&genesis), genesis.header().hash());
+        let first = remembered.current();
+        let mut next = EpochConfig { number: EpochNumber(2), ..first.config.clone() };
+        (0..new_keys).for_each(|its| {
+            next.validators[usize::from(its)] = SecretKey::from_seed(&[its; 32]).public_key()
+        });
+        next.begin_era(&parent);
+        let header = Header {
+            height: Height(1),
+            parent,
+            epoch: first.epoch,
+            next_epoch: Some(next.into()),
+            ..genesis.header()
+        };
+        let slot = Slot { kind: SEAL, round: Round(round), sequence: Sequence(1) };
+        let statement = Statement { slot, subject: parent, claim: first.claim_of(&header) };
+        let seal = |its| (its, first.sign(its, &KEYS.key(TestKey::Validator(its)), statement).signature);
+        let certificate = Quorum { statement, signatures: [0, 1, 2].map(ValidatorId).map(seal).into() };
+        let chain = remembered.branch(&[Handoff { header, certificate }]).unwrap();
+        let engine = EngineStatus { height: Height(height), ..sample_status() };
+        let view = View { validator: ValidatorId(0), node: Default::default(), engine };
+        Answer { view, chain, remembered, accounts: 0, decision: None }
+    }
+
+    #[test]
+    fn a_recovery_by_keys_that_a_longer_chain_has_replaced_is_disputed_until_a_checkpoint_settles_it() {
+        let answers = [answer(20, 0, 2), answer(5, 1 << 63, 0)];
+        assert_eq!(places(&answers, None), [Place::Standing, Place::Disputed]);
+        assert_eq!(places(&answers, Some(&answers[1].chain)), [Place::GivenUp, Place::Standing]);
+        assert!(lost(&answers[0].chain, [&answers[1].chain].into_iter()).is_some());
+    }
 }

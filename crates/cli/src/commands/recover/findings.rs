@@ -8,7 +8,7 @@ use switchyard_engine::{EngineStatus, Phase, Turn};
 use switchyard_harness::survey::View;
 use switchyard_types::*;
 
-use super::chains::{self, Answer};
+use super::chains::{self, Answer, Place};
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -16,6 +16,8 @@ use crate::report::Report;
 const ACCOUNTS_UNSEEN: u32 = 1 << 16;
 /// The word of fewer validators than can lie retires no more than this.
 const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
+/// What a rank has beyond a multiple of this is [`stretch_of`] its decision.
+const RANK_STEP: u64 = 1 << 10;
 /// In microseconds. A rank that is further ahead than this could leave no room for later ones.
 const RANK_LEAD_MAX: u64 = 24 * 3600 * 1_000_000;
 
@@ -35,6 +37,8 @@ pub struct Findings {
     unproved: Vec<ValidatorId>,
     /// The validators on a chain that was given up.
     strays: Vec<ValidatorId>,
+    /// Those with a later recovery, which may or may not be the work of retired keys.
+    disputed: Vec<ValidatorId>,
     /// Epochs that are proved, and whose blocks no validator holds.
     lost: Option<EpochChain>,
     /// The most accounts that each validator has known of, the highest first.
@@ -58,11 +62,11 @@ impl Findings {
     pub async fn gather(client: &Client, without: &[ValidatorId]) -> Result<Self, Failure> {
         let (answers, mut unproved) = chains::answers(client, without).await;
         let checkpoint = client.network().checkpoint.as_ref();
-        let standing = chains::on_standing_chain(&answers, checkpoint);
-        let those = |stands| {
-            answers.iter().zip(&standing).filter(move |(_, its)| **its == stands).map(|(answer, _)| answer)
+        let places = chains::places(&answers, checkpoint);
+        let those = |place| {
+            answers.iter().zip(&places).filter(move |(_, its)| **its == place).map(|(answer, _)| answer)
         };
-        for Answer { view: View { validator: holder, engine, .. }, chain, .. } in those(true) {
+        for Answer { view: View { validator: holder, engine, .. }, chain, .. } in those(Place::Standing) {
             let Some((certified, certificate)) =
                 chains::header(client, (*holder, chain), engine.height).await
             else {
@@ -71,13 +75,13 @@ impl Findings {
             let slot = certificate.filter(|_| certified.next_epoch.is_none()).map(|its| its.statement.slot);
             let epoch = certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number);
             let Ok(signers) = chain.signers(epoch) else { continue };
-            let mut views: Vec<_> = those(true).map(|answer| answer.view.clone()).collect();
+            let mut views: Vec<_> = those(Place::Standing).map(|answer| answer.view.clone()).collect();
             unproved.extend(
                 views.extract_if(.., |view| view.engine.height > certified.height).map(|view| view.validator),
             );
             unproved.sort();
             views.sort_by_key(|view| view.validator);
-            let strays = those(false).map(|answer| answer.view.validator).collect::<BTreeSet<_>>();
+            let strays = those(Place::GivenUp).map(|answer| answer.view.validator).collect::<BTreeSet<_>>();
             let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]);
             let mut accounts: Vec<_> = answers.iter().map(|answer| answer.accounts).collect();
             accounts.sort_unstable_by(|a, b| b.cmp(a));
@@ -89,13 +93,15 @@ impl Findings {
                 signers,
                 views,
                 unproved,
+                disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),
                 lost: chains::lost(chain, known.chain(checkpoint)),
                 accounts,
                 receipted: Vec::new(),
             });
         }
-        let hint = if those(false).next().is_some() { ", under this folder's checkpoint.json" } else { "" };
+        let hint =
+            if those(Place::GivenUp).next().is_some() { ", under this folder's checkpoint.json" } else { "" };
         Err(Failure::not_now(
             "unavailable",
             format!("no validator answers with a block that it can prove{hint}"),
@@ -141,15 +147,16 @@ impl Findings {
         let accepts_loss = accepts_loss && trusts_answers;
         let mut undone = self.undone();
         undone.next_account = (undone.next_account + ACCOUNTS_UNSEEN).max(next_account).min(ACCOUNTS_MAX);
+        let undone = if accepts_loss { undone } else { Undone::default() };
         Decision {
-            rank: self.next_rank(),
+            rank: self.next_rank() + stretch_of(&undone),
             validators: self.signers.keys.to_vec(),
             epoch: self.signers.epoch,
             base,
             starts,
             accepts_loss,
             trusts_answers,
-            undone: if accepts_loss { undone } else { Undone::default() },
+            undone,
         }
     }
 
@@ -162,7 +169,8 @@ impl Findings {
     fn next_rank(&self) -> u64 {
         let mut times: Vec<_> = self.views.iter().map(|view| view.engine.network_time.0).collect();
         times.sort_unstable();
-        times[times.len() / 2].max(self.newest_recovery().and_then(Round::rank).map_or(0, |rank| rank + 1))
+        let above = self.newest_recovery().and_then(Round::rank).map_or(0, |rank| rank + 1);
+        times[times.len() / 2].clamp(above, u64::MAX >> 1).next_multiple_of(RANK_STEP)
     }
 
     fn undone(&self) -> Undone {
@@ -171,6 +179,11 @@ impl Findings {
             self.accounts.get(committee.liars_max()).or(self.accounts.last()).copied().unwrap_or_default();
         let known =
             self.accounts.first().map_or(0, |most| sure.saturating_add(ACCOUNTS_ON_HEARSAY_MAX).min(*most));
+        let given_up = self.lost.iter().flat_map(|lost| self.epochs.later_recoveries(lost));
+        let begun = given_up
+            .filter_map(|its| Some((its.recovery()?.rank()? % RANK_STEP) as u32 * ACCOUNTS_UNSEEN))
+            .max();
+        let protocol = &self.epochs.current().config.protocol;
         let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
             let differs = |member: &ValidatorId| {
                 self.lost
@@ -180,7 +193,12 @@ impl Findings {
             committee.validators().filter(differs).collect()
         };
         Undone {
-            next_account: known.min(ACCOUNTS_MAX),
+            next_account: known.max(begun.unwrap_or_default()).min(ACCOUNTS_MAX),
+            protocol: self
+                .lost
+                .as_ref()
+                .filter(|lost| lost.current().config.protocol != *protocol)
+                .map(|_| protocol.clone()),
             validator_keys: replaced(|epochs| &epochs.current().keys),
             operator_keys: replaced(EpochChain::operators),
             switch: self.certified.pending_switch.clone(),
@@ -202,6 +220,12 @@ impl Findings {
         let quorum = self.signers.quorum();
         let matters = (quorum..quorum + cut_off.len()).contains(&self.views.len());
         if matters { cut_off } else { Vec::new() }
+    }
+
+    /// Whether a validator that may yet catch up has not. One that does so from a snapshot counts as restarted.
+    pub fn has_laggards(&self) -> bool {
+        let lags = |view: &View| view.engine.height < self.certified.height;
+        !self.has_quorum() && self.lost.is_none() && self.views.iter().any(lags)
     }
 
     /// The validators that cannot seal, since they run with other keys than those of the epoch.
@@ -251,11 +275,19 @@ impl Findings {
             .those(|view| own_disks.contains(&view.validator) && self.frontier_of(view).is_none_or(is_kept));
         // A sealed block may be the last of a crash epoch, and liars may have had the next.
         let has_no_liars = self.signers.model == FaultModel::Crash && base.height == self.certified.height;
+        // An unseen recovery may have gone back into any epoch, and has a sealer only among those who would remember it.
+        let attesters = self.those(|view| view.engine.attests || own_disks.contains(&view.validator)).len();
+        let outside_a_recovery = committee.size() - self.epochs.least_quorum();
+        let is_beyond_liars = |count: usize, outside: usize| count > outside + committee.liars_max();
         if own_disks.len() <= outside_a_quorum
+            || attesters <= outside_a_recovery
             || self.receipt_left_out(base).or(self.lost_block(base)).is_some()
         {
             Risk::Open
-        } else if has_no_liars || witnesses.len() > outside_a_quorum + committee.liars_max() {
+        } else if has_no_liars
+            || is_beyond_liars(witnesses.len(), outside_a_quorum)
+                && is_beyond_liars(attesters, outside_a_recovery)
+        {
             Risk::RuledOut
         } else {
             Risk::Liars
@@ -267,7 +299,7 @@ impl Findings {
     }
 
     fn silent(&self) -> Vec<ValidatorId> {
-        let answered = [self.those(|_| true), self.strays.clone()].concat();
+        let answered = [self.those(|_| true), self.strays.clone(), self.disputed.clone()].concat();
         self.signers.committee().validators().filter(|validator| !answered.contains(validator)).collect()
     }
 
@@ -301,7 +333,16 @@ impl Findings {
         let closing = decision.proposal().id();
         let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
         let left_out = self.those(|view| self.frontier_of(view).is_some_and(is_left_out));
-        if self.has_quorum() {
+        if !self.disputed.is_empty() && !self.has_quorum() {
+            let message = format!(
+                "these validators hold a later recovery than validator {}, sealed by keys that its chain has replaced: {}. \
+                 If the members made that recovery, put its checkpoint in this folder as checkpoint.json. If not, go \
+                 --without those validators",
+                self.holder,
+                list(&self.disputed)
+            );
+            Err(Failure::not_now("unproved", message).with("validators", self.disputed.clone()))
+        } else if self.has_quorum() {
             Err(Failure::refused(
                 "not_stalled",
                 "a quorum of validators votes, so there is nothing to recover from",
@@ -373,6 +414,7 @@ impl Findings {
         let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
         validators[..] == self.signers.keys[..]
             && *rank <= self.next_rank() + RANK_LEAD_MAX
+            && rank % RANK_STEP == stretch_of(undone)
             && (!accepts_loss || *undone == expected)
     }
 
@@ -478,6 +520,12 @@ impl Findings {
     }
 }
 
+/// Where the account numbers go on, in units of [`ACCOUNTS_UNSEEN`]. The rank carries it into every checkpoint, so a later
+/// recovery goes past those numbers even if no validator remembers them.
+fn stretch_of(undone: &Undone) -> u64 {
+    undone.next_account.div_ceil(ACCOUNTS_UNSEEN).into()
+}
+
 /// Whether a laggard's seal lies beyond a certificate that it lacks. One of an earlier round is on a fork that lost.
 fn extends(seal: Frontier, certified: Slot) -> bool {
     seal.round >= certified.round && seal.sequence > certified.sequence
@@ -516,6 +564,7 @@ mod tests {
             views,
             unproved: Vec::new(),
             strays: Vec::new(),
+            disputed: Vec::new(),
             lost: None,
             accounts: vec![1],
             receipted: Vec::new(),
@@ -605,6 +654,20 @@ mod tests {
             };
             assert_eq!([5, 6].map(is_sound), [false, true]);
         }
+    }
+
+    #[test]
+    fn own_disks_rule_no_loss_out_if_a_raft_majority_may_have_recovered_without_them() {
+        let with_attesting_empty_disks = |count: u16| {
+            let mut views: Vec<_> = (1..5).map(|validator| view(validator, 9, 0, 9)).collect();
+            for (place, view) in (0..).zip(&mut views[..2]) {
+                (view.engine.phase, view.engine.attests) =
+                    (Phase::Following { reason: String::new() }, place < count);
+            }
+            let epochs = findings(5, FaultModel::Crash, Vec::new()).epochs;
+            risk_of(&Findings { epochs, ..findings(5, FaultModel::Byzantine, views) })
+        };
+        assert_eq!([0, 1].map(with_attesting_empty_disks), [Risk::Open, Risk::Liars]);
     }
 
     #[test]

@@ -21,6 +21,8 @@ use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 
 /// Validators may first have to catch up, so the decision is given to them again this often.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// A validator on a new machine may wait half as long before it begins to catch up.
+const LAGGARD_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Go on in a new epoch after more disks are lost than the network can spare, by a decision that members approve
 #[derive(clap::Args)]
@@ -72,15 +74,18 @@ struct Asking {
 }
 
 impl Asking {
-    async fn findings(&self, client: &Client) -> Result<Findings, Failure> {
+    /// It waits up to `patience` for laggards.
+    async fn findings(&self, client: &Client, patience: Duration) -> Result<Findings, Failure> {
         let proof_in =
             |path: &PathBuf| Ok(verify::check(path, EpochChain::new(&client.network().genesis))?.0.finality);
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
-        let deadline = Instant::now() + self.net.timeout;
+        let began = Instant::now();
         loop {
             let findings = Findings::gather(client, &self.without).await?;
             // The links of a validator that has just started may yet come up.
-            if findings.cut_off().is_empty() || Instant::now() > deadline {
+            let is_settled =
+                findings.cut_off().is_empty() && (!findings.has_laggards() || began.elapsed() >= patience);
+            if is_settled || began.elapsed() > self.net.timeout {
                 return Ok(findings.with_receipts(client, proofs).await);
             }
             sleep(DELIVERY_INTERVAL).await;
@@ -148,7 +153,7 @@ impl Business for Decision {
 
 /// A line for each thing beside payments that the decision takes back, with no line break after the last.
 fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
-    let Undone { next_account, validator_keys, operator_keys, switch } = undone;
+    let Undone { next_account, validator_keys, operator_keys, protocol, switch } = undone;
     if !accepts_loss {
         return String::new();
     }
@@ -164,6 +169,9 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
             );
         }
     }
+    if let Some(protocol) = protocol {
+        text += &format!("\nprotocol    a switch is undone, and the network runs {protocol} again");
+    }
     if let Some(Switch { protocol, height, .. }) = switch {
         text += &format!(
             "\nswitch      the one to {protocol} at block {height} is pending, even if it was cancelled later"
@@ -176,7 +184,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, accept_loss, next_account, asking } => {
             let client = asking.net.connect()?;
-            let findings = asking.findings(&client).await?;
+            let findings = asking.findings(&client, LAGGARD_WAIT_MAX).await?;
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
             findings.require_risk_taken(&decision)?;
@@ -189,7 +197,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
-            let findings = asking.findings(&client).await?;
+            let findings = asking.findings(&client, Duration::ZERO).await?;
             findings.require_sound(&file.motion)?;
             findings.require_risk_taken(&file.motion)?;
             let opening = "the validators bear out the motion to".into();
@@ -215,7 +223,7 @@ async fn submit(
     asking: &Asking,
 ) -> Result<Findings, Failure> {
     let (decision, deadline) = (&approved.motion, Instant::now() + asking.net.timeout);
-    let mut findings = asking.findings(client).await?;
+    let mut findings = asking.findings(client, Duration::ZERO).await?;
     if findings.has_carried_out(decision) {
         findings.require_receipts_kept(decision)?;
     } else {

@@ -140,6 +140,7 @@ pub fn sample_status() -> EngineStatus {
         },
         turn: None,
         key: None,
+        attests: false,
         start: Digest::ZERO,
         phase: Phase::Voting,
         chain_confirmed: true,
