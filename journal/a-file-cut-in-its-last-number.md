@@ -8,8 +8,7 @@
 **Cause.** We had taken a last row without a line break for ordinary, since editors write those, and had listed only the notations that we
 knew.
 
-**Fix.** Such a row is refused if it ends in the digits of an account or an amount. A total that agrees clears the amount. Up to three
-digits after a comma are a doubt in any notation, with the letter O as a zero. Opening balances share the reader.
+**Fix.** Such a row is refused if it ends in the digits of an account or an amount. A total that agrees clears the amount. Cents or thousands after a comma are a doubt in any notation, with the letter O as a zero. Opening balances share the reader.
 
 **Test.** `a_file_that_is_cut_anywhere_is_refused_or_pays_only_lines_of_the_whole` and `an_amount_that_a_comma_may_have_cut_is_refused`.
 

@@ -33,7 +33,7 @@ refused got a message with the cause. One more, an accounts file with only a hea
 
 **Wrong guesses.** We reasoned that long decimals come only from programs, which write every cell. And we listed the notations that we knew, so
 `1,234'567` paid 1, and so did `1,234€50` and `1,234-50`. The rule now names what is *not* a number: an ordinal, a date, or an id whose digits go on past a letter,
-a dash or a slash further than cents or an exponent would. A test crosses the notations with 9 units and 4 kinds of neighbouring row.
+a dash or a slash further than cents or an exponent would. Digits that go on past a dash or a slash, as in `123-45`, are references again, as in 0.5.0. A test crosses the notations with 9 units and 4 kinds of neighbouring row.
 
 The same reading found two more cuts that passed. An amount with two commas, in a column before the accounts, moved them by two places where
 the rule looked for one. And results were never judged, since a cut spoils their status, which is so only while the status stands after the amount.

@@ -12,4 +12,7 @@ number of lines was neither a result nor a conflict.
 
 **Test.** `a_list_that_a_program_has_paid_as_one_submission_is_not_paid_again_as_a_file`.
 
-**Cost.** None.
+**What failed.** That held only in turn. A model that tested the fix started both at once, and the program's submission landed between the
+look-up and the payments. So where one key could send the whole list, the first payer now goes alone, and the others only if the name was free there.
+
+**Cost.** One more commit for a list of up to 2,000 lines whose several payers share a key.

@@ -20,5 +20,9 @@ a copy of the first part can be ordered again as well, and `receipt` would find 
 **Cost.** Each job reads the latest header first, and four more names for each payer on a network that has had a recovery. The rerun cannot
 tell which lines were paid, since they may have been mended, so the user pays that payer's others under a new name.
 
-**What is left.** A copy that is held back until after the job's rerun, and still within its own minute, would pay twice. Closing that needs
-a ledger that refuses ids from before a recovery.
+**A second cause.** A model that tested the fix paused `--only-refused` until the job had been run again. The command then sent its signed
+lines once more by itself, and paid. It now takes each step of sending only within a second of hearing from more validators than can lie
+that no recovery has come: `refused_lines_are_not_sent_on_a_chain_that_has_undone_their_job`. That costs it a read each second.
+
+**What is left.** A lying validator that keeps a copy until after the job's rerun, and still within the copy's minute, could have it paid twice.
+Closing that needs a ledger that refuses ids from before a recovery. The runbook has payers wait out that minute.

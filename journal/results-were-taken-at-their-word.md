@@ -19,6 +19,9 @@ first receipt, and refused if its form has changed.
 
 **What failed.** An apostrophe before such references would keep them text, but would break every program that matches results by reference.
 
+A model that tested the fix found three faults in it. The comparison of references waited for a validator that was down, where the others had pruned.
+It stopped a job that 0.5.0 had begun with the rewritten reference. And a payer's own `status` column could no longer be ignored. All three are mended.
+
 **Cost.** `--only-refused` needs the column `index`, and fetches a receipt for each part with such a reference.
 
 **What is left.** Once the first block is pruned, no reference can be compared. Nor can an outcome of release 0.3.0, which kept none.

@@ -1,3 +1,6 @@
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
@@ -6,6 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use switchyard_client::{Client, Network, Options, read_genesis};
+use switchyard_crypto::HashDomain;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::{Spec, validator_folder};
 use switchyard_types::*;
@@ -144,6 +148,41 @@ impl Net {
             let client = Client::new(network, Options::default()).unwrap();
             self.processes.wait_ready(&client, PATIENCE).await.unwrap();
         });
+    }
+}
+
+/// A job that has made its checks and its claims. It says that it is paying before it does, and a full socket holds it there.
+pub struct HeldJob(Child, UnixStream);
+
+impl HeldJob {
+    pub fn start(folder: &Folder, line: &str, name: &str, payers: &[u32]) -> Self {
+        let (notes, mut full) = UnixStream::pair().unwrap();
+        full.set_nonblocking(true).unwrap();
+        while full.write(b".").is_ok() {}
+        full.set_nonblocking(false).unwrap();
+        let job = folder
+            .command(line)
+            .arg("--json")
+            .stdout(Stdio::piped())
+            .stderr(OwnedFd::from(full))
+            .spawn()
+            .unwrap();
+        let claim =
+            format!("claim {:.32}", HashDomain::new("switchyard 1 claim").hash_value(&name).to_string());
+        let deadline = Instant::now() + PATIENCE;
+        for payer in payers {
+            let look_up =
+                || folder.command(&format!("receipt --from {payer} --name")).arg(&claim).output().unwrap();
+            while !look_up().stdout.starts_with(b"zero_amount") {
+                assert!(Instant::now() < deadline, "it has not claimed account {payer}");
+            }
+        }
+        Self(job, notes)
+    }
+
+    pub fn finish(mut self) -> Ran {
+        std::io::copy(&mut self.1, &mut std::io::sink()).unwrap();
+        Ran::of(self.0)
     }
 }
 

@@ -91,6 +91,7 @@ fn opening_balances_that_can_be_read_in_two_ways_are_refused() {
         ("key,balance,note\nKEY,1,\"a\nKEY,2,b\"\n", "", "another row"),
         ("KEY;5\nkey,balance\nKEY,1\n", "", "above the header"),
         ("key,balance,name\nKEY,1,a\nKEY,25", "", "cut short"),
+        ("key,note,balance\nKEY,\"a\nb\",25", "", "cut short"),
         ("key,balance\nKEY,1\n", "--expect-count 2", "there are 1 accounts"),
     ]
     .into_iter()

@@ -42,3 +42,18 @@ fn a_job_that_waits_through_a_recovery_calls_no_undone_line_settled() {
     assert_eq!(doomed.run("submit wages.csv --name wages --results results.csv").json["settled"], 90_000);
     assert_eq!(gained(&doomed, 2), 90_000);
 }
+
+#[test]
+fn refused_lines_are_not_sent_on_a_chain_that_has_undone_their_job() {
+    let mut doomed = Doomed::start();
+    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n");
+    doomed.run("account freeze 20").done();
+    assert_eq!(doomed.run("submit wages.csv --name wages --results results.csv").exit, 1);
+    doomed.run("account unfreeze 20").done();
+    let line = "submit results.csv --only-refused --timeout 120";
+    let again = HeldJob::start(&doomed.net.folder, line, "wages+refused", &[10]);
+    doomed.recover(&ALL);
+    doomed.run("submit wages.csv --name wages").done();
+    assert_ne!(again.finish().exit, 0);
+    assert_eq!(gained(&doomed, 20), 500);
+}

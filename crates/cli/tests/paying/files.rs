@@ -6,7 +6,7 @@ use switchyard_client::{Client, Network, Options};
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use crate::fixture::{Folder, Net, Ran, number};
+use crate::fixture::{Folder, HeldJob, Net, Ran, number};
 use crate::{OPENING, balance, new_key};
 
 fn write_file(folder: &Folder, lines: impl IntoIterator<Item = (u32, u32, u64)>) {
@@ -314,18 +314,19 @@ fn a_list_that_a_program_has_paid_as_one_submission_is_not_paid_again_as_a_file(
         .iter()
         .for_each(|payer| _ = folder.run(&format!("account rekey {payer} --public-key {public_key}")).done());
     let lines = [(1, 2, 100), (3, 4, 700), (1, 777777, 5)];
+    write_file(folder, lines);
+    let line = "submit pay.csv --name wages --key firm.key";
+    let begun_before = HeldJob::start(folder, line, "wages", &[1, 3]);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
         let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
         let name = Name::of_job("wages", &action_of(lines));
         client.submit(&client.sign(&key, Some(name), action_of(lines)), None).await.unwrap();
     });
-    write_file(folder, lines);
-    let ran = folder.run("submit pay.csv --name wages --key firm.key").json;
-    assert_eq!(
-        [0, 1, 2].map(|line| ran["lines"][line]["status"].clone()),
-        ["settled", "settled", "unknown_account"]
-    );
+    for ran in [begun_before.finish(), folder.run(line)] {
+        let statuses = [0, 1, 2].map(|line| ran.json["lines"][line]["status"].clone());
+        assert_eq!(statuses, ["settled", "settled", "unknown_account"]);
+    }
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
 }
 

@@ -46,6 +46,8 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
     assert_eq!(firsts.each_ref().map(|first| first.exit), [0, 1, 0]);
     calendar.run(&format!("{} --receipt own.json", commands[0])).done();
     calendar.run("transfer --from 8 --to 9 --amount 1 --receipt other.json").done();
+    calendar.net.folder.write("rent.csv", "from,to,amount,reference\n6,777777,1,0017\n");
+    assert_eq!(calendar.run("submit rent.csv --name rent --results refused.csv").exit, 1);
     calendar.write_file("wages.csv", wages());
     let mut job = calendar.spawn("submit wages.csv --name wages --results cut.csv");
     while calendar.balance(3) == OPENING {}
@@ -112,6 +114,8 @@ fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_
     assert!(number(&finished.json["repeats"]) >= paid_before);
 
     let wiped = ValidatorId(3);
+    calendar.net.processes.kill(wiped);
+    calendar.run("submit refused.csv --only-refused --dry-run").done();
     calendar.net.processes.kill_all();
     std::fs::remove_dir_all(calendar.net.processes.folder(wiped).join("data")).unwrap();
     calendar.start_all();

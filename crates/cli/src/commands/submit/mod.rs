@@ -80,14 +80,15 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let held = held_keys(&client, &args.key)?;
     client.ready(client.validator_for(Scope::Account(transfers[0].from))).await?;
     let recoveries = Recoveries::fetch(&client).await?;
-    let label = match args.only_refused {
+    let (label, unless_begun) = match args.only_refused {
         true => {
-            refusals::check(&client, &label, &layout.refused, &transfers, &lines).await?;
-            again::label(&client, &label, &layout.refused, args.name).await?
+            let rewritten = refusals::check(&client, &label, &layout.refused, &transfers, &lines).await?;
+            (again::label(&client, &label, &layout.refused, args.name).await?, rewritten)
         }
-        false => label,
+        false => (label, unless_begun),
     };
-    let job = Arc::new(Job::new(client.clone(), recoveries, label.clone(), transfers));
+    let job = Job::new(client.clone(), recoveries, label.clone(), transfers);
+    let job = Arc::new(if args.only_refused { job.bound_to_its_chain(args.net.timeout) } else { job });
     let mut earlier = job.check_name().await?;
     if earlier.is_empty() {
         unless_begun.map_or(Ok(()), Err)?;

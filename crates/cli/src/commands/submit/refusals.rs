@@ -1,7 +1,7 @@
 //! Holds each line that a file of results calls refused against what the chain has made of it.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use switchyard_client::{Client, Confirmation, Error};
+use switchyard_client::{Client, Error};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -10,8 +10,9 @@ use crate::user::payment_file::Refused;
 const RECEIPTS_AT_ONCE: usize = 16;
 /// A spreadsheet keeps a whole number as it is, up to this many digits.
 const PLAIN_DIGITS_MAX: usize = 11;
-/// As in `Jan-27` and `1.2E+15`.
-const REWRITTEN_LETTERS_MAX: usize = 3;
+/// A spreadsheet reads and writes these, or their first three letters, within a number or a date.
+const WORDS: &str =
+    "e am pm january february march april may june july august september sept october november december";
 
 /// A part of the first job, and the file's lines that name it: each by its place in the part, and among the records.
 struct Part {
@@ -20,14 +21,15 @@ struct Part {
     rows: Vec<(usize, usize)>,
 }
 
-/// `transfers` are the records of the file, and `lines` where they stand in it.
+/// `transfers` are the records of the file, and `lines` where they stand in it. A rewritten reference is returned apart,
+/// since it must not stop a job that has been begun with it.
 pub async fn check(
     client: &Client,
     job: &str,
     refused: &Refused,
     transfers: &[Transfer],
     lines: &[usize],
-) -> Result<(), Failure> {
+) -> Result<Option<Failure>, Failure> {
     let bad_line = |(record, cause): (usize, String)| {
         Failure::input("bad_file", format!("line {}: {cause}. Nothing was sent", lines[record]))
             .with("line", lines[record])
@@ -36,26 +38,20 @@ pub async fn check(
     let may_be_rewritten =
         |part: &&Part| part.rows.iter().any(|(_, record)| is_number_or_date(&transfers[*record].reference));
     let compare = async |part: &Part| {
-        let Some(receipt) = receipt(client, part.payer, Lookup::Id(part.id)).await? else { return Ok(()) };
-        let Action::Transfers(sent) = &receipt.entry().submission.content.action else { return Ok(()) };
-        part.rows.iter().try_for_each(|&(place, record)| {
-            let before = sent.get(place).map_or("", |sent| &sent.reference);
-            check_reference(before, &transfers[record].reference).map_err(|cause| bad_line((record, cause)))
-        })
+        let receipt = match client.for_bulk().receipt(Scope::Account(part.payer), &Lookup::Id(part.id)).await
+        {
+            Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => return Ok(None),
+            receipt => receipt?,
+        };
+        let Action::Transfers(sent) = &receipt.entry().submission.content.action else { return Ok(None) };
+        Ok::<_, Failure>(part.rows.iter().find_map(|&(place, record)| {
+            let cause = check_reference(&sent.get(place)?.reference, &transfers[record].reference).err()?;
+            Some(bad_line((record, cause)))
+        }))
     };
-    stream::iter(parts.iter().filter(may_be_rewritten))
-        .map(compare)
-        .buffered(RECEIPTS_AT_ONCE)
-        .try_collect()
-        .await
-}
-
-/// None if it is pruned, or no validator that answers holds it.
-async fn receipt(client: &Client, payer: AccountId, lookup: Lookup) -> Result<Option<Confirmation>, Error> {
-    match client.for_bulk().receipt(Scope::Account(payer), &lookup).await {
-        Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => Ok(None),
-        receipt => receipt.map(Some),
-    }
+    let compared =
+        stream::iter(parts.iter().filter(may_be_rewritten)).map(compare).buffered(RECEIPTS_AT_ONCE);
+    compared.try_fold(None, async |first, next| Ok(first.or(next))).await
 }
 
 /// The parts that hold the lines, or else a record that the chain does not bear out, and why. Names are kept by payer, so a
@@ -80,12 +76,16 @@ async fn find(
             // Release 0.3.0 kept no result with a name. Once its block is pruned too, the file is the only record.
             let result = match first.result {
                 Some(result) => result,
-                None => match receipt(client, payer, Lookup::Name { label: job.into(), part }).await? {
-                    Some(receipt) => FirstResult::new(receipt.id(), receipt.index(), receipt.outcomes()),
-                    None => {
+                None => match client
+                    .receipt(Scope::Account(payer), &Lookup::Name { label: job.into(), part })
+                    .await
+                {
+                    Ok(receipt) => FirstResult::new(receipt.id(), receipt.index(), receipt.outcomes()),
+                    Err(Error::Pruned { .. }) => {
                         rows.clear();
                         continue;
                     }
+                    Err(error) => return Err(error),
                 },
             };
             let mut found = Part { payer, id: result.id, rows: Vec::new() };
@@ -112,22 +112,27 @@ fn not_its_line(payer: AccountId, job: &str) -> String {
 }
 
 fn is_number_or_date(text: &str) -> bool {
+    let is_known =
+        |word: &str| WORDS.split(' ').any(|known| [known, known.get(..3).unwrap_or(known)].contains(&word));
     text.contains(|c: char| c.is_ascii_digit())
-        && text.matches(char::is_alphabetic).count() <= REWRITTEN_LETTERS_MAX
+        && text
+            .to_lowercase()
+            .split(|c: char| !c.is_alphabetic())
+            .all(|word| word.is_empty() || is_known(word))
 }
 
 /// A spreadsheet saves a number or a date in a form of its own, whereas a person who mends one keeps its form.
 fn check_reference(before: &str, now: &str) -> Result<(), String> {
     let is_kept = before.len() <= PLAIN_DIGITS_MAX
         && before.parse::<u64>().is_ok_and(|number| number.to_string() == before);
-    let is_read_as_text = before.contains(|c: char| c.is_alphabetic() && !"eE".contains(c));
-    let form = |text: &str| text.replace(|c: char| c.is_ascii_digit(), "0");
-    if is_kept
-        || is_read_as_text
-        || !is_number_or_date(before)
-        || !is_number_or_date(now)
-        || form(before) == form(now)
-    {
+    let kind = |c: char| match c {
+        '0'..='9' => '0',
+        'a'..='z' => 'a',
+        'A'..='Z' => 'A',
+        _ => c,
+    };
+    let has_its_form = before.chars().map(kind).eq(now.chars().map(kind));
+    if is_kept || has_its_form || !is_number_or_date(before) || !is_number_or_date(now) {
         return Ok(());
     }
     Err(format!(
@@ -149,6 +154,8 @@ mod tests {
             ("01/02/2027", "1/2/2027"),
             ("12e3", "12000"),
             ("4.10", "4.1"),
+            ("MAR-27", "27-Mar"),
+            ("January 2027", "Jan-27"),
         ] {
             assert!(check_reference(before, now).is_err(), "{before} {now}");
         }
@@ -158,6 +165,7 @@ mod tests {
             ("2027-01", "2027-02"),
             ("000123", "invoice 123"),
             ("INV-1", "17"),
+            ("Jan 2027", "Feb 2027"),
             ("", "17"),
             ("007", ""),
         ] {

@@ -137,18 +137,18 @@ impl Job {
         let reference = format!("{} {}", PLACES[0], hex::encode(job_mark(&self.name.job)));
         let claim =
             |payer| Action::Transfers(vec![Transfer { reference: reference.clone(), ..claim_of(payer) }]);
-        let Some(&first) = payers.first() else { return Ok(true) };
-        let present = self.client.sign(&keys.of(first), None, claim(first)).content.id.time();
-        let period = (present - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
         let label = *CLAIM.hash_value(&self.label()).0.first_chunk().expect("a digest has 32 bytes");
-        for (&payer, period) in payers.iter().flat_map(|payer| [(payer, period - 1), (payer, period)]) {
-            let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
-            let content = Content { id, name: None, action: claim(payer) };
-            let submission = Submission::sign(self.client.network_id(), &keys.of(payer), content);
-            match self.client.submit(&submission, None).await {
-                Ok(_) => {}
-                Err(error) if error.is_refusal(Cause::Conflict) => return Ok(false),
-                Err(error) => return Err(self.unclaimed(error)),
+        for &payer in payers {
+            let present = (self.client.id_time() - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
+            for period in [present - 1, present] {
+                let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
+                let content = Content { id, name: None, action: claim(payer) };
+                let submission = Submission::sign(self.client.network_id(), &keys.of(payer), content);
+                match self.client.submit(&submission, None).await {
+                    Ok(_) => {}
+                    Err(error) if error.is_refusal(Cause::Conflict) => return Ok(false),
+                    Err(error) => return Err(self.unclaimed(error)),
+                }
             }
         }
         Ok(true)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use switchyard_client::{Cause, Error};
 use switchyard_types::*;
 
-use super::{Job, Paid, Results, Verdict, finals};
+use super::{Job, Keys, Paid, Results, Verdict, finals};
 use crate::failure::Failure;
 use crate::user::sending::conflict;
 
@@ -86,6 +86,29 @@ impl Job {
         }
     }
 
+    /// After a recovery, or after a program has taken the name, what a run has collected gives way to what the chain holds.
+    pub async fn confirm(&self, results: Results) -> Results {
+        let is_taken = results.stopped_by.as_ref().is_some_and(|error| error.is_refusal(Cause::Conflict));
+        let stopped_by = match self.require_same_chain() {
+            Err(recovery) => Some(recovery),
+            Ok(()) if is_taken => results.stopped_by,
+            Ok(()) => return results,
+        };
+        let (earlier, rest) = match self.check_name().await {
+            Err(failure) if failure.is_conflict() => (Earlier::default(), Verdict::Conflict),
+            found => (found.unwrap_or_default(), Verdict::Unknown),
+        };
+        Results { stopped_by, ..self.results_of(&earlier, rest) }
+    }
+
+    /// Whether a program could send the whole list as one submission, which takes the name only at the first payer.
+    pub(super) fn fits_one_submission(&self, keys: &Keys) -> bool {
+        let Keys::ByPayer(keys) = keys else { return false };
+        let one = keys.values().next().map(|key| key.public_key());
+        self.transfers.len() <= limits::SUBMISSION_TRANSFERS_MAX
+            && keys.values().all(|key| Some(key.public_key()) == one)
+    }
+
     /// The payers that have lines left.
     pub(super) fn unfinished(&self, earlier: &Earlier) -> impl Iterator<Item = usize> {
         (0..self.payers.len()).filter(|payer| !self.is_finished(*payer, earlier))
@@ -142,7 +165,7 @@ mod tests {
     use switchyard_client::{Addresses, Client, Network, Options, now};
 
     use super::*;
-    use crate::user::job::{Keys, Recoveries};
+    use crate::user::job::Recoveries;
 
     #[tokio::test]
     async fn a_rerun_that_gets_no_answer_still_reports_all_that_was_final() {

@@ -8,6 +8,7 @@
 
 mod claim;
 mod earlier;
+mod lease;
 mod recoveries;
 
 use std::collections::HashMap;
@@ -25,6 +26,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 pub use self::claim::{claim_label, is_claim};
 pub use self::earlier::Earlier;
+use self::lease::Lease;
 pub use self::recoveries::{Recoveries, refused_label};
 
 /// A submission and its receipt take about as many bytes as this many lines.
@@ -93,6 +95,8 @@ pub struct Job {
     client: Client,
     /// Those before this run began.
     recoveries: Recoveries,
+    /// Present if the list may be paid only on the chain that those leave.
+    lease: Option<Lease>,
     /// That of each payer's first part.
     name: Name,
     transfers: Vec<Transfer>,
@@ -152,7 +156,12 @@ impl Job {
             payers.resize_with(payers.len().max(place + 1), Vec::new);
             payers[place].push(line);
         }
-        Self { client, recoveries, name, transfers, payers }
+        Self { client, recoveries, lease: None, name, transfers, payers }
+    }
+
+    /// For a list that rests on what this chain holds. It waits up to `patience` for each word that the chain still stands.
+    pub fn bound_to_its_chain(self, patience: Duration) -> Self {
+        Self { lease: Some(Lease::new(self.client.clone(), self.recoveries.clone(), patience)), ..self }
     }
 
     pub fn label(&self) -> &str {
@@ -206,7 +215,13 @@ impl Job {
             pin!(groups.flat_map(|group| stream::iter(group.expect("signing cannot fail"))).fuse());
         let mut results = self.results_of(&earlier, Verdict::NotSent);
         let client = if earlier.is_old { self.client.clone() } else { self.client.for_new_names() };
-        let (mut paying, mut in_flight, mut window) = (JoinSet::new(), 0, *WINDOW_LINES.start());
+        // The first payer then goes alone, and the others only if the name was free there.
+        let is_led = earlier.is_empty()
+            && self.payers.len() > 1
+            && !is_claim(&self.transfers[0])
+            && self.fits_one_submission(keys);
+        let (mut paying, mut in_flight, mut window) =
+            (JoinSet::new(), 0, if is_led { 1 } else { *WINDOW_LINES.start() });
         let lines_of = |paid: &Paid| self.payers[paid.payer].len() + SUBMISSION_LINES;
         loop {
             tokio::select! {
@@ -215,9 +230,13 @@ impl Job {
                     let (paid, began): (Paid, Instant) = done.expect("paying cannot fail");
                     in_flight -= lines_of(&paid);
                     window = match began.elapsed() < PROMPT {
-                        true => *WINDOW_LINES.end().min(&(window + lines_of(&paid))),
-                        false => *WINDOW_LINES.start().max(&window.saturating_sub(lines_of(&paid))),
-                    };
+                        true => window + lines_of(&paid),
+                        false => window.saturating_sub(lines_of(&paid)),
+                    }
+                    .clamp(*WINDOW_LINES.start(), *WINDOW_LINES.end());
+                    if is_led && paid.payer == 0 {
+                        results.stopped_by = paid.error.clone();
+                    }
                     self.record(paid, &mut results);
                 }
                 Some((parts, paid)) = signed.next(), if in_flight < window && !results.is_halted() => {
@@ -265,7 +284,12 @@ impl Job {
                 paid.verdicts.extend(finals(receipt.outcomes().iter().copied(), place, receipt.id(), repeat));
                 progress.inc(receipt.outcomes().len() as u64);
             };
-            let Err(error) = client.submit_in_order(&parts, None, confirmed).await else { break };
+            let sending = client.submit_in_order(&parts, None, confirmed);
+            let sent = match &self.lease {
+                Some(lease) => lease.run(sending).await,
+                None => sending.await,
+            };
+            let Err(error) = sent else { break };
             // The name makes it safe to sign anew on anybody's word. It is of use while the job gets on, or time has passed.
             let gets_on = progress.position() > reached;
             let aged = client.id_time() - oldest.content.id.time() > limits::ID_LATE_MAX / 2;

@@ -5,7 +5,7 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
-use super::{Earlier, Job, Results, Verdict};
+use super::{Earlier, Job};
 use crate::failure::Failure;
 
 const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
@@ -28,6 +28,13 @@ impl Recoveries {
         Ok(Self::known_to(client))
     }
 
+    /// Fails once `client` has learnt of a further one.
+    pub(super) fn require_no_more(&self, client: &Client) -> Result<(), Error> {
+        let detail = "the members have recovered the network meanwhile, which may have undone payments";
+        let is_same = Self::known_to(client) == *self;
+        is_same.then_some(()).ok_or_else(|| Error::Unknown { last: None, detail: detail.into() })
+    }
+
     fn known_to(client: &Client) -> Self {
         let epochs = client.epochs();
         Self(
@@ -41,18 +48,8 @@ impl Recoveries {
 }
 
 impl Job {
-    /// Fails once the client has learnt of a recovery since the run began.
     pub(super) fn require_same_chain(&self) -> Result<(), Error> {
-        let detail = "the members have recovered the network meanwhile, which may have undone payments";
-        let is_same = Recoveries::known_to(&self.client) == self.recoveries;
-        is_same.then_some(()).ok_or_else(|| Error::Unknown { last: None, detail: detail.into() })
-    }
-
-    /// After a recovery, the receipts that a run has collected give way to what the chain now holds.
-    pub async fn confirm(&self, results: Results) -> Results {
-        let Err(error) = self.require_same_chain() else { return results };
-        let earlier = self.check_name().await.unwrap_or_default();
-        Results { stopped_by: Some(error), ..self.results_of(&earlier, Verdict::Unknown) }
+        self.recoveries.require_no_more(&self.client)
     }
 
     /// A payment of refused lines that is on its way when a recovery undoes their job can still settle. That job

@@ -10,6 +10,7 @@ pub struct Columns<'a> {
     required: usize,
     /// The rest, but for those that the user has said to ignore.
     unread: Vec<(usize, Harmless)>,
+    ignored: Vec<usize>,
 }
 
 impl<'a> Columns<'a> {
@@ -29,7 +30,8 @@ impl<'a> Columns<'a> {
             .filter(|place| !read.iter().any(|(_, its)| *its == Some(*place)) && !is_ignored(*place))
             .map(|place| (place, Harmless::under(header.cell(place), place == 0, L::IS_NUMBERED)))
             .collect();
-        Ok(Self { header, read, required: L::REQUIRED.len(), unread })
+        let ignored = (0..header.cells.len()).filter(|place| is_ignored(*place)).collect();
+        Ok(Self { header, read, required: L::REQUIRED.len(), unread, ignored })
     }
 
     /// What `parse` makes of the row's cell in the column `name`. A column that is left out has empty cells.
@@ -41,6 +43,12 @@ impl<'a> Columns<'a> {
     ) -> Result<T, String> {
         let (_, place) = self.read.iter().find(|(its, _)| *its == name).expect("the layout has named it");
         parse(place.map_or("", |place| row.cell(place))).map_err(|cause| format!("{name}: {cause}"))
+    }
+
+    /// The row's cell in a column that is not read, and whether the user has said to ignore that.
+    pub fn unread<'r>(&self, row: &'r Row, name: &str) -> (&'r str, bool) {
+        let place = self.header.places(name).next();
+        place.map_or(("", false), |place| (row.cell(place), self.ignored.contains(&place)))
     }
 
     pub(super) fn required(&self) -> impl Iterator<Item = usize> {

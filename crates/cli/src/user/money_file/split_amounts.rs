@@ -33,7 +33,9 @@ fn is_hexadecimal_id(word: &str) -> bool {
 fn with_zeros(word: &str) -> String {
     let rest = word.trim_start_matches(|c: char| c.is_numeric() || "oO".contains(c));
     let number = &word[..word.len() - rest.len()];
-    match number.len() > 1 && !rest.starts_with(char::is_alphabetic) {
+    let is_number =
+        number.len() == GROUP_DIGITS_MAX || number.len() > 1 && number.chars().all(|c| "0oO".contains(c));
+    match is_number && !rest.starts_with(char::is_alphabetic) {
         true => number.replace(['o', 'O'], "0") + rest,
         false => word.into(),
     }
@@ -43,20 +45,25 @@ fn with_zeros(word: &str) -> String {
 fn may_end_an_amount(next: &str, is_ragged: impl Fn() -> bool) -> bool {
     let word = &with_zeros(next.split(is_unseen).find(|word| !word.is_empty()).unwrap_or_default());
     if !word.starts_with(char::is_numeric) {
-        // A unit has more than one letter.
-        return word.starts_with(NO_CENTS) && word.matches(char::is_alphabetic).count() != 1;
+        let is_unit = matches!(word.matches(char::is_alphabetic).count(), 0 | 2 | 3)
+            && !word.contains(char::is_numeric);
+        return word.starts_with(NO_CENTS) && is_unit;
     }
     let (number, rest) = split_number(word);
     let leading = word.chars().take_while(|c| c.is_numeric()).count();
-    let is_group = leading <= GROUP_DIGITS_MAX;
+    let (is_short, is_thousands) = (leading <= GROUP_DIGITS_MAX, leading == GROUP_DIGITS_MAX);
     let Some(resumed) = rest.find(char::is_numeric) else {
-        return !is_ordinal_or_date(word) && (is_group || number.chars().all(|c| c == '0') || is_ragged());
+        let is_cents = is_short && number.matches(char::is_numeric).count() == leading;
+        let is_typed =
+            is_cents || is_thousands || number.contains(['\'', '’']) || number.chars().all(|c| c == '0');
+        return !is_ordinal_or_date(word) && (is_typed || !is_short && is_ragged());
     };
-    // The digits of an amount go on past a letter, a dash or a slash only for its cents or its exponent, as in
-    // `1,234-50` and `1,2345E+07`. Those of a date or an id go further.
+    // The digits of an amount go on past a letter only for its cents or its exponent, as in `1,234kr50` and
+    // `1,2345E+07`. Those of a date or an id go further, or past a dash or a slash.
     let (last, unit) = split_number(&rest[resumed..]);
-    let is_exponent = rest.starts_with(['e', 'E', 'x']) && (rest[1..].starts_with('+') || is_ragged());
-    (is_group || is_exponent)
+    let is_exponent =
+        rest.starts_with(['e', 'E', 'x']) && (is_short || rest[1..].starts_with('+') || is_ragged());
+    (is_exponent || is_thousands && rest.starts_with(char::is_alphabetic))
         && last.matches(char::is_numeric).count() <= GROUP_DIGITS_MAX
         && !unit.contains(char::is_numeric)
         && !is_hexadecimal_id(word)

@@ -15,6 +15,8 @@ use crate::user::values;
 const REFUSED_FOR_GOOD: [&str; 3] = ["insufficient_funds", "unknown_account", "frozen"];
 /// That of the ids which the command makes.
 const UUID_VERSION: u8 = 7;
+/// A payer's own file may well have so many of the columns of results.
+const OWN_COLUMNS_MAX: usize = 3;
 const RESULTS: &str = "these are the results of a job or a statement, whose settled lines would be paid again: to send \
                        only a job's refused lines, give --only-refused";
 
@@ -29,9 +31,8 @@ pub struct PaymentFile {
     pub first_job: Option<String>,
     pub refused: Refused,
     records: usize,
-    /// The columns by which results are known, even if the user has said to ignore them.
-    status: Option<usize>,
-    id: Option<usize>,
+    /// How many columns it has of those that only results need.
+    result_columns: usize,
     has_places: bool,
 }
 
@@ -70,9 +71,12 @@ impl PaymentFile {
         Ok(())
     }
 
-    /// Results may have lost some of their columns.
-    fn is_a_result(&self, row: &Row) -> bool {
-        let [status, id] = [self.status, self.id].map(|column| column.map_or("", |column| row.cell(column)));
+    /// Results may have lost some of their columns. Where few are left, the user may know a column to be its own.
+    fn is_a_result(&self, columns: &Columns, row: &Row) -> bool {
+        let [status, id] = ["status", "id"].map(|name| match columns.unread(row, name) {
+            (_, true) if self.result_columns <= OWN_COLUMNS_MAX => "",
+            (cell, _) => cell,
+        });
         let is_a_submission = id.parse::<SubmissionId>().is_ok_and(|id| id.0[6] >> 4 == UUID_VERSION);
         REFUSED_FOR_GOOD.contains(&status)
             || ["settled", "not_sent"].contains(&status)
@@ -101,7 +105,8 @@ impl Layout for PaymentFile {
 
     fn take_header(&mut self, header: &Row) -> Result<&'static [&'static str], String> {
         let has = |name| header.places(name).next().is_some();
-        (self.status, self.id) = (header.places("status").next(), header.places("id").next());
+        self.result_columns =
+            ["line", "status", "height", "index", "id", "name"].into_iter().filter(|name| has(name)).count();
         self.has_places = has("line") || has("height") || has("index");
         match self.only_refused {
             false if has("height") && (has("status") || has("index")) => Err(RESULTS.into()),
@@ -123,7 +128,7 @@ impl Layout for PaymentFile {
     }
 
     fn take_row(&mut self, columns: &Columns, row: &Row) -> Result<Option<(Transfer, u64)>, String> {
-        if !self.only_refused && self.is_a_result(row) {
+        if !self.only_refused && self.is_a_result(columns, row) {
             return Err(RESULTS.into());
         }
         if self.only_refused && !self.is_refused(columns, row)? {

@@ -140,7 +140,7 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
 #[test]
 fn the_rest_of_an_amount_in_any_notation_is_a_doubt_whatever_the_other_rows_hold() {
     let numbers = "5 50 500 234'567 234’567 234.567 234_567 234·56 234:50 234€50 234万5000 \
-                   234-50 234/50 234kr50 2345E+07 5e-3 5x10^3 ٥٠٠ ５００ - -- – =";
+                   234kr50 2345E+07 5e-3 5x10^3 ٥٠٠ ５００ - -- – =";
     let units = ["", "kr", " kr", "€", "/-", ".-", "\u{a0}EUR", " 000", " for 2027"];
     for rest in numbers.split(' ').flat_map(|number| units.map(|unit| format!("{number}{unit}"))) {
         for others in ["", "0,2,5,4711\n", "0,2,5\n", "0,2,5,rent,\n"] {
@@ -194,6 +194,10 @@ fn references_that_cannot_be_part_of_an_amount_pay() {
         "0,1,250,4711\n0,2,10,20270017\n",
         "0,1,250,3fa94c\n0,2,10,-x\n",
         "0,1,250,=b\n0,2,10,1234567e-89ab\n",
+        "0,1,250,01/27\n0,2,10,123-456\n",
+        "0,1,250,O2 bill\n0,2,10,-refund\n",
+        "0,1,250,01.2027\n0,2,10,1Q27\n",
+        "0,1,250,1/3 rent\n0,2,10,27-01\n",
         "0,1,250,INV-4711\n0,2,10,Invoice 17\n",
         "0,1,250,05.01.2027\n0,2,10,2027-01-05\n",
         "0,1,250,01/2027\n0,2,10,2027Q1\n",
@@ -300,7 +304,7 @@ fn results_are_known_for_what_they_are_whichever_columns_they_have_lost() {
         let ignoring = Checks { ignored: vec!["status".into(), "height".into()], ..Checks::default() };
         let shows_results = is_kept(5) || is_kept(8) || is_kept(6) && is_kept(7);
         if shows_results {
-            for checks in [&Checks::default(), &ignoring] {
+            for checks in [&Checks::default()].into_iter().chain((header.len() > 7).then_some(&ignoring)) {
                 let problems = parse(file.as_bytes(), checks).unwrap_err();
                 assert!(
                     problems.iter().all(|problem| problem.cause.contains("--only-refused")),
@@ -308,6 +312,16 @@ fn results_are_known_for_what_they_are_whichever_columns_they_have_lost() {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn a_payers_own_column_that_looks_like_a_result_can_be_ignored() {
+    for (file, column) in [
+        ("from,to,amount,name,status\n1,2,30,Al,not_sent\n".into(), "status"),
+        (format!("line,id,from,to,amount\n1,{ID},1,2,30\n"), "id"),
+    ] {
+        assert_eq!(amounts(&file, &Checks { ignored: vec![column.into()], ..Checks::default() }), [30]);
     }
 }
 
