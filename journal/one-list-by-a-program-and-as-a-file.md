@@ -16,3 +16,6 @@ number of lines was neither a result nor a conflict.
 look-up and the payments. So where one key could send the whole list, the first payer now goes alone, and the others only if the name was free there.
 
 **Cost.** One more commit for a list of up to 2,000 lines whose several payers share a key.
+
+**What is left.** A different list without the program's first payer still pays under that name, since the ledger has it for no other payer.
+Mending that takes a new ledger version.

@@ -169,3 +169,17 @@ fn only_a_client_beside_its_validator_is_sent_to_loopback() {
     }
     assert_eq!(["home/client", "."].map(api), ["127.0.0.1:7401", "alder.invalid:7401"]);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it signed accounts that nobody compared")]
+fn a_program_cannot_sign_without_its_own_accounts() {
+    let folder = Folder::new();
+    folder.write("swapped.csv", &format!("key,balance\n{},7\n", keygen(&folder, "drafters")));
+    add(&folder, "alder", "--network-name example --accounts swapped.csv").done();
+    let mut sign = folder.command("genesis sign --net draft --key alder.operator");
+    assert!(
+        !sign.stdin(Stdio::null()).output().unwrap().status.success(),
+        "it signed accounts that nobody compared"
+    );
+}

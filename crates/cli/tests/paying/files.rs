@@ -306,28 +306,48 @@ fn a_file_whose_rival_was_killed_while_it_claimed_is_told_conflict_only_if_it_ca
     assert_eq!([1, 2].map(|payee| balance(folder, payee) - OPENING), [30, 0]);
 }
 
+/// Accounts 1 and 3 get the key `firm.key`.
+fn found_firm(folder: &Folder) {
+    let public_key = new_key(folder, "firm.key");
+    for payer in [1, 3] {
+        folder.run(&format!("account rekey {payer} --public-key {public_key}")).done();
+    }
+}
+
+fn pay_wages_as_one_submission(folder: &Folder, action: Action) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+        client.submit(&client.sign(&key, Some(Name::of_job("wages", &action)), action), None).await.unwrap();
+    });
+}
+
 #[test]
 fn a_list_that_a_program_has_paid_as_one_submission_is_not_paid_again_as_a_file() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
-    let public_key = new_key(folder, "firm.key");
-    [1, 3]
-        .iter()
-        .for_each(|payer| _ = folder.run(&format!("account rekey {payer} --public-key {public_key}")).done());
+    found_firm(folder);
     let lines = [(1, 2, 100), (3, 4, 700), (1, 777777, 5)];
     write_file(folder, lines);
     let line = "submit pay.csv --name wages --key firm.key";
     let begun_before = HeldJob::start(folder, line, "wages", &[1, 3]);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
-        let name = Name::of_job("wages", &action_of(lines));
-        client.submit(&client.sign(&key, Some(name), action_of(lines)), None).await.unwrap();
-    });
+    pay_wages_as_one_submission(folder, action_of(lines));
     for ran in [begun_before.finish(), folder.run(line)] {
         let statuses = [0, 1, 2].map(|line| ran.json["lines"][line]["status"].clone());
         assert_eq!(statuses, ["settled", "settled", "unknown_account"]);
     }
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
+}
+
+/// A known issue: the ledger keeps a submission's name only for its first payer.
+#[test]
+#[should_panic(expected = "the line was paid twice")]
+fn a_name_that_a_program_has_used_for_several_payers_binds_each_of_them() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    pay_wages_as_one_submission(folder, action_of([(1, 2, 100), (3, 4, 700)]));
+    write_file(folder, [(3, 4, 700)]);
+    folder.run("submit pay.csv --name wages --key firm.key");
+    assert_eq!(balance(folder, 4), OPENING + 700, "the line was paid twice");
 }
 
 #[test]
