@@ -123,13 +123,17 @@ impl Mempool {
         Room { bytes: bytes.min(self.pool.own_room_bytes()), window_bytes: window.saturating_sub(used) }
     }
 
-    /// While this validator's batches are late, it makes no more of them than it can report.
+    /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.
     pub fn batch_interval_min(&self, now: Time, round_trip: Duration) -> Duration {
         let is_late =
             |oldest: &&Queued| oldest.available || now - oldest.since > 2 * (round_trip + QUEUEING_MAX);
-        self.pool.queue(self.me).next().filter(is_late).map_or(Duration::ZERO, |oldest| {
-            ((now - oldest.since) / REPORTS_PER_ORIGIN_MAX as u32).min(LATE_BATCH_INTERVAL_MAX)
-        })
+        let wait = self
+            .pool
+            .queue(self.me)
+            .next()
+            .filter(is_late)
+            .map_or(Duration::ZERO, |oldest| now - oldest.since);
+        (wait.max(self.detour) / REPORTS_PER_ORIGIN_MAX as u32).min(LATE_BATCH_INTERVAL_MAX)
     }
 
     fn pipeline_bytes(&self) -> usize {

@@ -252,3 +252,22 @@ fn a_validator_with_no_link_to_the_leader_keeps_up_with_its_clients() {
         assert_eq!(cluster.leader(), Some(leader));
     });
 }
+
+#[test]
+fn a_validator_with_no_link_to_the_leader_makes_no_more_batches_than_it_can_report() {
+    among_relays(&[FaultModel::Crash], |cluster| {
+        let leader = cluster.leader().unwrap();
+        let origin = cluster.others(&[leader])[0];
+        cluster.impose(Rule::between(&[origin], &[leader], Effect::Disconnect));
+        cluster.run_for(seconds(2));
+        let mut payments = Vec::new();
+        for _ in 0..300 {
+            payments.push(cluster.payment(1));
+            cluster.submit(origin, payments.last().unwrap());
+            cluster.run_for(millis(1));
+        }
+        cluster.expect("all are committed", millis(600), |cluster| {
+            payments.iter().all(|its| cluster.is_final(its))
+        });
+    });
+}
