@@ -1,6 +1,6 @@
 //! Well-signed messages with numbers, sets and sizes that no honest validator sends.
 
-use switchyard_engine::wire::{Heartbeat, Label, Message, Request, WireNote};
+use switchyard_engine::wire::{Circle, Heartbeat, Label, Message, Plan, Request, WireNote};
 
 use crate::fixture::*;
 use crate::relays::among_relays;
@@ -49,6 +49,9 @@ fn a_stranger_in_any_message_or_a_message_beyond_its_lane_convicts_its_sender() 
         let next_epoch = WireNote { body: vec![0; 2 << 10], ..WireNote::default() };
         let padding = Statement { claim: Claim::Panel((0..4).map(id).collect()), ..prepare };
         let padded = WireNote { votes: vec![cluster.pen(3).sign(epoch, padding)], ..WireNote::default() };
+        let circles = vec![Circle { relays: vec![id(0)], rest: (1..4).map(id).collect() }];
+        let one_relay_for_all =
+            Plan { start: 0, epoch, number: 0, dealt: 0, round: Round(0), after: Sequence(0), circles };
         for message in [
             vote(cluster, 3, epoch, prepare),
             heartbeat(Heartbeat { blamed: with_stranger, ..Heartbeat::default() }),
@@ -57,6 +60,7 @@ fn a_stranger_in_any_message_or_a_message_beyond_its_lane_convicts_its_sender() 
             Message::Request(Request::Manifest { origin: stranger, digest: Digest::ZERO }),
             Message::Note { epoch: epoch.next(), note: next_epoch, mark: None },
             Message::Note { epoch: epoch.next(), note: padded, mark: None },
+            Message::Plan(Box::new(one_relay_for_all)),
             Message::Lacking { label, held: vec![false; 100 << 10] },
         ] {
             let before = offences(cluster, 0, 3);
