@@ -19,5 +19,4 @@ chain for 10 s copies it, serves none of it, and must be wiped again. `new_machi
 
 **Cost.** A lone validator can no longer be audited. If most machines are new, nothing is served until the members have recovered.
 
-**What is left.** A liar that sealed the recovery can still attest the old chain. Together with all 16 that missed it, that misleads a client which reaches only them.
-Ruling it out would take a quorum for every read, and so no reads in any stall.
+**What is left.** A liar that sealed the recovery can still attest the old chain. A validator that missed the recovery may then serve that chain, so one validator's word is not enough for a client.

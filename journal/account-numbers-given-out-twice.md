@@ -23,4 +23,5 @@ tells the next drafter.
 **Tests.** `no_account_number_is_given_out_twice_in_three_recoveries_from_one_backup`, `an_accepted_loss_retires_account_numbers_but_not_one_of_an_older_release`.
 
 **Cost.** About 3 MB of state, and 0.2% of all numbers, for each accepted loss. If every mark is lost too, only the members know of more than 65,536 undone accounts, or of an earlier recovery
-whose checkpoint the drafter lacks. They must then give `--next-account`.
+whose checkpoint the drafter lacks. They must then give `--next-account`. No rule can do it for them, since the validators' answers are the same whether or not that recovery happened.
+`no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_recovery` shows it, and is expected to fail.

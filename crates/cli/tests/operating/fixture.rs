@@ -127,6 +127,12 @@ impl Net {
 
     /// A stopped network that release 0.3.0 left. Only the ports and the configuration files are new.
     pub fn unpack(sample: &str) -> Self {
+        let net = Self::unpack_of("0.3.0", sample);
+        assert_eq!(read_genesis(&net.folder.path(Network::GENESIS_FILE)).unwrap().version, 1);
+        net
+    }
+
+    pub fn unpack_of(release: &str, sample: &str) -> Self {
         let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
         spec.test.seed = 0;
         let net = Self::write(&spec);
@@ -134,9 +140,8 @@ impl Net {
         for validator in (0..4).map(ValidatorId) {
             std::fs::remove_dir_all(validator_folder(&root, validator).join("data")).unwrap();
         }
-        let archive = format!("{}/tests/samples/0.3.0-{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let archive = format!("{}/tests/samples/{release}-{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         assert!(Command::new("tar").args(["xf", &archive]).current_dir(&root).status().unwrap().success());
-        assert_eq!(read_genesis(&root.join(Network::GENESIS_FILE)).unwrap().version, 1);
         net
     }
 

@@ -273,3 +273,44 @@ fn replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_t
     assert_eq!(decide(&doomed, "decision.json")["undone"]["validator_keys"], json!([0, 1, 2]));
     assert_eq!(balance(), 1001);
 }
+
+/// A known issue. With no trace of the first recovery, the second cannot know of the numbers that its chain gave out.
+#[test]
+#[should_panic(expected = "a number was given out twice")]
+fn no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_recovery() {
+    let mut doomed = Doomed::start();
+    doomed.await_height(&doomed.pay(2)["height"]);
+    let [first, second] = ["alice", "bob"].map(|holder| {
+        await_noted(&doomed, &ALL, |_, _| true);
+        doomed.net.processes.kill_all();
+        forget(&doomed, &ALL);
+        doomed.recover(&ALL);
+        let key = doomed.run(&format!("keygen --out {holder}.key")).done()["public_key"].clone();
+        doomed.run(&format!("account open --member 1 --public-key {}", key.as_str().unwrap())).done()["account"].clone()
+    });
+    assert!(first != second, "a number was given out twice");
+}
+
+/// A known issue. Under release 0.4.0 this network switched, paid, went back to backups from before the switch, paid
+/// account 1 three more times and stopped. Its marks are still those of the chain that was given up.
+#[test]
+#[should_panic(expected = "sound disks were taken for backups")]
+fn a_network_that_went_back_an_epoch_under_0_4_0_votes_after_the_upgrade() {
+    let Net { processes, folder } = &mut Net::unpack_of("0.4.0", "recovered");
+    processes.start_all().unwrap();
+    let all_are = |status: &Value, state| {
+        status["validators"].as_array().unwrap().iter().all(|row| row["state"] == state)
+    };
+    let has_stalled = all_are(
+        &folder.await_status(|status| all_are(status, "voting") || all_are(status, "following")),
+        "following",
+    );
+    if has_stalled {
+        await_stall_from(folder, &ALL, &json!(1));
+        folder.run("recover propose decision.json --accept-loss").done();
+        approve(folder, "recover approve decision.json");
+        folder.run("recover submit decision.json").done();
+    }
+    assert_eq!(folder.run("balance 1").done()["balance"], 1_000_000_003);
+    assert!(!has_stalled, "sound disks were taken for backups");
+}
