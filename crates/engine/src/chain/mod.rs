@@ -241,7 +241,12 @@ impl Chain {
         outbox.push(Output::Committed(commit.clone()));
         (self.tip, self.last_commit, self.decision) = (newest, now, None);
         if let Some(handoff) = commit.handoff() {
+            let was_trusting = self.epochs.current().config.model == FaultModel::Crash;
             self.epochs.extend(&handoff).expect("its certificate and its claim were checked");
+            // Making this certificate again would take the seals of members that may lie from now on.
+            if was_trusting && self.epochs.current().config.model == FaultModel::Byzantine {
+                outbox.want_sync();
+            }
             self.tree.discard_all(pool);
             self.tree = Tree::new(self.epochs.current().origin(), self.epochs.current().config.model);
             (self.certificates, self.seals, self.executing) = Default::default();

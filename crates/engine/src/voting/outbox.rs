@@ -113,6 +113,11 @@ impl Outbox {
         std::mem::take(&mut self.held)
     }
 
+    /// Has all that is written synced at once, though no vote waits for it.
+    pub fn want_sync(&mut self) {
+        self.unsynced_bytes += UNSYNCED_BYTES_MAX + 1;
+    }
+
     pub fn is_sync_overdue(&self) -> bool {
         self.unsynced_bytes > UNSYNCED_BYTES_MAX
     }

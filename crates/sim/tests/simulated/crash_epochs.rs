@@ -328,3 +328,35 @@ fn fewer_of_a_pilots_keys_than_an_exit_quorum_forge_no_payment_for_a_laggard() {
         laggard_refuses_forged_payment(keys, true);
     }
 }
+
+/// The power fails everywhere, `after` the pilot's last certificate has formed. Two of seven then withhold their seals,
+/// as members may once the switch is final.
+fn power_fails_after_the_pilot(setup: Setup, after: Duration) {
+    let mut cluster = quiet(setup);
+    let everyone = cluster.everyone();
+    cluster.settle(1, &everyone, SOON);
+    let order = cluster.switch_order("pbft", 4);
+    cluster.submit(0, &order);
+    cluster.expect("the switch is final", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+    cluster.run_for(after);
+    for &machine in &everyone {
+        cluster.kill(machine);
+        cluster.machines[machine].data_disk.crash(None);
+    }
+    cluster.impose(Rule::between(&[5, 6], &everyone, Effect::Lose).only(&[Topic::Seal]));
+    everyone.iter().for_each(|&machine| cluster.restart(machine));
+    let has_switched = |cluster: &Cluster| cluster.status(0).unwrap().epoch > PILOT;
+    cluster.expect("the switch is made again", seconds(30), has_switched);
+}
+
+#[test]
+fn the_last_certificate_of_a_pilot_outlasts_a_power_cut() {
+    (0..20).for_each(|seed| power_fails_after_the_pilot(Setup { seed, ..lean("raft", 7) }, millis(100)));
+}
+
+#[test]
+#[should_panic(expected = "the switch is made again")]
+fn known_bug_liars_stall_a_switch_whose_certificate_was_lost_before_its_first_sync() {
+    let slow_disks = |seed| Setup { seed, job_max: millis(100), ..lean("raft", 7) };
+    (0..20).for_each(|seed| power_fails_after_the_pilot(slow_disks(seed), Duration::ZERO));
+}
