@@ -22,6 +22,7 @@ Stance = bytes | str | None
 FIRST_USE_HEIGHT = 12
 SUBMITTED_TO: list[int] = []
 """The fakes whose streams have had a submission."""
+RUNNING: list["Fake"] = []
 SIFTED: list[list[str]] = []
 """The names in each `GetOldNames`. Those that begin with `new` are new, but fake 0 says the opposite."""
 
@@ -33,15 +34,15 @@ def validator_key(genesis: Genesis, validator: int) -> SecretKey:
 
 class Fake(rpc.ValidatorServicer):
     def __init__(self, genesis: Genesis, validator: int, stance: Stance, ended: threading.Event) -> None:
-        self._genesis, self._validator, self._stance, self._ended = genesis, validator, stance, ended
+        self._genesis, self._validator, self.stance, self._ended = genesis, validator, stance, ended
 
     def SubmitStream(self, request_iterator: Any, context: Any) -> Iterator[api.Answers]:
         numbers = count()
         for request in request_iterator:
             for _ in request.submissions:
                 SUBMITTED_TO.append(self._validator)
-                if isinstance(self._stance, bytes):
-                    _, finality, inclusion = decode(self._stance, Receipt.read)
+                if isinstance(self.stance, bytes):
+                    _, finality, inclusion = decode(self.stance, Receipt.read)
                     answer = api.Answer(number=next(numbers), inclusion=inclusion.encoding)
                     yield api.Answers(finalities=[finality.encoding], answers=[answer])
                 else:
@@ -50,21 +51,21 @@ class Fake(rpc.ValidatorServicer):
     def Witness(self, request: Any, context: Any) -> api.Testimony:
         reply: api.HandoffsReply | api.NamesReply | api.OldNamesReply | api.ReceiptReply | api.Refusal
         question = api.Question.FromString(request.question)
-        if self._stance is not None and question.HasField("get_names"):
+        if self.stance is not None and question.HasField("get_names"):
             mark = digest("job memo", question.get_names.job)[:8]
             result = b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
             first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
             upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0
             reply = api.NamesReply(first_uses=[first_use], upgrade_height=upgrade_height)
-        elif self._stance is not None and question.HasField("get_old_names"):
+        elif self.stance is not None and question.HasField("get_old_names"):
             names = [old.name for old in question.get_old_names.names]
             SIFTED.append(names)
             is_liar = self._validator == 0
             reply = api.OldNamesReply(may_be_used=[name.startswith("new") == is_liar for name in names])
-        elif self._stance is not None and question.HasField("get_handoffs"):
+        elif self.stance is not None and question.HasField("get_handoffs"):
             reply = api.HandoffsReply(height=2**32)
-        elif isinstance(self._stance, bytes):
-            reply = api.ReceiptReply(receipt=self._stance)
+        elif isinstance(self.stance, bytes):
+            reply = api.ReceiptReply(receipt=self.stance)
         else:
             reply = self._refusal()
         answer, refused = reply.SerializeToString(), isinstance(reply, api.Refusal)
@@ -75,10 +76,10 @@ class Fake(rpc.ValidatorServicer):
         return api.Testimony(validator=self._validator, refused=refused, answer=answer, signature=signature)
 
     def _refusal(self) -> api.Refusal:
-        if not isinstance(self._stance, str):
+        if not isinstance(self.stance, str):
             self._ended.wait()
             return api.Refusal()
-        return api.Refusal(cause=api.Cause.Value(f"CAUSE_{self._stance.upper()}"))
+        return api.Refusal(cause=api.Cause.Value(f"CAUSE_{self.stance.upper()}"))
 
 
 @contextmanager
@@ -86,10 +87,12 @@ def fakes(genesis: Genesis, stances: Sequence[Stance]) -> Iterator[Network]:
     ended, addresses = threading.Event(), []
     SUBMITTED_TO.clear()
     SIFTED.clear()
+    RUNNING.clear()
     with ExitStack() as servers:
         for validator, stance in enumerate(stances):
             server = grpc.server(ThreadPoolExecutor(8))
-            rpc.add_ValidatorServicer_to_server(Fake(genesis, validator, stance, ended), server)  # type: ignore[abstract]
+            RUNNING.append(Fake(genesis, validator, stance, ended))  # type: ignore[abstract]
+            rpc.add_ValidatorServicer_to_server(RUNNING[-1], server)
             addresses.append(f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}")
             server.start()
             servers.callback(server.stop, 0)

@@ -127,3 +127,24 @@ def test_empty_messages_do_not_hold_a_submission_past_its_timeout(network: Netwo
     hooks = {validator: {"SubmitStream": refusing(api.CAUSE_BUSY)} for validator in HONEST}
     with fronted(network, {**hooks, LIAR: {"SubmitStream": trickle}}) as misled, pytest.raises(Unanswered):
         asyncio.run(submit(misled))
+
+
+def test_a_short_read_does_not_wait_for_a_reply_that_keeps_coming(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def never_end(_: Messages, context: grpc.ServicerContext) -> Messages:
+        while context.is_active():
+            time.sleep(0.05)
+        return iter(())
+
+    async def read(misled: Network) -> int:
+        async with (
+            asyncio.timeout(PATIENCE_SECONDS),
+            AsyncClient(misled, LIAR, timeout_seconds=600) as reader,
+        ):
+            # gRPC's server sends only whole messages, so this stands for the liar's bytes.
+            monkeypatch.setattr(reader._reader().home, "delivering_until", lambda *_: time.monotonic() + 1)
+            return (await reader.account(20)).balance
+
+    with fronted(network, {LIAR: {"Witness": never_end}}) as misled:
+        assert asyncio.run(read(misled)) == OPENING_BALANCE

@@ -4,9 +4,11 @@ import shutil
 from collections.abc import Iterator
 
 import pytest
+from fronts import Hooks, fronted, refusing
 from networks import VALIDATORS, Cluster, pay
 
-from switchyard import Client, Credit, GivenUp, Network, Transfer
+from switchyard import Client, Credit, GivenUp, Network, Transfer, Unanswered
+from switchyard.v1 import validator_pb2 as api
 
 ALL = range(VALIDATORS)
 
@@ -143,3 +145,19 @@ def test_a_running_client_follows_the_members_back_to_replaced_keys(cluster: Clu
         recover_from(cluster, "old", epoch=1)
         assert client.submit(pay(client, network, Transfer(0, 7, 1))).outcomes == ("settled",)
         assert client.account(7).balance == 10**9 + 1
+
+
+def test_a_liar_and_one_that_can_have_missed_a_recovery_do_not_show_that_a_block_stands(
+    cluster: Cluster,
+) -> None:
+    with Client(cluster.network) as client:
+        height = client.submit(pay(client, cluster.network, Transfer(0, 1, 1))).height
+    mute: dict[int, Hooks] = {sealer: {"Witness": refusing(api.CAUSE_BEHIND)} for sealer in (2, 3)}
+    for validator in ALL:
+        cluster.run(f"balance 1 --validator {validator}")
+    with (
+        fronted(cluster.network, mute) as misled,
+        Client(misled, 0, timeout_seconds=2) as reader,
+        pytest.raises(Unanswered),
+    ):
+        reader.block_hash(height)

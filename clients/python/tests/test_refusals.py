@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from fakes import FIRST_USE_HEIGHT, SIFTED, SUBMITTED_TO, Stance, fakes
+from fakes import FIRST_USE_HEIGHT, RUNNING, SIFTED, SUBMITTED_TO, Stance, fakes
 from test_vectors import GENESIS, vectors
 
 from switchyard import (
@@ -190,6 +190,16 @@ def test_a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses(
     monkeypatch.setattr(time, "time_ns", lambda: made_ns + 20 * 10**9 * len(SUBMITTED_TO))
     with hearing(RECEIPT, None, None, None, timeout_seconds=1) as client, pytest.raises(Unanswered):
         client.submit(PAID)
+
+
+def test_a_refusal_for_now_is_final_once_its_submission_has_expired() -> None:
+    with fakes(GENESIS, ["unauthorised"] * 4) as network, Client(network) as client:
+        with pytest.raises(Unanswered):
+            client.submit(PAID)
+        for fake in RUNNING:
+            fake.stance = "expired"
+        with pytest.raises(Refused, match="unauthorised"):
+            client.submit(PAID)
 
 
 def changed(receipt: bytes, part: bytes) -> bytes:

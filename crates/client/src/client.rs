@@ -1,9 +1,12 @@
 //! The client itself. Its calls are in the files beside this one, by subject.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::sync::Semaphore;
 
@@ -63,6 +66,8 @@ pub(crate) struct Shared {
     pub backlog: Backlog,
     pub witnessed: Witnessed,
     pub sieve: Sieve,
+    /// By id, and so oldest first. See [`Error::refusal_for_now`].
+    pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
     submissions: Arc<Health>,
 }
@@ -104,6 +109,7 @@ impl Client {
             backlog: Backlog::new(),
             witnessed: Witnessed::default(),
             sieve: Sieve::new(),
+            refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,
             network,

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use switchyard_api::{BlockReply, Span};
 use switchyard_types::{Header, Height, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep, timeout};
@@ -208,7 +209,10 @@ impl Follower {
             Some(Ok(block)) => Ok(Some((Some(source), block))),
             None if !must_exist => Ok(None),
             // A plain read asks the others, and tells a pruned block from one validator's failure.
-            _ => self.client.block(height).await.map(|block| Some((None, block))),
+            _ => match self.client.block(height).await {
+                Err(Error::Behind { .. }) if !must_exist => sleep(REOPEN_PAUSE).map(|()| Ok(None)).await,
+                block => Ok(Some((None, block?))),
+            },
         }
     }
 }

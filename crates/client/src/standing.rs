@@ -1,7 +1,7 @@
 //! Whether an answer comes from the chain that stands. A chain that a recovery gave up has true certificates, so a
 //! liar could show its receipts and blocks to a client that has not heard of that recovery.
 //!
-//! So nothing is shown unless more validators than can lie have said, within the last second, which recoveries there
+//! So nothing is shown unless enough validators have said, within the last second, which recoveries there
 //! are. No block's time spares a read that question, since this machine's clock may be off the chain's by any amount.
 
 use std::fmt::Display;
@@ -90,6 +90,17 @@ impl Client {
         }
     }
 
+    /// Among so many is an honest one that has sealed any recovery. It is not enough that one is honest, since liars can
+    /// keep a validator that has missed a recovery from hearing of it.
+    fn attesters(&self) -> usize {
+        let committee = self.network().committee();
+        let may_have_missed = committee.size() - committee.quorum(FaultModel::Byzantine);
+        match self.epochs().current().model {
+            FaultModel::Byzantine => may_have_missed + self.witnesses(),
+            FaultModel::Crash => self.witnesses().max(may_have_missed + 1),
+        }
+    }
+
     /// A block that `is_new` may be beyond the height that the witnesses had a moment ago.
     async fn hear_witnesses(&self, height: Height, is_new: bool, asking: Asking) -> Result<bool, Error> {
         let has_news = || self.has_news(asking);
@@ -109,11 +120,11 @@ impl Client {
         };
         while !has_news() && !word.borrow().is_some_and(covers) {
             let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
-            let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };
+            let plan = Plan { kind: Kind::Read, prefer: None, width: self.attesters(), queues: false };
             let (asked_at, mut reached) = (Instant::now(), Vec::new());
             let judge = |its_height| {
                 reached.push(its_height);
-                match plan.width - reached.len() {
+                match self.attesters().saturating_sub(reached.len()) {
                     0 => Verdict::Done(reached.iter().copied().min()),
                     more => Verdict::Needs(more),
                 }

@@ -185,6 +185,21 @@ impl Client {
         .filter(|validator| validator.index() < self.shared.links.len())
     }
 
+    /// A refusal for now is final once its submission has expired. A caller that only signed anew would never end.
+    fn with_first_cause(&self, id: SubmissionId, error: Error) -> Error {
+        let refused = &mut *self.shared.refused_for_now.lock();
+        refused.extend(error.refusal_for_now().map(|cause| (id.0, cause)));
+        if refused.len() > IN_FLIGHT_MAX {
+            refused.pop_first();
+        }
+        match error.is_refusal(Expired).then(|| refused.remove(&id.0)).flatten() {
+            Some(cause) => {
+                Error::Refused { cause, detail: "its minute has passed, so it can no longer settle".into() }
+            }
+            None => error,
+        }
+    }
+
     async fn confirm(
         &self,
         outgoing: &Arc<Outgoing>,
@@ -209,7 +224,12 @@ impl Client {
                 // Block time is ahead of this machine's clock, and the next id must be dated by it.
                 self.latest_header().await.ok();
             }
-            let receipt = answer?;
+            let expiry = outgoing.content.id.time() + limits::ID_LATE_MAX + Duration::from_micros(1);
+            if answer.as_ref().is_err_and(|error| error.refusal_for_now().is_some()) && expiry < now() {
+                // Only a later block makes the refusal final, and an idle network makes one only if asked.
+                Box::pin(self.close_period(expiry)).await.ok();
+            }
+            let receipt = answer.map_err(|error| self.with_first_cause(outgoing.content.id, error))?;
             // A submission that was signed or ordered just now was in no earlier block, so it needs no witnesses.
             let is_new =
                 [receipt.id().time(), receipt.header().time].iter().any(|its| is_lately_in_call(began, *its));

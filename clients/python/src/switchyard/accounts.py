@@ -42,9 +42,8 @@ async def _newest(reads: Validators, number: int, latest: bool) -> Reading:
             await link.checked(lambda: require(reading.place >= min(seen, link.proved.furthest), problem))
         return reading
 
-    readings = await Race(reads, in_tasks(attempt), lambda heard, _: max(0, width - len(heard))).run(
-        width=width
-    )
+    race = Race(reads, in_tasks(attempt), lambda heard, _: max(0, width - len(heard)), is_short=True)
+    readings = await race.run(width=width)
     return max(readings, key=lambda reading: reading.place)
 
 

@@ -1,6 +1,8 @@
 """Signs, submits and reads, and checks every answer."""
 
 import asyncio
+import random
+from collections import OrderedDict
 from collections.abc import AsyncGenerator, Iterable, Iterator
 from contextlib import aclosing, suppress
 from typing import Self
@@ -30,9 +32,12 @@ from .results import (
 from .sieve import Sieve
 from .standing import Standing, is_lately_in_call, now_us
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
-from .submitter import Submitter
+from .submitter import IN_FLIGHT_MAX, Submitter
 from .v1 import validator_pb2 as api
 from .validators import Validators
+
+REFUSAL_PAUSE_SECONDS = 1.0
+ID_LATE_MAX_US = 60_000_000
 
 
 class AsyncClient:
@@ -60,6 +65,7 @@ class AsyncClient:
         self._standing: Standing | None = None
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
+        self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 
     async def __aenter__(self) -> Self:
@@ -92,7 +98,13 @@ class AsyncClient:
         content = submission.content
         try:
             first = await self._standing_receipt(submission)
+        except Unanswered as silence:
+            if silence.cause:
+                await self._note_refusal(content.id, silence.cause)
+            raise
         except Refused as refusal:
+            if refusal.cause == "expired" and (cause := self._refused_for_now.pop(content.id, None)):
+                raise Refused(cause, "its minute has passed, so it can no longer settle") from None
             if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
                 raise await rerun_without_receipt(self._reader(), payer, content.name, content.id) from None
             if refusal.cause == "expired" and (payer := content.payer()) is not None:
@@ -107,6 +119,22 @@ class AsyncClient:
         ):
             raise UsedBeforeUpgrade(first.height, first.outcomes)
         return first
+
+    async def _note_refusal(self, refused: UUID, cause: str) -> None:
+        """It is final once a block is past the id's minute. An idle network makes one only if asked."""
+        self._refused_for_now[refused] = cause
+        if len(self._refused_for_now) > IN_FLIGHT_MAX:
+            self._refused_for_now.popitem(last=False)
+        if (expiry_us := (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1) < now_us():
+            request, reads = api.HeightAtRequest(time_us=expiry_us, close=True), self._reader()
+            close = in_tasks(
+                lambda link, _: link.ask("GetHeightAt", request, api.HeightAtReply, signed=False)
+            )
+            with suppress(Refused, Unanswered, TimeoutError):
+                async with asyncio.timeout(REFUSAL_PAUSE_SECONDS):
+                    await Race(reads, close).run(random.choice(reads.all))
+        # A caller that sends it again at once must not flood the validators.
+        await asyncio.sleep(min(REFUSAL_PAUSE_SECONDS, self._timeout_seconds))
 
     async def _first_receipt(self, submission: Submission) -> Confirmation:
         self._enter_loop()

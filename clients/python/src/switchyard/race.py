@@ -10,7 +10,7 @@
 7. A refusal stands only when more validators sign it than can lie, and `pruned` only once all have answered.
    One whose refusal the answer belies becomes a suspect.
 8. While an attempt's bytes keep coming, the request does not time out, unless more validators than can lie
-   have said `behind`. Nor is the attempt joined by another before half the timeout has passed.
+   have said `behind`. Nor is a long message asked of another before half the timeout has passed.
 
 It runs on callbacks, because an outage puts thousands of submissions into races at once.
 """
@@ -37,6 +37,8 @@ OVERTAKING_MARGIN_SECONDS = 0.05
 SLOW_LINE_BYTES_PER_SECOND = 50_000
 # No true answer takes that line so long, so a liar cannot hold a request open by sending bytes for ever.
 OVERTIME_MAX_SECONDS = 300.0
+# In overtime, a long answer that is still arriving is asked of one more validator this often.
+OVERTIME_TURN_SECONDS = 30.0
 CLOSED = "the client was closed before an answer came"
 
 Ask = Callable[[Validator, bool], asyncio.Future[T]]
@@ -61,9 +63,15 @@ class Race(Generic[T]):
     _hedges = 0
 
     def __init__(
-        self, validators: Validators, ask: Ask[T], judge: Judge[T] | None = None, unseen_bytes: int = 0
+        self,
+        validators: Validators,
+        ask: Ask[T],
+        judge: Judge[T] | None = None,
+        unseen_bytes: int = 0,
+        is_short: bool = False,
     ) -> None:
-        """Without `judge`, the first good answer ends it."""
+        """Without `judge`, the first good answer ends it. A short answer is cheap to ask for again."""
+        self._is_short = is_short
         self._validators, self._ask, self._judge = validators, ask, judge
         self._slack = unseen_bytes / SLOW_LINE_BYTES_PER_SECOND
         self._running: dict[asyncio.Future[T], tuple[Validator, float]] = {}
@@ -217,17 +225,17 @@ class Race(Generic[T]):
             return
         now = monotonic()
         wake_at = min(self._deadline, self._tally.ends_at) if self._tally else self._deadline
-        if now < wake_at:
-            self._pay_owed(now)
-            self._hedge(now)
-            times = [self._retry_at if self._owed else 0.0, self._hedge_at if self._running else 0.0]
-            wake_at = min([wake_at, *(time for time in times if time > now)])
-        elif self._tallied().is_too_early() or (
-            (wake_at := min(self._delivering_until(GAP_MAX_SECONDS), wake_at + OVERTIME_MAX_SECONDS)) <= now
-        ):
+        if now >= wake_at and not self._tallied().is_too_early():
+            wake_at = min(self._delivering_until(GAP_MAX_SECONDS), wake_at + OVERTIME_MAX_SECONDS)
+        if now >= wake_at:
             silent = next((validator.validator for validator, _ in self._running.values()), None)
             self._ended.set_exception(self._tallied().give_up(self._validators.timeout_seconds, silent))
             return
+        # In overtime too, since those that are sending may all be liars.
+        self._pay_owed(now)
+        self._hedge(now)
+        times = [self._retry_at if self._owed else 0.0, self._hedge_at if self._running else 0.0]
+        wake_at = min([wake_at, *(time for time in times if time > now)])
         self._timer.cancel()
         self._timer = self._validators.loop.call_later(wake_at - now, self._look)
 
@@ -260,8 +268,9 @@ class Race(Generic[T]):
         validators = self._validators
         if not self._running or now < self._hedge_at:
             return
-        served_until = self._delivering_until(validators.patience + self._slack)
-        self._hedge_at = min(served_until, self._launched_at + validators.timeout_seconds / 2)
+        served_until = 0.0 if self._is_short else self._delivering_until(validators.patience + self._slack)
+        turn = validators.timeout_seconds / 2 if now < self._deadline else OVERTIME_TURN_SECONDS
+        self._hedge_at = min(served_until, self._launched_at + turn)
         if now < self._hedge_at:
             return
         on_suspects = all(validator.is_suspect for validator, _ in self._running.values())

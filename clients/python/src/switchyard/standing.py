@@ -3,7 +3,7 @@
 A chain that a recovery gave up has true certificates, so a liar could show its receipts and blocks to a
 client that has not heard of that recovery.
 
-So nothing is shown unless more validators than can lie have said, within the last second, which recoveries
+So nothing is shown unless enough validators have said, within the last second, which recoveries
 there are. No block's time spares a read that question, since this machine's clock may be off by any amount.
 """
 
@@ -15,6 +15,7 @@ from typing import TypeVar
 
 from .encoding import require
 from .errors import Unanswered
+from .genesis import Model
 from .link import Link
 from .race import Race, in_tasks
 from .results import ALL_EPOCHS
@@ -82,8 +83,8 @@ class Standing:
                 raise Word("behind", f"it does not know that block {height} stands", is_signed=True)
             return reply.height
 
-        def judge(heights: list[int], witnesses: int) -> int:
-            return 0 if has_news() else witnesses - len(heights)
+        def judge(heights: list[int], _: int) -> int:
+            return 0 if has_news() else max(0, self._attesters() - len(heights))
 
         while not has_news() and not is_covered():
             if self._question_ended is not None:
@@ -91,14 +92,25 @@ class Standing:
                 continue
             ended = self._question_ended = asyncio.Event()
             try:
-                asked_at, race = time.monotonic(), Race(self._reads, in_tasks(attempt), judge)
-                heights = await race.run(width=self._reads.witnesses, began=began)
+                asked_at, race = time.monotonic(), Race(self._reads, in_tasks(attempt), judge, is_short=True)
+                heights = await race.run(width=self._attesters(), began=began)
                 if not has_news():
                     self._heard_at, self._height = asked_at, min(heights)
             finally:
                 self._question_ended = None
                 ended.set()
         return not has_news()
+
+    def _attesters(self) -> int:
+        """Among so many is an honest one that has sealed any recovery.
+
+        It is not enough that one is honest, since liars can keep a validator from hearing of a recovery.
+        """
+        size, witnesses = len(self._reads.all), self._reads.witnesses
+        may_have_missed = size - Model.BYZANTINE.quorum(size)
+        if self._proved.epochs.current().model is Model.CRASH:
+            return max(witnesses, may_have_missed + 1)
+        return may_have_missed + witnesses
 
     async def _await_turn(self, ended: asyncio.Event, height: int, began: float) -> None:
         """All wake at once. A lock would pass on only once in each round of a busy event loop."""

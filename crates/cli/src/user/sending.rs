@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use switchyard_client::{Cause, Client, Error, FirstUses, Proofs};
+use switchyard_client::{Cause, Client, Error, FirstUses};
 use switchyard_types::*;
 
 use crate::failure::Failure;
@@ -11,6 +11,8 @@ use crate::user::signing::operators_after;
 use crate::user::values::show_time;
 
 const PRUNED_RECEIPT_WAIT: Duration = Duration::from_secs(3);
+/// For the validator that has just said that it is ready. After that, the others are asked.
+const QUICK_WAIT: Duration = Duration::from_secs(1);
 
 pub async fn send(
     client: &Client,
@@ -19,7 +21,7 @@ pub async fn send(
     action: Action,
 ) -> Result<Summary, Failure> {
     let name = label.map(|label| Name::of_job(label, &action));
-    send_signed(client, scope_of(&action), || Ok(client.sign(key, name, action))).await
+    send_signed(client, scope_of(&action), || Ok(client.sign(key, name.clone(), action.clone()))).await
 }
 
 fn scope_of(action: &Action) -> Scope {
@@ -31,12 +33,14 @@ fn scope_of(action: &Action) -> Scope {
 pub async fn send_signed(
     client: &Client,
     scope: Scope,
-    sign: impl FnOnce() -> Result<Submission, Failure>,
+    sign: impl Fn() -> Result<Submission, Failure>,
 ) -> Result<Summary, Failure> {
     let validator = client.ready(client.validator_for(scope)).await?;
+    let refusal = lack_of_authority(client, validator, &sign()?).await?;
+    // That check took time, and may have shown a newer block to date the id by.
     let submission = sign()?;
     let content = &submission.content;
-    if let Some(refusal) = lack_of_authority(client, &submission).await? {
+    if let Some(refusal) = refusal {
         // A rerun gets its first result under any key.
         let first = match &content.name {
             Some(name) => earlier_run(client, &name.label, &content.action).await,
@@ -68,7 +72,11 @@ pub async fn send_signed(
 
 /// The refusal that the ledger would give its key now. That is final only while nothing has been sent, since a copy
 /// that has left can settle once the key is right.
-async fn lack_of_authority(client: &Client, submission: &Submission) -> Result<Option<Error>, Failure> {
+async fn lack_of_authority(
+    client: &Client,
+    ready: ValidatorId,
+    submission: &Submission,
+) -> Result<Option<Error>, Failure> {
     let refused = |cause, detail: &str| Some(Error::Refused { cause, detail: detail.into() });
     let is_owner = match submission.content.scope() {
         Scope::Member(member) => {
@@ -76,8 +84,9 @@ async fn lack_of_authority(client: &Client, submission: &Submission) -> Result<O
             operators.get(member.index()) == Some(&submission.key)
         }
         // One validator's word is enough to go ahead, since the ledger judges again.
-        Scope::Account(payer) => match client.accounts(&[payer], None, Proofs::Skipped).await {
-            Ok(read) if read.accounts[0].key == submission.key => true,
+        Scope::Account(payer) => match client.only(ready).with_timeout(QUICK_WAIT).account(payer, None).await
+        {
+            Ok((_, account)) if account.key == submission.key => true,
             _ => match client.account(payer, None).await {
                 Err(error) if error.is_refusal(Cause::NotFound) => {
                     return Ok(refused(Cause::UnknownPayer, "an account that it debits does not exist"));

@@ -56,7 +56,7 @@ pub enum Conduct {
     ReplaysOnce,
     /// Fills its streams with messages that answer nothing.
     Murmurs,
-    /// Opens a stream of movements, and sends nothing on it.
+    /// Sends nothing on a stream of movements, and junk on one of blocks.
     Withholds,
     /// Has a submission ordered, and keeps the receipt for six seconds.
     HoldsBack,
@@ -275,6 +275,9 @@ impl Validator for Service {
 
     async fn follow_blocks(&self, request: Request<Span>) -> Reply<Replies<BlockReply>> {
         let conduct = self.0.admit_read().await?;
+        if conduct == Conduct::Withholds {
+            return Ok(Response::new(stream::once(async { Ok(BlockReply::default()) }).boxed()));
+        }
         let skipped = u64::from(conduct == Conduct::Replays);
         let heights = request.get_ref().from_height + skipped..;
         let blocks: Vec<_> = heights.map_while(|height| self.0.block(height, conduct)).map(Ok).collect();
@@ -357,7 +360,7 @@ impl Validator for Service {
             }));
         }
         // One that has pruned a receipt still knows its chain.
-        let has_pruned = *self.0.conduct.lock() == Conduct::Refuses(Cause::Used);
+        let has_pruned = matches!(*self.0.conduct.lock(), Conduct::Refuses(Cause::Used | Cause::Pruned));
         let unconfirmed = !has_pruned && self.0.admit_read().await? == Conduct::Unsure;
         let height = self.0.chain.lock().blocks.len() as u64;
         Ok(Response::new(HandoffsReply { epoch: 1, height, unconfirmed, ..HandoffsReply::default() }))

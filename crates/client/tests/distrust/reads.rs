@@ -173,3 +173,10 @@ async fn sources_that_waste_the_whole_timeout_do_not_end_a_read_of_movements() {
     let read = |_| client.movements(Holder::Account(PAYER), Height(1)..=Height(3), |_| {});
     futures_util::future::try_join_all((0..30).map(read)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_false_stream_does_not_end_a_follower_of_an_idle_network() {
+    let net = Fakes::start(&[Withholds; VALIDATORS]);
+    let mut follower = net.client.with_timeout(Duration::from_secs(2)).follow(Height(1));
+    assert!(tokio::time::timeout(Duration::from_secs(3), follower.next()).await.is_err());
+}

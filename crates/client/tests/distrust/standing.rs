@@ -94,3 +94,12 @@ async fn a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses() 
     let end = net.client.with_timeout(Duration::from_secs(7)).submit(&net.payment(5, None), None).await;
     assert!(matches!(end, Err(Error::Unknown { .. })), "{end:?}");
 }
+
+#[tokio::test]
+async fn the_liars_and_all_that_can_have_missed_a_recovery_do_not_show_that_a_block_stands() {
+    let net = three_blocks(&[]);
+    (2 * LIARS_MAX..VALIDATORS).for_each(|sealer| net.set(sealer, Down));
+    assert!(matches!(net.hasty().block(Height(1)).await, Err(Error::Unavailable { .. })));
+    net.set(VALIDATORS - 1, Honest);
+    net.client.block(Height(1)).await.unwrap();
+}

@@ -292,3 +292,12 @@ async fn a_validator_that_keeps_its_line_busy_with_a_file_leaves_time_to_ask_ano
         tokio::time::timeout(Duration::from_secs(15), client.submit_in_order(&[part], None, drop)).await;
     paid.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_refusal_for_now_is_final_once_its_submission_has_expired() {
+    let net = Fakes::start(&[Refuses(Cause::Unauthorised); VALIDATORS]);
+    let payment = net.payment(5, None);
+    net.client.submit(&payment, None).await.unwrap_err();
+    (0..VALIDATORS).for_each(|validator| net.set(validator, Refuses(Cause::Expired)));
+    assert!(net.client.submit(&payment, None).await.unwrap_err().is_refusal(Cause::Unauthorised));
+}

@@ -33,10 +33,12 @@ pub fn commits(
     caller: Arc<Caller>,
     span: Span,
 ) -> Result<Replies<CommitReply>, Refusal> {
-    let (sent, read) = (Mutex::new(None), if span.in_pieces { pieces } else { whole });
+    let (sent, in_pieces) = (Mutex::new(None), span.in_pieces);
+    let read = if in_pieces { pieces } else { whole };
     follow(context, caller, span, move |context, heights| {
         let (history, mut sent) = (context.sources.reader.history(), sent.lock());
-        let start = || point_before(history, *heights.start()).map(|point| Sent { point, step_bytes: 0 });
+        let start =
+            || point_before(history, *heights.start(), in_pieces).map(|point| Sent { point, step_bytes: 0 });
         let so_far = sent.map_or_else(start, Ok).map_err(stored::refusal)?;
         read(history, heights, sent.insert(so_far)).map_err(stored::refusal)
     })
@@ -91,7 +93,7 @@ fn pieces(history: &History, heights: RangeInclusive<Height>, sent: &mut Sent) -
 }
 
 /// Commits without blocks may lie between the block before and the first one wanted.
-fn point_before(history: &History, height: Height) -> Result<Point, ReadError> {
+fn point_before(history: &History, height: Height, in_pieces: bool) -> Result<Point, ReadError> {
     if height == Height(1) {
         return Ok(start_of(EpochNumber(1)));
     }
@@ -99,6 +101,12 @@ fn point_before(history: &History, height: Height) -> Result<Point, ReadError> {
         Err(ReadError::Pruned { .. }) => history.commit(height),
         before => before,
     }?;
+    // Another validator's commit may have ended with the block before, where this one has further steps.
+    let ends_before = |last: &Header| last.height.next() == height && last.next_epoch.is_none();
+    let before = commit.steps.iter().find(|step| step.execution.headers.last().is_some_and(ends_before));
+    if let Some(step) = before.filter(|_| in_pieces) {
+        return Ok(Point { epoch: commit.epoch, sequence: step.proposal.sequence });
+    }
     if commit.headers().all(|header| header.height < height) {
         return Ok(end_of(&commit));
     }

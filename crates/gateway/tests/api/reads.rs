@@ -348,3 +348,13 @@ async fn the_submission_that_closes_a_period_shows_the_askers_clock_and_not_the_
     let batch = validator.next_batch().await;
     assert_eq!(batch.submissions().next().unwrap().0.content.id.time(), end);
 }
+
+#[tokio::test]
+async fn pieces_begin_right_after_the_step_of_the_block_before() {
+    let mut validator = Validator::new();
+    let [one, other] = [1, 2].map(|amount| vec![batch(&[validator.chain.pay(1, 2, amount)])]);
+    let first = validator.commit(vec![one, vec![]]).await;
+    validator.commit(vec![other]).await;
+    let replies = all(validator.api().follow_commits(Span { in_pieces: true, ..span(2, 2) }).await).await;
+    assert_eq!(replies[0].steps, encode(&first.steps[1]));
+}

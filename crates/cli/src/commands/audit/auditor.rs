@@ -55,8 +55,11 @@ pub struct Totals {
 pub struct Auditor {
     ledger: Ledger,
     pub epochs: EpochChain,
-    /// The newest proposal.
+    /// The proposal that made the newest block.
     anchor: Anchor,
+    /// The steps after it, which are executed and not committed. With no block to pin, they may be of a chain that was
+    /// given up, so another validator's can replace them.
+    loose: Vec<Step>,
     /// Of every block so far, by height.
     pub hashes: Vec<Digest>,
     pub totals: Totals,
@@ -78,7 +81,7 @@ impl Auditor {
         let epochs = EpochChain::new(genesis);
         let (anchor, hashes) = (epochs.current().origin(), vec![genesis.header().hash()]);
         let pins = standing.map(|header| (header.height, header.hash())).collect();
-        Self { ledger, epochs, anchor, hashes, totals: Totals::default(), pins }
+        Self { ledger, epochs, anchor, loose: Vec::new(), hashes, totals: Totals::default(), pins }
     }
 
     pub fn newest(&self) -> &Header {
@@ -91,10 +94,12 @@ impl Auditor {
         let place = (self.epochs.current().config.number, self.anchor.sequence);
         commit.steps.retain(|step| (commit.epoch, step.proposal.sequence) > place);
         let Some(first) = commit.steps.first() else { return Ok(()) };
-        if (commit.epoch, first.proposal.sequence) != (place.0, place.1.next()) {
+        let kept = (first.proposal.sequence.0.saturating_sub(place.1.next().0)) as usize;
+        if commit.epoch != place.0 || kept > self.loose.len() {
             return Err(Flaw::Gap);
         }
-        let anchor = commit.steps.iter().try_fold(self.anchor.clone(), follow)?;
+        let start = self.loose[..kept].last().map_or(self.anchor.clone(), |step| step.proposal.anchor());
+        let anchor = commit.steps.iter().try_fold(start, follow)?;
         if commit.certificate.statement.subject != anchor.id {
             return Err(Flaw::BrokenChain);
         }
@@ -105,12 +110,27 @@ impl Auditor {
         }
         let sealed = commit.headers().next_back().unwrap_or(self.ledger.certified()).clone();
         self.epochs.current().check_certificate(&sealed, &commit.certificate)?;
-        self.execute(&commit, &sealed)?;
-        self.anchor = match commit.handoff() {
-            Some(handoff) => self.epochs.extend(&handoff).map(|()| self.epochs.current().origin())?,
-            None => anchor,
-        };
-        self.ledger.commit(&commit);
+        let executed = self.execute(&commit, &sealed).and_then(|()| {
+            commit.handoff().map_or(Ok(()), |handoff| self.epochs.extend(&handoff).map_err(Flaw::from))
+        });
+        if let Err(flaw) = executed {
+            self.loose[kept..].iter().for_each(|step| _ = self.ledger.execute(&step.proposal, &step.batches));
+            return Err(flaw);
+        }
+        self.loose.truncate(kept);
+        self.loose.extend_from_slice(&commit.steps);
+        if let Some(last) = commit.steps.iter().rposition(|step| !step.execution.headers.is_empty()) {
+            let steps = self.loose.drain(..=kept + last).collect();
+            self.ledger.commit(&Commit {
+                epoch: commit.epoch,
+                steps,
+                certificate: commit.certificate.clone(),
+            });
+            self.anchor = commit.steps[last].proposal.anchor();
+        }
+        if commit.handoff().is_some() {
+            (self.anchor, self.loose) = (self.epochs.current().origin(), Vec::new());
+        }
         self.totals.certificates += 1;
         for header in commit.headers() {
             self.hashes.push(header.hash());

@@ -5,11 +5,13 @@ mod sources;
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use switchyard_client::{Client, Error};
 use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
+use tokio::time::timeout;
 
 use self::auditor::{Auditor, Totals};
 use self::replay::replay;
@@ -155,13 +157,13 @@ async fn replay_from_all(
         let client =
             client.for_bulk().with_timeout(if is_patient { patience } else { patience.min(PATIENCE_MAX) });
         let claimed = Height(node_of(source).map_or(0, |node| node.height));
-        let before = auditor.totals.certificates;
-        let stop = match replay(&client, source, target.unwrap_or(claimed), auditor).await {
+        let before = auditor.newest().height;
+        let stop = match replay(&client, source, target.unwrap_or(claimed), is_patient, auditor).await {
             Ok(()) if target.is_some() => Stop::Done,
             Ok(()) => Stop::Unserved("it has no more".into()),
             Err(stop) => stop,
         };
-        Turn { has_gained: auditor.totals.certificates > before, stop }
+        Turn { has_gained: auditor.newest().height > before, stop }
     };
     go_round(sources, client.witnesses(), turn).await
 }
@@ -214,8 +216,14 @@ async fn compare(client: &Client, views: &[View], end: Height, auditor: &Auditor
         proved.is_some_and(|proved| proved.header(header.height) == Some(header))
     };
     let mut all = Comparison::default();
-    for (&View { validator, .. }, (height, answer)) in views.iter().zip(join_all(views.iter().map(ask)).await)
+    let mut asked: FuturesUnordered<_> =
+        views.iter().map(async |view| (view.validator, ask(view).await)).collect();
+    // A liar can draw its answer out for minutes, so once enough agree, the rest get only a little longer.
+    let mut left = Duration::MAX;
+    while let (began, Ok(Some((validator, (height, answer))))) =
+        (Instant::now(), timeout(left, asked.next()).await)
     {
+        left = left.saturating_sub(began.elapsed());
         match answer {
             Ok((header, _)) if header.hash() == auditor.hashes[height.0 as usize] => {
                 all.agreeing.extend((height == end).then_some(validator))
@@ -227,6 +235,10 @@ async fn compare(client: &Client, views: &[View], end: Height, auditor: &Auditor
             Err(error @ Error::Wrong { .. }) => all.lies.push(error.to_string()),
             Err(_) => {}
         }
+        if all.agreeing.len() >= client.witnesses() {
+            left = left.min(2 * PATIENCE_MAX);
+        }
     }
+    all.agreeing.sort();
     all
 }

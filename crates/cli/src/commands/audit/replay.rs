@@ -8,6 +8,7 @@ use switchyard_api::{Cause, CommitReply, REPLY_BYTES_MAX, Refusal, Span};
 use switchyard_client::Client;
 use switchyard_types::*;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tonic::{Status, Streaming};
 
 use super::auditor::{Auditor, Flaw, SignedCommit};
@@ -21,6 +22,7 @@ pub async fn replay(
     client: &Client,
     source: ValidatorId,
     until: Height,
+    is_patient: bool,
     auditor: &mut Auditor,
 ) -> Result<(), Stop> {
     let from = auditor.newest().height.next();
@@ -34,7 +36,11 @@ pub async fn replay(
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
     while auditor.newest().height < until {
         while stop.is_none() && checks.len() < threads {
-            match served(client, source, next_commit(&mut commits)).await {
+            let next = timeout(
+                if is_patient { Duration::MAX } else { TURN_MAX },
+                served(client, source, next_commit(&mut commits)),
+            );
+            match next.await.unwrap_or(Err(Stop::Silent)) {
                 Ok((steps, rest)) => {
                     checks.push_back(spawn_blocking(move || SignedCommit::check(&network, &steps, &rest)));
                     stop =

@@ -12,7 +12,7 @@ fn auditor(standing: &[Header]) -> Auditor {
     Auditor::new(&genesis(), standing.iter())
 }
 
-/// A chain with one block for each amount.
+/// A chain with one block for each amount, and none for 0.
 fn steps(amounts: &[u64]) -> Vec<Step> {
     let (Auditor { mut ledger, mut anchor, .. }, genesis) = (auditor(&[]), genesis());
     let step = |&amount: &u64| {
@@ -20,7 +20,7 @@ fn steps(amounts: &[u64]) -> Vec<Step> {
         let id = SubmissionId::new(genesis.time, &[amount as u8; 10]);
         let content = Content { id, name: None, action: Action::Transfers(vec![transfer]) };
         let payment = Submission::sign(&genesis.id(), &TEST.key(TestKey::Account(AccountId(0))), content);
-        let batches = vec![Batch::of(&[payment]).unwrap()];
+        let batches = Vec::from_iter((amount > 0).then(|| Batch::of(&[payment]).unwrap()));
         let proposal = Proposal::new(ProposalContent {
             parent: anchor.id,
             sequence: anchor.sequence.next(),
@@ -28,7 +28,10 @@ fn steps(amounts: &[u64]) -> Vec<Step> {
             proposer: ValidatorId(0),
             time: genesis.time,
             memo: Vec::new(),
-            batches: vec![BatchRef { id: batches[0].id(), source: ValidatorId(0) }],
+            batches: batches
+                .iter()
+                .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
+                .collect(),
         });
         anchor = proposal.anchor();
         Step { execution: Arc::new(ledger.execute(&proposal, &batches)), proposal, batches }
@@ -39,7 +42,7 @@ fn steps(amounts: &[u64]) -> Vec<Step> {
 fn sealed(steps: &[Step]) -> SignedCommit {
     let (epoch, last) = (EpochChain::new(&genesis()).current().clone(), steps.last().unwrap());
     let slot = Slot { kind: SEAL, round: Round(0), sequence: last.proposal.sequence };
-    let claim = epoch.claim_of(&last.execution.headers[0]);
+    let claim = epoch.claim_of(steps.iter().rev().find_map(|step| step.execution.headers.last()).unwrap());
     let statement = Statement { slot, subject: last.proposal.id(), claim };
     let sign = |its| (its, epoch.sign(its, &TEST.key(TestKey::Validator(its)), statement).signature);
     let certificate = Quorum { statement, signatures: epoch.committee().validators().map(sign).collect() };
@@ -71,4 +74,14 @@ fn a_certified_chain_is_refused_if_another_is_known_to_stand() {
     let mut auditor = auditor(&standing[1].execution.headers);
     assert!(matches!(auditor.apply(sealed(&other)), Err(Flaw::OtherChain(Height(2)))));
     auditor.apply(sealed(&standing)).unwrap();
+}
+
+#[test]
+fn steps_without_blocks_give_way_to_those_of_the_chain_that_stands() {
+    let (standing, given_up) = (steps(&[1, 2]), steps(&[1, 0, 0]));
+    let mut auditor = auditor(&standing[1].execution.headers);
+    for commit in [&given_up[..2], &given_up, &standing[1..]] {
+        auditor.apply(sealed(commit)).unwrap();
+    }
+    assert_eq!(auditor.newest().height, Height(2));
 }
