@@ -22,6 +22,7 @@ Two more searches of a whole queue went with it: for the next batch to propose, 
 
 **What remains.** A batch that a quorum has reported waits one round trip for its predecessor. If every holder that the leader asks takes longer than that, it goes first. Any liar that is sent a batch can put its signed submissions into batches of its own,
 and a later tester did so. No rule between validators can stop that, since nothing that the client signs says what came before. The parts of a name do say so.
+A cure needs a new kind of submission and a new ledger version. `a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead` shows it, and is expected to fail.
 
 **Tests.** `order.rs` in the simulator, of which two fail without the ranks, and two in `gateway/tests/api/submit.rs`.
 

@@ -84,3 +84,30 @@ fn an_origin_that_ranks_a_batch_after_one_that_never_comes_costs_the_leader_noth
         assert_eq!(cluster.leader(), Some(leader));
     }
 }
+
+/// A known issue. The liar needs only the client's signature, which says nothing of what came before.
+#[test]
+#[should_panic(expected = "the second was ordered first")]
+fn a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead() {
+    run(lean("pbft", 4), |cluster| {
+        let leader = cluster.leader().unwrap();
+        let (origin, liar) = (cluster.others(&[leader])[0], cluster.others(&[leader])[1]);
+        cluster.impose(Rule::one_way(&[origin], &[leader], Effect::Delay(millis(80))));
+        let payments = [(); 2].map(|()| {
+            cluster.run_for(millis(20));
+            cluster.pay(origin)
+        });
+        cluster.run_for(millis(10));
+        let Some(Message::Batch(seen, _)) = cluster.overheard.about(Topic::Batch).next_back() else {
+            panic!("the liar has been sent no batch")
+        };
+        let mut submissions: Vec<_> = seen.submissions().map(|(submission, _)| submission).collect();
+        submissions.push(cluster.payment(1));
+        let own = Message::Batch(Batch::of(&submissions).unwrap(), Rank::default());
+        cluster.others(&[liar]).into_iter().for_each(|to| cluster.inject(liar, id(to), &own));
+        cluster
+            .expect("both are committed", SOON, |cluster| payments.iter().all(|its| cluster.is_final(its)));
+        let [first, second] = payments.map(|payment| cluster.witness.books.height_of(&payment));
+        assert!(first <= second, "the second was ordered first");
+    });
+}
