@@ -202,15 +202,7 @@ fn prune(
     if let Some(oldest) = oldest {
         prune_before_start(disks, network, |reach| reach.point < oldest.point)?;
     }
-    // No balance can be read from blocks that have had their time and lie before a downloaded first snapshot.
-    if let (Some(retain), [first @ Listed { downloaded: true, .. }, ..], Some(newest)) =
-        (settings.retain, &listed[..], listed.last())
-    {
-        prune_before_start(disks, network, |reach| {
-            reach.point < first.point && newest.time - reach.time >= retain
-        })?;
-    }
-    // Other blocks that have had their time are usually kept back to a snapshot, from which old balances are read.
+    // Blocks that have had their time are usually kept back to a snapshot, from which old balances are read.
     if let (Some(retain), [.., newest]) = (settings.retain, &listed[..])
         && !has_room(disks, settings.segment_bytes)
     {

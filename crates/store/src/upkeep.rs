@@ -10,6 +10,9 @@ use crate::{Disks, File, History, Point, Reach, StoreError};
 /// The most zeros written in one step.
 const FILL_BYTES_MAX: u32 = 512 << 10;
 
+/// The segment that a start begins, the spare, and room to go on until the next snapshot.
+const ROOM_SEGMENTS: u64 = 4;
+
 /// Prunes as [`Upkeep::prune`] does, but with the log closed and without a write, so that it works on a full disk.
 /// It keeps all from the last segment that begins at a place which `is_dispensable`, and the patches that end
 /// at any other.
@@ -36,9 +39,12 @@ pub fn prune_before_start(
     Ok(())
 }
 
-/// Whether another segment would fit. It finds out by writing one, which it removes again.
+/// Whether a few more segments would fit. It finds out by writing them, and removes them again.
 pub fn has_room(disks: &Disks, segment_bytes: u32) -> bool {
-    let fill = || disks.data.create(SPARE_FILE)?.write(0, &vec![0; segment_bytes as usize]);
+    let fill = || {
+        let (file, zeros) = (disks.data.create(SPARE_FILE)?, vec![0; segment_bytes as usize]);
+        (0..ROOM_SEGMENTS).try_for_each(|number| file.write(number * u64::from(segment_bytes), &zeros))
+    };
     let filled = disks.data.remove(SPARE_FILE).and_then(|()| fill());
     disks.data.remove(SPARE_FILE).and(filled).is_ok()
 }

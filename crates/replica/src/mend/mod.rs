@@ -60,7 +60,7 @@ pub(crate) struct Mender {
 struct Job {
     patch: Patch,
     from: Reach,
-    /// The peer has chosen where the patch begins, and that must not be before blocks of this time.
+    /// The first commit with a block must be no older, or it would be pruned again.
     since: Timestamp,
     turn: Turn,
 }
@@ -206,17 +206,13 @@ impl Mender {
         let Some(turn) = self.sources.choose(peer, damage.iter().len() + gaps.len()) else { return Ok(()) };
         match damage {
             Some(from) if turn == 0 => self.begin_patch(now, peer, from, Timestamp(0)),
-            _ => self.begin_gap(now, peer, gaps[turn - damage.iter().len()].clone()),
+            _ => self.begin_gap(now, peer, &gaps[turn - damage.iter().len()]),
         }
     }
 
-    fn begin_gap(&mut self, now: Time, peer: ValidatorId, gap: Range<Reach>) -> Result<(), StoreError> {
-        let since = self.since();
-        if gap.start.time >= since {
-            return self.begin_patch(now, peer, gap.start, Timestamp(0));
-        }
-        self.seek = Some(Seek { gap, since, peer, asked: None });
-        Ok(())
+    /// Only the gap's first commit can show whether that is too old to keep. If it is, a [`Seek`] follows.
+    fn begin_gap(&mut self, now: Time, peer: ValidatorId, gap: &Range<Reach>) -> Result<(), StoreError> {
+        self.begin_patch(now, peer, gap.start, self.since())
     }
 
     fn begin_patch(
@@ -252,7 +248,7 @@ impl Mender {
     fn pass_seek(&mut self, now: Time) -> Result<(), StoreError> {
         let Some(seek) = self.seek.take() else { return Ok(()) };
         self.sources.shun(now, seek.peer, Duration::ZERO);
-        self.sources.next(now).map_or(Ok(()), |peer| self.begin_gap(now, peer, seek.gap))
+        self.sources.next(now).map_or(Ok(()), |peer| self.begin_gap(now, peer, &seek.gap))
     }
 
     fn learn_epochs(&mut self) -> Result<(), StoreError> {
@@ -299,7 +295,8 @@ impl Mender {
                 return Err(StoreError::GivenUp { height: self.history.tip().height }.into());
             }
             turn.proof.check_end(&self.epochs, &certificate, &header)?;
-            if header.time < *since && patch.reach().point == from.point {
+            let has_first_block = patch.reach().height == from.height && header.height > from.height;
+            if has_first_block && header.time < *since {
                 return Err(Flaw::Missing);
             }
             // History must not run ahead of the ledger. A new start takes in all that a patch adds.

@@ -53,6 +53,15 @@ fn a_validator_that_prunes_fills_a_gap_as_far_back_as_it_keeps_history_and_no_fu
 }
 
 #[test]
+fn a_young_block_is_fetched_although_the_one_before_it_is_too_old_to_keep() {
+    let age = CHAIN.tip.header.time - CHAIN.blocks()[0].header.time;
+    let settings = Settings { retain: Some(age + Duration::from_micros(1)), ..SETTINGS };
+    let mut process = jumper(0, settings).start().unwrap();
+    process.ask(&[&ARCHIVE], 20).unwrap();
+    assert!(holds_all_from(&process, Height(1)));
+}
+
+#[test]
 fn a_new_disk_gets_all_that_peers_hold_although_they_have_pruned_the_start() {
     let peers = [20, 60].map(|seconds| Machine::at_tip(&CHAIN, keeping(seconds)).1.replica.reader);
     let oldest = peers[1].history().oldest();
@@ -86,6 +95,10 @@ fn turning_pruning_on_removes_a_new_disks_old_patches_before_the_disk_is_full() 
     machine.start().unwrap().ask(&[&first_half], 10).unwrap();
     assert_ne!(machine.files(".patch"), [""; 0]);
     machine.settings = keeping(1);
+    // With room to spare they stay, since younger balances may be read by way of them.
+    machine.recover();
+    assert_ne!(machine.files(".patch"), [""; 0]);
+    machine.data.set_capacity(Some(machine.data.used() + 2 * SETTINGS.segment_bytes as usize));
     machine.recover();
     assert_eq!(machine.files(".patch"), [""; 0]);
 }
