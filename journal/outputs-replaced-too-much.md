@@ -12,4 +12,7 @@ everybody had. Links are followed. Only the commands that write a checkpoint may
 
 **Test.** `an_output_keeps_its_group_and_the_link_that_leads_to_it` and `no_output_replaces_a_key_or_what_a_network_needs`.
 
+**What failed.** A model that tested the fix found that following links let `/dev/stdout` replace a log that the shell was appending to. A file that
+the command prints to is now refused: `an_output_does_not_replace_the_file_that_the_command_prints_to`.
+
 **Cost.** None.

@@ -12,6 +12,9 @@ none frozen. At a terminal the option is required. `check` and `sign` also show 
 
 **Test.** `a_founder_does_not_sign_accounts_that_the_drafter_has_changed`.
 
+**What failed.** At first the option was required only of a member to whom the draft gave an account. A model that tested the fix had the drafter
+take them all. A member that has none now says so with `--no-accounts`.
+
 **Cost.** A founder needs its accounts file where it signs. Fingerprints and signatures are as before.
 
 **What is left.** A program with no terminal can still sign without the option, so that the scripts written for 0.5.0 go on. Its answer says

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use switchyard_client::{Draft, Network, Placement};
@@ -40,6 +41,12 @@ impl Destination {
         {
             return Err(Failure::file(path, "it is not a regular file"));
         }
+        if is_printed_to(path) {
+            return Err(Failure::file(
+                path,
+                "the command prints to it, so it is not replaced: name another file",
+            ));
+        }
         check_not_precious(path)?;
         // A link stays, and the file behind it is replaced.
         let draft = Draft::create(&path.canonicalize().unwrap_or(path.into()), placement)
@@ -64,6 +71,14 @@ impl Destination {
     pub fn finish(self) -> Result<(), Failure> {
         self.draft.finish().map_err(|error| Failure::output_lost(self.path.display(), error))
     }
+}
+
+/// As `/dev/stdout` is, which may lead to a file that a shell appends to.
+fn is_printed_to(path: &Path) -> bool {
+    let inode = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    inode(path).is_some_and(|own| {
+        ["/dev/stdout", "/dev/stderr"].iter().any(|stream| inode(stream.as_ref()) == Some(own))
+    })
 }
 
 pub fn check_replaceable(path: &Path) -> Result<(), Failure> {

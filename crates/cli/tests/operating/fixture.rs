@@ -77,7 +77,13 @@ impl Folder {
     }
 
     pub fn spawn(&self, line: &str) -> Child {
-        self.command(line).arg("--json").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+        self.command(line)
+            .arg("--json")
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
     }
 
     pub fn run(&self, line: &str) -> Ran {

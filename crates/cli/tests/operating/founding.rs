@@ -142,6 +142,10 @@ fn a_founder_does_not_sign_accounts_that_the_drafter_has_changed() {
         assert_ne!(shown(), honest_holding);
         folder.run(&format!("{sign} --accounts own.csv")).fails(1, "nothing was signed");
     }
+    folder.run(&format!("{sign} --no-accounts")).fails(1, "asked for 0");
+    edit_draft(&folder, &honest, |genesis| {
+        (0..2).for_each(|account| genesis["accounts"][account]["member"] = json!(0))
+    });
     let terminal =
         pty::openpt(pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC).unwrap();
     let typed = folder.command(sign).arg("--json").stdin(terminal).stdout(Stdio::piped()).spawn().unwrap();
@@ -149,6 +153,7 @@ fn a_founder_does_not_sign_accounts_that_the_drafter_has_changed() {
     assert!(!folder.path("draft/signatures").exists());
     edit_draft(&folder, &honest, |_| ());
     folder.run(&format!("{sign} --accounts own.csv")).done();
+    folder.run("genesis sign --net draft --key alder.operator --no-accounts").done();
 }
 
 #[test]

@@ -138,3 +138,13 @@ fn an_output_keeps_its_group_and_the_link_that_leads_to_it() {
     folder.run("verify --genesis genesis.json shared.json").done();
     assert_eq!(group(), before);
 }
+
+#[test]
+fn an_output_does_not_replace_the_file_that_the_command_prints_to() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.write("log", "earlier\n");
+    let log = std::fs::File::options().append(true).open(folder.path("log")).unwrap();
+    let mut transfer = folder.command("transfer --from 1 --to 2 --amount 5 --receipt /dev/fd/1");
+    assert_eq!(transfer.stdout(log).output().unwrap().status.code(), Some(2));
+    assert_eq!(folder.read("log"), "earlier\n");
+}

@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::failure::Failure;
 use crate::user::accounts_file::AccountsFile;
-use crate::user::money_file::{self, Checks, Records};
+use crate::user::money_file::{self, Checks};
 
 const HOLDING: HashDomain = HashDomain::new("switchyard 1 holding");
 const KEYS_SHOWN_MAX: usize = 5;
@@ -70,9 +70,15 @@ impl Holding {
     }
 }
 
-/// Fails unless the `member`'s accounts are those of the file at `path`, in its order.
-pub fn compare(genesis: &Genesis, member: ValidatorId, path: &Path, checks: &Checks) -> Result<(), Failure> {
-    let Records { records, lines, .. } = money_file::read(path, &mut AccountsFile, checks)?;
+/// Fails unless the `member`'s accounts are those of the file at `path`, in its order, or none if there is no file.
+pub fn compare(
+    genesis: &Genesis,
+    member: ValidatorId,
+    path: Option<&Path>,
+    checks: &Checks,
+) -> Result<(), Failure> {
+    let file = path.map(|path| money_file::read(path, &mut AccountsFile, checks)).transpose()?;
+    let (records, lines) = file.map(|file| (file.records, file.lines)).unwrap_or_default();
     let held: Vec<_> =
         genesis.accounts.iter().enumerate().filter(|(_, account)| account.member == member).collect();
     let differs = |cause| Failure::refused("other_accounts", format!("nothing was signed, since {cause}"));
@@ -81,15 +87,12 @@ pub fn compare(genesis: &Genesis, member: ValidatorId, path: &Path, checks: &Che
             let Account { key, balance, frozen, .. } = account;
             let frozen = if *frozen { ", frozen" } else { "" };
             return Err(differs(format!(
-                "account {number} is not what line {line} of {} asks for: it has {balance} under the key {key}{frozen}",
-                path.display()
+                "account {number} is not what line {line} of your file asks for: it has {balance} under the key {key}{frozen}"
             )));
         }
     }
     match (held.len(), records.len()) {
         (held, own) if held == own => Ok(()),
-        (held, own) => {
-            Err(differs(format!("member {member} has {held} accounts, and {} lists {own}", path.display())))
-        }
+        (held, own) => Err(differs(format!("member {member} has {held} accounts, and asked for {own}"))),
     }
 }

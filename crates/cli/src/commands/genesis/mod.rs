@@ -50,6 +50,9 @@ struct SignArgs {
     /// The member's own copy of the opening accounts that it gave the drafter
     #[arg(long, value_name = "CSV")]
     accounts: Option<PathBuf>,
+    /// The member has asked for no opening accounts
+    #[arg(long, conflicts_with = "accounts")]
+    no_accounts: bool,
     #[command(flatten)]
     checks: Checks,
 }
@@ -125,7 +128,7 @@ impl Draft {
     }
 }
 
-fn sign(SignArgs { draft, key, accounts, checks }: &SignArgs) -> Result<Report, Failure> {
+fn sign(SignArgs { draft, key, accounts, no_accounts, checks }: &SignArgs) -> Result<Report, Failure> {
     let (genesis, operator) = (draft.load()?.genesis, key_file::read(key)?);
     let is_ours = |id: &ValidatorId| genesis.members[id.index()].operator_key == operator.public_key();
     let member = genesis.committee().validators().find(is_ours);
@@ -139,19 +142,17 @@ fn sign(SignArgs { draft, key, accounts, checks }: &SignArgs) -> Result<Report, 
         );
         return Err(Failure::refused("dated_ahead", message));
     }
-    match accounts {
-        Some(path) => holdings::compare(&genesis, member, path, checks)?,
-        None if is_attended() && genesis.accounts.iter().any(|account| account.member == member) => {
-            let message = "give --accounts with your own copy of your opening accounts: the drafter could have changed \
-                           their keys or balances";
-            return Err(Failure::input("usage", message));
-        }
-        None => {}
+    if accounts.is_some() || *no_accounts {
+        holdings::compare(&genesis, member, accounts.as_deref(), checks)?;
+    } else if is_attended() {
+        let message = "give --accounts with your own copy of your opening accounts, or --no-accounts if you have none: \
+                       the drafter could have changed them or left them out";
+        return Err(Failure::input("usage", message));
     }
     let path = signatures::write(&draft.net, &genesis, member, &operator)?.display().to_string();
     let text = format!("{}signed as member {member}: send {path} to the other founders", describe(&genesis));
     let json = json!({
-        "fingerprint": genesis.id(), "member": member, "signature_file": path, "accounts_compared": accounts.is_some(),
+        "fingerprint": genesis.id(), "member": member, "signature_file": path, "accounts_compared": accounts.is_some() || *no_accounts,
         "holding": Holding::all(&genesis)[member.index()],
     });
     Ok(Report::new(text, json))
