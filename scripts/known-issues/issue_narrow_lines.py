@@ -1,16 +1,19 @@
 """Behind lines that are too narrow for the load, commits go on at what the lines carry."""
 
 import re
+import subprocess
 import time
 from itertools import groupby, pairwise
-from pathlib import Path
-from tempfile import TemporaryDirectory
 from urllib.request import ProxyHandler, build_opener
 
-from network import SWITCHYARD, await_voters, conclude, run, start
+from net import Net, expect
 
 VALIDATORS, LINE, RATE, SECONDS = 7, "4mbit", 2_000, 30
 PEERS, CLIENTS = "10.77.0", "10.78.0"
+
+
+def run(*arguments):
+    subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.DEVNULL)
 
 
 def wire(validator):
@@ -37,25 +40,25 @@ def settled():
     return max(map(at, range(VALIDATORS)))
 
 
-with TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-    net, hosts = Path(folder, "net"), Path(folder, "hosts")
-    for bridge in "peers", "clients":
-        run("ip", "link", "add", bridge, "up", "type", "bridge")
-    run("ip", "addr", "add", f"{CLIENTS}.254/24", "dev", "clients")
-    hosts.write_text("".join(f"{CLIENTS}.{validator + 1}:7400\n" for validator in range(VALIDATORS)))
-    run(SWITCHYARD, "testnet", "--dir", net, "--hosts", hosts, "--verifiers", 1)
-    for validator in range(VALIDATORS):
-        config = net / f"validator-{validator}/config.toml"
-        config.write_text(config.read_text().replace(f'"{CLIENTS}.', f'"{PEERS}.'))
-        start("ip", "netns", "exec", wire(validator), SWITCHYARD, "node", "--config", config)
-    await_voters(net, VALIDATORS)
+net = Net(VALIDATORS, port=0)
+for bridge in "peers", "clients":
+    run("ip", "link", "add", bridge, "up", "type", "bridge")
+run("ip", "addr", "add", f"{CLIENTS}.254/24", "dev", "clients")
+hosts = net.file("hosts", "".join(f"{CLIENTS}.{validator + 1}:7400\n" for validator in range(VALIDATORS)))
+run(net.binary, "testnet", "--dir", net.dir, "--hosts", hosts, "--verifiers", 1)
+for validator in range(VALIDATORS):
+    config = net.home(validator) / "config.toml"
+    config.write_text(config.read_text().replace(f'"{CLIENTS}.', f'"{PEERS}.'))
+    node = ["ip", "netns", "exec", wire(validator), net.binary, "node", "--config", config]
+    subprocess.Popen(node, stderr=subprocess.DEVNULL)
+net.voters(VALIDATORS)
 
-    load = ("--rate", RATE, "--seconds", SECONDS + 10, "--warm-up", 1, "--timeout", 5)
-    bench, counts = start(SWITCHYARD, "bench", "--net", net, *load), []
-    while len(counts) <= SECONDS:
-        assert bench.poll() is None, "the load has ended"
-        time.sleep(1)
-        counts += filter(None, [settled()])
-    stalls = groupby(before == after for before, after in pairwise(counts))
-    longest = max((len(list(seconds)) for is_stalled, seconds in stalls if is_stalled), default=0)
-    conclude(longest < 5, f"behind lines of {LINE}, nothing settled for {longest} s")
+net.begin("bench", "--rate", RATE, "--seconds", SECONDS + 10, "--warm-up", 1, "--timeout", 5)
+counts = []
+while len(counts) <= SECONDS:
+    assert net.children[-1].poll() is None, "the load has ended"
+    time.sleep(1)
+    counts += filter(None, [settled()])
+stalls = groupby(before == after for before, after in pairwise(counts))
+longest = max((len(list(seconds)) for is_stalled, seconds in stalls if is_stalled), default=0)
+expect(longest < 5, f"behind lines of {LINE}, nothing settled for {longest} s")

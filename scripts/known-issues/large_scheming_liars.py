@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from network import conclude
+from net import expect
 
 with TemporaryDirectory() as out:
     settings = {**os.environ, "OUT": out, "SEED": "3248586112"}
@@ -14,4 +14,4 @@ with TemporaryDirectory() as out:
     report = Path(out, "full-pbft-liars-scheming.txt").read_text()
     broken = re.findall(r"^BROKEN +(\S+)", report, re.M)
     assert broken == ["progress"] * bool(drill.returncode), report
-    conclude(not broken, report)
+    expect(not broken, report)
