@@ -74,8 +74,12 @@ fn using<T>(setting: &'static str, work: impl FnOnce() -> Result<T, Cause>) -> R
 
 /// The parser passes over a certificate that does not begin its line, which is right only for one that is commented out.
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, Cause> {
-    let text = String::from_utf8_lossy(pem).replace('\u{feff}', "").replace("----------", "-----\n-----");
-    let lines: Vec<_> = text.lines().map(str::trim).collect();
+    let text = String::from_utf8_lossy(pem).replace('\u{feff}', "");
+    let part_joined = |line: &str| match line.starts_with("-----END") {
+        true => line.replace("----------", "-----\n-----"),
+        false => line.into(),
+    };
+    let lines: Vec<_> = text.lines().map(str::trim).map(part_joined).collect();
     Ok(CertificateDer::pem_slice_iter(lines.join("\n").as_bytes()).collect::<Result<_, _>>()?)
 }
 

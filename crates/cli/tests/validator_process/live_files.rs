@@ -69,7 +69,10 @@ fn the_only_client_is_shut_out_and_is_admitted_again_however_the_list_is_saved()
     validator.await_output(BALANCE, 0, "");
     for (without, with) in [
         ("", format!("\u{feff}{}", client.replace('\n', "\r\n"))),
-        (&format!("# {}", client.replace('\n', "\n# ")), format!("{}{client}", other.trim_end())),
+        (
+            &format!("# {}{client}", other.trim_end()).replace('\n', "\n# "),
+            format!("{}{client}", other.trim_end()),
+        ),
         ("\n", format!("  {}", client.replace('\n', "\n  "))),
     ] {
         validator.edit("clients.pem", |_| without.into());
