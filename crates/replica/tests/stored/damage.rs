@@ -206,16 +206,19 @@ fn patches_and_snapshots_outlast_the_whole_log() {
 
 #[test]
 fn holes_in_several_epochs_are_filled_although_the_first_took_a_handoff() {
-    let chain = Chain::parted_from(Chain::parted_from(Chain::new(7, 5), 5), 10);
-    let ends_era = |at: &usize| chain.commits[*at].handoff().is_some_and(|handoff| handoff.begins_era());
-    let ends: Vec<_> = (0..chain.commits.len()).filter(ends_era).collect();
-    let (machine, _) = Machine::at_tip(&chain, QUIET);
-    for lost in [ends[0], ends[1] + 1] {
-        spoil_bytes(&machine, &encode(&chain.commits[lost].certificate));
+    let of_eras = Chain::parted_from(Chain::parted_from(Chain::new(7, 5), 5), 10);
+    for (chain, only_eras) in [(Chain::new(7, 120), false), (of_eras, true)] {
+        let is_end =
+            |at: &usize| chain.commits[*at].handoff().is_some_and(|its| its.begins_era() || !only_eras);
+        let ends: Vec<_> = (0..chain.commits.len()).filter(is_end).collect();
+        let (machine, _) = Machine::at_tip(&chain, QUIET);
+        for lost in [ends[0], ends[1] + 1] {
+            spoil_bytes(&machine, &encode(&chain.commits[lost].certificate));
+        }
+        let peer = Machine::at_tip(&chain, QUIET).1.replica.reader;
+        machine.start_alone().unwrap().ask(&[&peer], 10).unwrap();
+        assert_eq!(machine.start_alone().unwrap().replica.recovered.tip, chain.tip);
     }
-    let peer = Machine::at_tip(&chain, QUIET).1.replica.reader;
-    machine.start_alone().unwrap().ask(&[&peer], 10).unwrap();
-    assert_eq!(machine.start_alone().unwrap().replica.recovered.tip, chain.tip);
 }
 
 #[test]

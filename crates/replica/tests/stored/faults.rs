@@ -113,7 +113,7 @@ fn no_crash_during_a_repair_makes_a_damaged_disk_look_intact() {
         for _ in 0..4 {
             let disk: &MemoryDisk = if random.random() { &machine.mark } else { &machine.data };
             disk.fail_after(Some(random.random_range(0..16)));
-            _ = machine.start_alone();
+            _ = machine.start_with_help();
             machine.crash(Some(random.random()));
             assert_eq!(machine.backup().recover_with_help().amnesia.is_some(), has_lost);
         }

@@ -62,6 +62,16 @@ fn a_young_block_is_fetched_although_the_one_before_it_is_too_old_to_keep() {
 }
 
 #[test]
+#[should_panic(expected = "no state precedes the fetched blocks")]
+fn known_bug_a_new_disk_that_prunes_reads_no_balance_from_before_its_snapshot() {
+    let mut process = jumper(0, keeping(40)).start().unwrap();
+    let skipped = Height(process.history().oldest().0 - 2);
+    process.ask(&[&ARCHIVE], 20).unwrap();
+    assert!(holds_all_from(&process, skipped));
+    process.check_accounts(skipped).expect("no state precedes the fetched blocks");
+}
+
+#[test]
 fn a_new_disk_gets_all_that_peers_hold_although_they_have_pruned_the_start() {
     let peers = [20, 60].map(|seconds| Machine::at_tip(&CHAIN, keeping(seconds)).1.replica.reader);
     let oldest = peers[1].history().oldest();

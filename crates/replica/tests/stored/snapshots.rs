@@ -140,10 +140,12 @@ fn a_longer_retention_keeps_the_snapshot_that_the_history_rests_on() {
         let mut machine = Machine::new(&chain, Settings { retain: Some(Duration::from_secs(1)), ..SETTINGS });
         let height = machine.run_to(chain.turns.len() / 3).history().tip().height;
         machine.settings.retain = retain;
-        machine.run_to(usize::MAX);
-        let process = machine.start().unwrap();
-        assert!(process.history().oldest() > Height(1));
-        process.check_accounts(height).unwrap();
+        let check = |process: Process| {
+            assert!(process.history().oldest() > Height(1));
+            process.check_accounts(height).unwrap();
+        };
+        check(machine.run_to(usize::MAX));
+        check(machine.start().unwrap());
     }
 }
 
