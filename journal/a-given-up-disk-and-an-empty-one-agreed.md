@@ -12,7 +12,8 @@ up to 10 s to hear enough of those before it copies a chain. `FollowCommits` is 
 
 **A wrong guess.** At first such a newcomer waited for good, or until it was given a decision. A model testing the fix stalled two recoveries with that. A validator at the genesis cannot check approvals
 by later operator keys, and one that loads a snapshot after the draft is no longer the start that the decision names. Now `propose` waits for laggards instead. A newcomer that hears only a given-up
-chain for 10 s copies it, serves none of it, and must be wiped again. `new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced` is the test.
+chain for 10 s copies it, serves none of it, and must be wiped again: `new_machines_never_copy_a_given_up_chain` is expected to fail.
+`new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced` is the test.
 
 **Tests.** `empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first`,
 `a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer`.

@@ -1,6 +1,7 @@
 //! What must outlast an accepted loss: the order of recoveries, account numbers, and the knowledge of replaced keys.
 
 use std::fs;
+use std::time::Instant;
 
 use serde_json::{Value, json};
 use switchyard_api::{Cause, Refusal, Span};
@@ -70,19 +71,68 @@ fn await_halt_of_validator_0(doomed: &Doomed) {
     doomed.net.folder.await_status(|_| doomed.net.folder.path("validator-0/data/given-up").exists());
 }
 
-#[test]
-fn empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first() {
+/// Validator 0 and two empty disks run for a while before validator 1 comes back.
+fn keeps_the_first_recovery(are_new_machines: bool) {
     let (mut doomed, height) = after_a_second_disaster();
+    forget(&doomed, if are_new_machines { &[2, 3] } else { &[] });
     start(&mut doomed, &[0, 2, 3]);
     await_answers(&doomed, &[0, 2, 3]);
     doomed
         .run("receipt --from 0 --name n500 --validator 0 --timeout 3")
         .fails(3, "know that its chain stands");
     start(&mut doomed, &[1]);
-    await_halt_of_validator_0(&doomed);
+    let deadline = Instant::now() + PATIENCE;
+    let mut halted = Vec::new();
+    loop {
+        for exit in doomed.net.processes.reap() {
+            let validator = exit.validator.0;
+            let record = doomed.net.folder.read(&format!("validator-{validator}/data/given-up"));
+            assert!(
+                exit.status.code() == Some(2) && record.contains("without this validator's block"),
+                "{exit}"
+            );
+            halted.push(validator);
+            // On a slow machine a newcomer's wait may have run out.
+            if validator != 0 {
+                assert!(are_new_machines, "{exit}");
+                wipe(&doomed, validator);
+                start(&mut doomed, &[validator]);
+            }
+        }
+        let rows = &doomed.run("status").json["validators"];
+        let is_level = |row: &Value| row["answered"] == true && row["height"] == rows[1]["height"];
+        if halted.contains(&0) && (1..4).all(|validator| is_level(&rows[validator])) {
+            break;
+        }
+        assert!(Instant::now() < deadline, "{rows}");
+    }
     await_stall_from(&doomed.net.folder, &[1, 2, 3], &height);
     decide(&doomed, "second.json");
     assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
+}
+
+#[test]
+fn empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first() {
+    keeps_the_first_recovery(false);
+}
+
+#[test]
+fn new_machines_do_not_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first() {
+    keeps_the_first_recovery(true);
+}
+
+/// A known issue. They serve none of it, but halt later, and must be wiped again.
+#[test]
+#[should_panic(expected = "a new machine has copied it")]
+fn new_machines_never_copy_a_given_up_chain() {
+    let (mut doomed, _) = after_a_second_disaster();
+    forget(&doomed, &[2, 3]);
+    start(&mut doomed, &[0, 2, 3]);
+    let deadline = Instant::now() + PATIENCE;
+    let status = doomed.net.folder.await_status(|status| {
+        status["validators"][2]["height"].as_u64() > Some(0) || Instant::now() + PATIENCE / 4 > deadline
+    });
+    assert!(status["validators"][2]["height"] == 0, "a new machine has copied it");
 }
 
 /// Validator 3 stays away, so the new machines never hear enough to be sure of the chain.
@@ -174,9 +224,9 @@ fn a_survivor_that_hears_no_peer_is_not_passed_over_by_a_recovery() {
     start(&mut doomed, &[0]);
     doomed.restore(&[1, 2, 3]);
     await_answers(&doomed, &ALL);
-    doomed
-        .run("recover propose decision.json --accept-loss --timeout 1")
-        .fails(3, "Mend their links to validator 0");
+    let refused = doomed.run("recover propose decision.json --accept-loss --timeout 1");
+    refused.fails(3, "Mend their links to validator 0");
+    assert!(number(&refused.json["height"]) + 1 >= number(&height), "{refused:?}");
 }
 
 #[test]

@@ -403,7 +403,9 @@ impl Findings {
                 list(&self.cut_off()),
                 self.holder
             );
-            Err(Failure::not_now("not_enough_validators", message).with("cut_off", self.cut_off()))
+            Err(Failure::not_now("not_enough_validators", message)
+                .with("cut_off", self.cut_off())
+                .with("height", height))
         } else {
             Ok(())
         }
