@@ -202,6 +202,27 @@ def test_a_refusal_for_now_is_final_once_its_submission_has_expired() -> None:
             client.submit(PAID)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a slow clock takes the block for new")
+def test_stored_bytes_need_the_witnesses_on_a_machine_whose_clock_is_slow(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    made_ns = check_receipt(GENESIS, RECEIPT).time_us * 1000
+    monkeypatch.setattr(time, "time_ns", lambda: made_ns)
+    with hearing(RECEIPT, None, None, None, timeout_seconds=5) as client, pytest.raises(Unanswered):
+        client.submit(PAID)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="a silent validator gets only a short wait")
+def test_a_conflict_over_a_name_of_version_1_waits_for_one_that_may_hold_its_receipt() -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    with (
+        fakes(genesis, ["conflict", "conflict", "conflict", None]) as network,
+        Client(network, 0, timeout_seconds=10, cross_check=False) as client,
+        pytest.raises(Unanswered),
+    ):
+        client.submit(client.sign(genesis.test_account_key(1), [Transfer(1, 2, 3)], "rent"))
+
+
 def changed(receipt: bytes, part: bytes) -> bytes:
     return receipt.replace(part, bytes([part[0] ^ 1]) + part[1:])
 

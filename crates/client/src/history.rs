@@ -102,7 +102,8 @@ impl Client {
             if newest.time >= time {
                 return Ok(newest);
             }
-            if Instant::now() >= deadline || time > crate::now() + limits::ID_EARLY_MAX {
+            let is_to_come = time > crate::now() + limits::ID_EARLY_MAX && time.0 > newest.time.0 + 1;
+            if Instant::now() >= deadline || is_to_come {
                 return Err(Error::Behind { detail: "the period has not ended on the chain".into() });
             }
             // If this validator fails, another is asked in the next round.

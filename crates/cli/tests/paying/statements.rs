@@ -97,3 +97,16 @@ fn a_statement_until_now_holds_every_payment_although_block_time_is_ahead_of_the
     let statement = "statement --account 2 --since 2020-01-01 --until now --out rows.csv";
     assert_eq!(calendar.net.folder.run(statement).done()["closing_balance"], calendar.balance(2));
 }
+
+#[test]
+fn a_statement_until_now_is_closed_by_a_later_block_although_block_time_is_ahead_of_every_clock() {
+    let mut calendar = Calendar::start(None);
+    let paid = calendar.run("transfer --from 1 --to 2 --amount 5").done();
+    calendar.net.processes.kill_all();
+    calendar.ahead -= std::time::Duration::from_secs(3600);
+    calendar.start_all();
+    let statement =
+        calendar.run("statement --account 2 --since 2020-01-01 --until now --out rows.csv").done();
+    assert_eq!(statement["closing_balance"], calendar.balance(2));
+    assert!(number(&calendar.run("balance 2").done()["height"]) > number(&paid["height"]));
+}

@@ -9,11 +9,12 @@ use tokio::time::Instant;
 use crate::context::Context;
 use crate::limits::CLOSING_INTERVAL;
 
-/// Has an empty block made, if `end` has passed.
+/// Has an empty block made, if `end` has passed, or is just past the newest block, whose time may be ahead of the clock.
 pub fn ask_for_block(context: &Context, end: Timestamp) {
     let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let has_passed = end <= now || end.0 <= context.sources.reader.history().tip().time.0 + 1;
     let mut asked_at = context.turns.closed_at.lock();
-    if now < end || asked_at.is_some_and(|asked_at| asked_at.elapsed() < CLOSING_INTERVAL) {
+    if !has_passed || asked_at.is_some_and(|asked_at| asked_at.elapsed() < CLOSING_INTERVAL) {
         return;
     }
     *asked_at = Some(Instant::now());

@@ -51,16 +51,14 @@ fn require_period(since: Timestamp, until: Timestamp) -> Result<(), Failure> {
 
 /// The period's end, and a header after which no block can fall within the period.
 async fn close(client: &Client, until: Until) -> Result<(Timestamp, Header), Failure> {
+    let is_now = matches!(until, Until::Now);
     let until = match until {
         Until::Time(time) => time,
-        Until::Now => match (now(), client.latest_header().await?) {
-            // Block time is ahead of this machine's clock. Each proposal is dated after the one before.
-            (now, newest) if newest.time >= now => return Ok((Timestamp(newest.time.0 + 1), newest)),
-            (now, _) => now,
-        },
+        // Block time may be ahead of this machine's clock.
+        Until::Now => now().max(Timestamp(client.latest_header().await?.time.0 + 1)),
     };
     match client.close_period(until).await {
-        Err(Error::Behind { .. }) if until > now() => Err(Failure::not_now(
+        Err(Error::Behind { .. }) if !is_now && until > now() => Err(Failure::not_now(
             "behind",
             "--until is still to come: for a statement so far, give --until now",
         )),
