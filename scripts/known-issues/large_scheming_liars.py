@@ -13,6 +13,5 @@ with TemporaryDirectory() as out:
     drill = subprocess.run(["scripts/drills.sh", "^full/pbft-liars-scheming$"], env=settings)
     report = Path(out, "full-pbft-liars-scheming.txt").read_text()
     broken = re.findall(r"^BROKEN +(\S+)", report, re.M)
-    # A starved machine may break the limit on recovery too, but nothing may break another line.
-    assert set(broken) <= {"progress", "recovery"} and bool(broken) == bool(drill.returncode), report
-    expect("progress" not in broken, re.search(r"^waits.*", report, re.M)[0])
+    assert broken == ["progress"] * bool(drill.returncode), report
+    expect(not broken, re.search(r"^waits.*", report, re.M)[0])

@@ -324,14 +324,23 @@ fn pay_wages_as_one_submission(folder: &Folder, action: Action) {
 
 #[test]
 fn a_list_that_a_program_has_paid_as_one_submission_is_not_paid_again_as_a_file() {
+    pay_a_list_by_program_and_as_a_file(false);
+}
+
+#[test]
+fn a_list_that_a_program_pays_while_its_file_is_under_way_is_not_paid_again() {
+    pay_a_list_by_program_and_as_a_file(true);
+}
+
+fn pay_a_list_by_program_and_as_a_file(file_begins_first: bool) {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     found_firm(folder);
     let lines = [(1, 2, 100), (3, 4, 700), (1, 777777, 5)];
     write_file(folder, lines);
     let line = "submit pay.csv --name wages --key firm.key";
-    let begun_before = HeldJob::start(folder, line, "wages", &[1, 3]);
+    let begun_before = file_begins_first.then(|| HeldJob::start(folder, line, "wages", &[1, 3]));
     pay_wages_as_one_submission(folder, action_of(lines));
-    for ran in [begun_before.finish(), folder.run(line)] {
+    for ran in begun_before.map(HeldJob::finish).into_iter().chain([folder.run(line)]) {
         let statuses = [0, 1, 2].map(|line| ran.json["lines"][line]["status"].clone());
         assert_eq!(statuses, ["settled", "settled", "unknown_account"]);
     }

@@ -220,11 +220,12 @@ fn validators_rejoin_while_block_time_is_ahead() {
         }
         assert!(cluster.newest().time > cluster.true_wall_clock() + seconds(3000));
         let (began, ahead) = (cluster.now(), cluster.newest().time);
-        for machine in [3, 2, 1] {
+        // A later rejoin waits for the epoch to have lasted 3 s, by a block time that runs at half speed.
+        for (machine, limit) in [(3, SOON), (2, 2 * SOON), (1, 2 * SOON)] {
             cluster.kill(machine);
             cluster.wipe_data(machine);
             cluster.restart(machine);
-            cluster.expect_voting(&[machine], 2 * SOON);
+            cluster.expect_voting(&[machine], limit);
         }
         assert!(cluster.newest().time - ahead < (cluster.now() - began).mul_f64(0.6));
     });

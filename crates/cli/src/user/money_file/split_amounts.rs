@@ -10,6 +10,7 @@ use crate::user::values::is_unseen;
 const NO_CENTS: [char; 5] = ['-', '–', '—', '−', '='];
 /// Cents or an exponent have no more digits than this, and nor has a group of thousands before them.
 const GROUP_DIGITS_MAX: usize = 3;
+const CENTS_DIGITS: usize = 2;
 
 /// Splits off the digits at the start of `text`, with any marks that may group them.
 fn split_number(text: &str) -> (&str, &str) {
@@ -58,13 +59,14 @@ fn may_end_an_amount(next: &str, is_ragged: impl Fn() -> bool) -> bool {
             is_cents || is_thousands || number.contains(['\'', '’']) || number.chars().all(|c| c == '0');
         return !is_ordinal_or_date(word) && (is_typed || !is_short && is_ragged());
     };
-    // The digits of an amount go on past a letter only for its cents or its exponent, as in `1,234kr50` and
-    // `1,2345E+07`. Those of a date or an id go further, or past a dash or a slash.
+    // The digits of an amount go on past a letter, a dash or a slash only for its cents or its exponent, as in
+    // `1,234-50` and `1,2345E+07`. Those of a date or an id go further.
     let (last, unit) = split_number(&rest[resumed..]);
     let is_exponent =
         rest.starts_with(['e', 'E', 'x']) && (is_short || rest[1..].starts_with('+') || is_ragged());
-    (is_exponent || is_thousands && rest.starts_with(char::is_alphabetic))
-        && last.matches(char::is_numeric).count() <= GROUP_DIGITS_MAX
+    let last_digits = last.matches(char::is_numeric).count();
+    (is_exponent || is_thousands && (rest.starts_with(char::is_alphabetic) || last_digits == CENTS_DIGITS))
+        && last_digits <= GROUP_DIGITS_MAX
         && !unit.contains(char::is_numeric)
         && !is_hexadecimal_id(word)
 }

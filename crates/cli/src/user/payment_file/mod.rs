@@ -71,10 +71,11 @@ impl PaymentFile {
         Ok(())
     }
 
-    /// Results may have lost some of their columns. Where few are left, the user may know a column to be its own.
+    /// Results may have lost some of their columns. Where few are left, the user may know a column to be its own,
+    /// but no line that says `settled` is paid.
     fn is_a_result(&self, columns: &Columns, row: &Row) -> bool {
         let [status, id] = ["status", "id"].map(|name| match columns.unread(row, name) {
-            (_, true) if self.result_columns <= OWN_COLUMNS_MAX => "",
+            (cell, true) if self.result_columns <= OWN_COLUMNS_MAX && cell != "settled" => "",
             (cell, _) => cell,
         });
         let is_a_submission = id.parse::<SubmissionId>().is_ok_and(|id| id.0[6] >> 4 == UUID_VERSION);

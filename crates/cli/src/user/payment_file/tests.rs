@@ -140,7 +140,7 @@ fn an_amount_that_a_comma_may_have_cut_is_refused() {
 #[test]
 fn the_rest_of_an_amount_in_any_notation_is_a_doubt_whatever_the_other_rows_hold() {
     let numbers = "5 50 500 234'567 234’567 234.567 234_567 234·56 234:50 234€50 234万5000 \
-                   234kr50 2345E+07 5e-3 5x10^3 ٥٠٠ ５００ - -- – =";
+                   234-50 234/50 234kr50 2345E+07 5e-3 5x10^3 ٥٠٠ ５００ - -- – =";
     let units = ["", "kr", " kr", "€", "/-", ".-", "\u{a0}EUR", " 000", " for 2027"];
     for rest in numbers.split(' ').flat_map(|number| units.map(|unit| format!("{number}{unit}"))) {
         for others in ["", "0,2,5,4711\n", "0,2,5\n", "0,2,5,rent,\n"] {
@@ -304,7 +304,7 @@ fn results_are_known_for_what_they_are_whichever_columns_they_have_lost() {
         let ignoring = Checks { ignored: vec!["status".into(), "height".into()], ..Checks::default() };
         let shows_results = is_kept(5) || is_kept(8) || is_kept(6) && is_kept(7);
         if shows_results {
-            for checks in [&Checks::default()].into_iter().chain((header.len() > 7).then_some(&ignoring)) {
+            for checks in [&Checks::default(), &ignoring] {
                 let problems = parse(file.as_bytes(), checks).unwrap_err();
                 assert!(
                     problems.iter().all(|problem| problem.cause.contains("--only-refused")),

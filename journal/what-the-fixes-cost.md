@@ -1,0 +1,37 @@
+# What the fixes of 0.6.0 cost
+
+**Result.** Little stands out from the noise of one machine. The median wait was about 10 ms longer in all three calm runs, and not in the other cases.
+
+Release 0.5.0 (2b81bc3) and 096e6ec ran in turn, three times each, on one idle machine with 32 cores and no AVX-512 IFMA:
+
+```sh
+VALIDATORS=19 ACCOUNTS=200000 RATE=10000 SECONDS_EACH=10 scripts/measure.sh reference file kill-leader
+```
+
+Times are in ms.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Calm: p50 | 191, 188, 195 | 205, 201, 203 |
+| Calm: p99 | 217, 232, 232 | 248, 230, 233 |
+| Beside a file of 150,000 lines: p50 | 191, 191, 192 | 188, 201, 186 |
+| The same: p99 | 268, 272, 262 | 269, 244, 284 |
+| The file itself | 586, 684, 612 | 561, 758, 573 |
+| Leader killed: p50 | 185, 205, 191 | 188, 191, 187 |
+| The same: p99 | 651, 651, 647 | 688, 657, 657 |
+| The same: longest wait | 836, 793, 813 | 850, 799, 870 |
+| Cores of one validator, calm | 1.11, 1.25, 1.21 | 1.23, 1.29, 1.22 |
+
+The fixes were not timed one by one. Those on a transfer's path are the check of every message, the ranks of batches, the charge for long turns, the meter's charge for
+requests, and the date of a proposal.
+
+**A first try said nothing.** With 49 validators and 20,000 transfers/s, such a machine is overloaded under both builds, and most transfers got no receipt in 10 s. Receipts a second, for 0.5.0 and 563b2b6:
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| `panel` | 4,521, 6,708, 12,574 | 4,619, 5,792, 10,210 |
+| `raft` | 7,190, 7,286, 10,621 | 6,936, 7,963, 10,218 |
+| `panel` beside a file | 8,240, 7,315, 11,290 | 6,349, 8,173, 6,746 |
+
+**Not timed.** 49 separate machines, and the clients' added reads. `account` now asks 17 validators, and `transfer` makes one more read. A member's statement or feed first fetches the founding
+accounts, which a model timed at 4 s for each million in Python, on every call.
