@@ -108,6 +108,10 @@ impl Core {
         } else if self.is_following() {
             let last = commit.steps.iter().rfind(|step| !step.execution.headers.is_empty());
             self.epoch.opened_by = last.map(|step| step.proposal.id());
+            // The decision may be on its way and name this validator, and a rejoin would then end an epoch for nothing.
+            if last.is_some_and(|step| step.proposal.round.is_decided()) {
+                self.recovery.put_off_rejoin(self.now);
+            }
         }
     }
 

@@ -122,9 +122,13 @@ impl Recovery {
     pub fn take_turn_to_rejoin(&mut self, now: Time) -> bool {
         let is_due = matches!(self.state, State::Following(_)) && now >= self.next_rejoin;
         if is_due {
-            self.next_rejoin = now + REJOIN_REPEAT;
+            self.put_off_rejoin(now);
         }
         is_due
+    }
+
+    pub fn put_off_rejoin(&mut self, now: Time) {
+        self.next_rejoin = now + REJOIN_REPEAT;
     }
 
     pub fn take_decision(&mut self, decision: &Decision) {
