@@ -36,7 +36,7 @@ No payment was lost or made twice, and no chain forked.
 
 - `credits` broke six times, each on a Python follower's timeout in an outage. The checker takes an error without a `cause` for `unavailable`, and `Unanswered` now has one that is `None`. So the fault is the checker's.
 - `refusals` broke once in 19,692: a bare gRPC call got `unauthorised` just after a recovery, at a height where the chain shows its key as the owner. An earlier run saw two such answers after a pause of all validators.
-  **The cause is not known.** The door judges by the newest executed state, so a new key in a proposal that was later dropped could explain it. The clients do not take that answer as final.
+  [The door judged by uncommitted state](refused-by-a-proposed-key.md).
 
 ## Not done
 

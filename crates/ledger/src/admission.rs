@@ -3,6 +3,7 @@
 use switchyard_types::limits::{ID_EARLY_MAX, ID_LATE_MAX};
 use switchyard_types::*;
 
+use crate::governance::Governance;
 use crate::memo::{Candidate, NameMemo};
 use crate::register::Stamp;
 use crate::shares::Turn;
@@ -18,7 +19,7 @@ impl State {
     /// A retry learns of its first inclusion even if it has since become late or lost its authority.
     pub fn admit(&self, candidate: &Candidate, now: Timestamp) -> Result<Admission, Fate> {
         let content = &candidate.submission.content;
-        let authority = self.authorise(&candidate.submission);
+        let authority = self.authorise(&candidate.submission, &self.governance, |id| self.accounts.get(id));
         let name = candidate.name_memo(authority.unwrap_or_default());
         let clash = self.clash(candidate, name.as_ref());
         if let Some(duplicate @ Fate::Duplicate { .. }) = clash {
@@ -45,8 +46,14 @@ impl State {
         Ok(Admission { name, turn: self.admit_id(content, member, now)? })
     }
 
-    /// The member that answers for the submission, if its key owns all that it acts on.
-    pub fn authorise(&self, submission: &Submission) -> Result<ValidatorId, Fate> {
+    /// The member that answers for the submission, if its key owns all that it acts on. `governance` and `account`
+    /// are those of one height.
+    pub fn authorise(
+        &self,
+        submission: &Submission,
+        governance: &Governance,
+        account: impl Fn(AccountId) -> Option<Account>,
+    ) -> Result<ValidatorId, Fate> {
         let listed = |keys: &[PublicKey], member: ValidatorId| {
             if keys.get(member.index()) == Some(&submission.key) {
                 Ok(member)
@@ -55,11 +62,11 @@ impl State {
             }
         };
         match &submission.content.action {
-            Action::Member { member, .. } => listed(self.operators(), *member),
-            Action::Rejoin(rejoin) => listed(self.governance.validators(), rejoin.validator),
-            Action::Upgrade { validator, .. } => listed(self.governance.validators(), *validator),
+            Action::Member { member, .. } => listed(self.operators_under(governance), *member),
+            Action::Rejoin(rejoin) => listed(governance.validators(), rejoin.validator),
+            Action::Upgrade { validator, .. } => listed(governance.validators(), *validator),
             Action::Transfers(transfers) => {
-                let holder = |transfer: &Transfer| match self.accounts.get(transfer.from) {
+                let holder = |transfer: &Transfer| match account(transfer.from) {
                     Some(payer) if payer.key == submission.key => Ok(payer.member),
                     Some(_) => Err(Fate::Unauthorised),
                     None => Err(Fate::UnknownPayer),

@@ -6,10 +6,21 @@ use switchyard_types::*;
 use crate::Ledger;
 
 impl Ledger {
-    /// Why the submission would be left out, if its window has passed at the certified height or its key lacks
-    /// authority in the newest executed state. It reads no disk, and so does not tell whether it is a retry.
+    /// Why the submission would be left out at the certified height, if its window has passed or its key lacks
+    /// authority. What has only been executed may be undone, and so plays no part. It reads no disk, and so does not
+    /// tell whether it is a retry.
     pub fn junk_fate(&self, submission: &Submission) -> Option<Fate> {
-        let is_late = self.certified().time > submission.content.id.time() + ID_LATE_MAX;
-        if is_late { Some(Fate::Late) } else { self.state.authorise(submission).err() }
+        let certified = self.certified_version();
+        if certified.header.time > submission.content.id.time() + ID_LATE_MAX {
+            return Some(Fate::Late);
+        }
+        self.state.authorise(submission, &certified.outline.governance, |id| self.holder(id)).err()
+    }
+
+    /// An account at the certified height, without its balance, which costs far more to trace back.
+    fn holder(&self, id: AccountId) -> Option<Account> {
+        let later = self.versions_after(self.certified().height).map(|block| &block.undo.holders);
+        (id.0 < self.accounts())
+            .then(|| Account::from_cells(&[0; 8], &self.state.accounts.holders.get_before(id, later)))
     }
 }

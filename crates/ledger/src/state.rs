@@ -141,9 +141,13 @@ impl State {
     }
 
     pub fn operators(&self) -> &[PublicKey] {
-        match self.version() {
+        self.operators_under(&self.governance)
+    }
+
+    pub fn operators_under<'a>(&'a self, governance: &'a Governance) -> &'a [PublicKey] {
+        match governance.epoch.version {
             FormatVersion::V1 => &self.charter.operators,
-            FormatVersion::V2 => &self.governance.epoch.operators,
+            FormatVersion::V2 => &governance.epoch.operators,
         }
     }
 

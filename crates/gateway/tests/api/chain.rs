@@ -123,7 +123,8 @@ impl Chain {
         commit
     }
 
-    fn execute(&mut self, batches: Vec<Batch>) -> Step {
+    /// The proposal stays uncommitted.
+    pub fn execute(&mut self, batches: Vec<Batch>) -> Step {
         self.now = self.now + Duration::from_millis(10);
         let proposal = Proposal::new(ProposalContent {
             parent: self.anchor.id,

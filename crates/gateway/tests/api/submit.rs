@@ -157,6 +157,28 @@ async fn junk_is_refused_without_being_ordered() {
 }
 
 #[tokio::test]
+async fn a_new_key_that_is_only_proposed_gets_nobody_refused() {
+    let mut validator = Validator::new();
+    let chain = &mut validator.chain;
+    let rekey =
+        chain.order(MemberOrder::RekeyAccount { account: AccountId(0), key: account_key(2).public_key() });
+    assert_eq!(chain.execute(vec![batch(&[rekey])]).execution.outcomes, [Outcome::Settled]);
+    let payment = chain.pay(0, 2, 5);
+    let mut stream = validator.stream().await;
+    stream.send(std::slice::from_ref(&payment));
+    loop {
+        tokio::select! {
+            answers = stream.answers(1) => panic!("the account's key got {answers:?}"),
+            input = validator.inputs.recv() => match input.unwrap() {
+                Input::Read { token } => validator.gateway.read_settled(token, Some(Height(0))),
+                Input::Submit(taken) => break assert_eq!(taken.id(), batch(&[payment]).id()),
+                other => panic!("the gateway sent {other:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_lagging_validator_takes_a_payment_from_an_account_that_another_has_seen_opened() {
     let mut validator = Validator::new();
     let payment = validator.chain.pay(TEST.accounts, 2, 0);
