@@ -8,6 +8,7 @@ mod chain;
 mod engine;
 mod flow;
 mod io;
+mod line;
 mod mempool;
 mod pace;
 mod peers;

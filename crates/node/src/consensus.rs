@@ -17,6 +17,7 @@ use crate::monitor::Recorder;
 use crate::workers::Workers;
 
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
+const DELIVERIES_INTERVAL: Duration = Duration::from_millis(100);
 const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Why the engine ended, if not for a failure.
@@ -40,7 +41,7 @@ impl<R: Interposer> Consensus<'_, R> {
     /// It wakes at least for each snapshot of the monitor's, and so notices `signalled`.
     pub fn run(mut self, signalled: &AtomicBool) -> Result<Ending, NodeError> {
         let (mut letters, mut outputs) = (Vec::new(), Vec::new());
-        let mut next_wall_clock = self.clock.now();
+        let [mut next_wall_clock, mut next_deliveries] = [self.clock.now(); 2];
         let mut remembered = EpochNumber(0);
         while !signalled.load(Relaxed) {
             self.hear_peers()?;
@@ -62,6 +63,10 @@ impl<R: Interposer> Consensus<'_, R> {
             if now >= next_wall_clock {
                 next_wall_clock = now + WALL_CLOCK_INTERVAL;
                 self.engine.handle(now, Input::WallClock(wall_clock()));
+            }
+            if now >= next_deliveries {
+                next_deliveries = now + DELIVERIES_INTERVAL;
+                self.engine.handle(now, Input::Deliveries(self.transport.sample().collect()));
             }
             self.engine.flush(now, &mut outputs);
             if let Some(epochs) =

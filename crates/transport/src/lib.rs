@@ -8,6 +8,7 @@
 //! 3. [`Transport::flush`] sends them. Frames for one peer share packets and system calls.
 
 mod alarm;
+mod backlog;
 mod bucket;
 mod connector;
 mod envelope;

@@ -212,6 +212,16 @@ impl Transport {
         }
     }
 
+    /// For each link that is up: how long its frames now take to arrive and be acknowledged, and the bytes that have
+    /// arrived since the last call. Call it several times a second.
+    pub fn sample(&mut self) -> impl Iterator<Item = (ValidatorId, Duration, usize)> {
+        let (now, peers) = (Instant::now(), self.links.committee.validators());
+        peers.zip(&mut self.links.open).filter_map(move |(peer, link)| {
+            let (time, bytes) = link.as_mut()?.sample(now);
+            Some((peer, time, bytes))
+        })
+    }
+
     /// The transport's terms of the buffer cap, by owner.
     pub fn buffered_bytes(&self) -> [(&'static str, usize); 3] {
         let links = || self.links.open.iter().flatten();

@@ -52,6 +52,10 @@ impl Load {
         crowd(committee) == 0 && self.weight(now) * (committee.size() as f64) < 1.0
     }
 
+    pub fn bytes_per_own_byte(&self) -> usize {
+        ((self.all + 1.0) / (self.own + 1.0)) as usize
+    }
+
     pub fn calls_for_spreading(&self, now: Time) -> bool {
         self.weight(now) > 1.0 && self.own > SPREAD_BYTES_PER_SECOND_MIN
     }

@@ -18,6 +18,7 @@ const GROUP_BYTES_MAX: usize = 44 << 10;
 
 struct Segment {
     frame: Bytes,
+    queued: Instant,
     range: Range<usize>,
     place: u8,
     resends: u8,
@@ -79,11 +80,11 @@ impl Outflow {
         }
     }
 
-    pub fn push(&mut self, frame: &Bytes) {
+    pub fn push(&mut self, now: Instant, frame: &Bytes) {
         let ranges = packet::cut(frame.len(), self.segment_bytes_max);
         self.bytes += frame.len() + ranges.len() * ENTRY_BYTES;
         let segment =
-            |range| Segment { frame: frame.clone(), range, place: 0, resends: 0, is_acknowledged: false };
+            |range| Segment { frame: frame.clone(), queued: now, range, place: 0, resends: 0, is_acknowledged: false };
         self.segments.extend(ranges.map(segment));
     }
 
@@ -113,6 +114,11 @@ impl Outflow {
         self.parity.clear();
         self.forget_acknowledged();
         Some(packet::whole(self.lane, self.first, &last.frame))
+    }
+
+    /// When the oldest frame that is not acknowledged was queued.
+    pub fn oldest(&self) -> Option<Instant> {
+        self.segments.front().map(|segment| segment.queued)
     }
 
     pub fn has_unsent(&self) -> bool {

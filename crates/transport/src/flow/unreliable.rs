@@ -40,6 +40,10 @@ impl Queue {
         Some(frame)
     }
 
+    pub fn oldest(&self) -> Option<Instant> {
+        self.frames.front().map(|(queued, _)| *queued)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
     }

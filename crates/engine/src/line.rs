@@ -1,0 +1,121 @@
+//! What this validator's line can carry, once the line has been found full.
+//!
+//! All other intervals and windows assume that bytes cost little. On a full line they would add batches, proposals and
+//! repeats faster than those arrive, and nothing would commit. So while frames queue, the *rate* falls below what got
+//! through, and each kind of traffic keeps to its share of that. The rate climbs while nothing queues, ever faster, and
+//! is then forgotten. A line that has not lately been full limits nothing.
+//!
+//! The line counts as full only if no quorum gets its frames in time, so liars alone cannot make it seem so.
+
+use std::time::Duration;
+
+use switchyard_types::Time;
+
+use crate::peers::debt::Debt;
+use crate::tuning::QUEUEING_MAX;
+use crate::{Room, ms};
+
+/// One pause, or one lost packet, holds up fewer samples in a row.
+const QUEUED_SAMPLES_MIN: u32 = 3;
+const DELAY_MAX: Duration = ms(3000);
+const DELIVERY_MEMORY: Duration = ms(400);
+/// What each sample leaves of the rate while the queue grows, down to the second share of what gets through.
+const CUT: f64 = 0.85;
+const CUTS_MAX: f64 = 0.125;
+const BYTES_PER_SECOND_MIN: f64 = 32e3;
+/// In a second, the rate's logarithm grows by this much, and by as much again for each second without a queue.
+const GROWTH: f64 = 0.1;
+/// By then the rate has grown some thousand times.
+const MEMORY: Duration = ms(12_000);
+/// What the votes on one proposal come to, for each validator that they are sent to.
+const PROPOSAL_BYTES_PER_PEER: usize = 1 << 10;
+const PROPOSAL_INTERVAL_MAX: Duration = ms(250);
+/// New batches are taken this far ahead of the rate. Old ones are sent again further ahead, so they come first.
+const INTAKE_AHEAD: Duration = ms(50);
+const RESENDING_AHEAD: Duration = ms(500);
+/// The most that one batch holds up the next, since the rate may have grown by then.
+const BATCH_TIME_MAX: Duration = ms(5000);
+
+/// The parts of the rate.
+#[derive(Clone, Copy)]
+pub enum Share {
+    Batches = 2,
+    Proposals = 4,
+    /// Reports of late batches, and again repeats of votes.
+    Repeats = 8,
+}
+
+#[derive(Default)]
+pub struct Line {
+    sampled: Time,
+    /// Bytes a second.
+    delivered: f64,
+    rate: Option<f64>,
+    queued_samples: u32,
+    last_full: Time,
+    /// How long frames now queue, if the line is full.
+    delay: Duration,
+    batches: Debt,
+}
+
+impl Line {
+    /// Takes how long frames queue on their way to a quorum, and the bytes that have arrived since the last sample.
+    pub fn sample(&mut self, now: Time, delay: Duration, delivered_bytes: usize) {
+        let gap = (now - std::mem::replace(&mut self.sampled, now)).max(ms(1));
+        let weight = gap.div_duration_f64(DELIVERY_MEMORY).min(1.0);
+        self.delivered += weight * (delivered_bytes as f64 / gap.as_secs_f64() - self.delivered);
+        self.queued_samples = if delay > QUEUEING_MAX { self.queued_samples.saturating_add(1) } else { 0 };
+        let delay = if self.queued_samples < QUEUED_SAMPLES_MIN { ms(0) } else { delay.min(DELAY_MAX) };
+        let is_draining = delay < std::mem::replace(&mut self.delay, delay);
+        if !delay.is_zero() {
+            let cut = if is_draining { 1.0 } else { CUT };
+            let rate = self.rate.map_or(self.delivered, |rate| rate.min(self.delivered)) * cut;
+            self.rate = Some(rate.max(self.delivered * CUTS_MAX).max(BYTES_PER_SECOND_MIN));
+            self.last_full = now;
+        } else if self.queued_samples == 0 {
+            let calm = now - self.last_full;
+            let growth = (GROWTH * (1.0 + calm.as_secs_f64()) * gap.as_secs_f64()).exp();
+            self.rate = self.rate.filter(|_| calm < MEMORY).map(|rate| rate * growth);
+        }
+    }
+
+    /// What every wait for the others must allow for.
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// How long `bytes` take at their share of the rate.
+    pub fn time_for(&self, share: Share, bytes: usize) -> Duration {
+        let seconds = |rate| bytes as f64 * f64::from(share as u8) / rate;
+        Duration::from_secs_f64(self.rate.map_or(0.0, seconds))
+    }
+
+    /// The least time between two proposals whose votes go to so many `peers`.
+    pub fn proposal_interval(&self, peers: usize) -> Duration {
+        self.time_for(Share::Proposals, peers * PROPOSAL_BYTES_PER_PEER).min(PROPOSAL_INTERVAL_MAX)
+    }
+
+    /// For what a batch of this validator's puts on the line.
+    pub fn charge(&mut self, now: Time, bytes: usize) {
+        self.batches.charge(now, self.time_for(Share::Batches, bytes).min(BATCH_TIME_MAX));
+    }
+
+    /// Whether a batch may be sent once more, which is then charged. While frames queue, its last copy is among them.
+    pub fn afford_resending(&mut self, now: Time, bytes: usize) -> bool {
+        let is_affordable = self.delay.is_zero() && self.batches.owed(now) < RESENDING_AHEAD;
+        if is_affordable {
+            self.charge(now, bytes);
+        }
+        is_affordable
+    }
+
+    /// What is left of `room`, if each byte of a batch puts so many `copies` on the line.
+    pub fn narrow(&self, now: Time, room: Room, copies: usize) -> Room {
+        let Some(rate) = self.rate else { return room };
+        if self.batches.owed(now) > INTAKE_AHEAD {
+            return Room::default();
+        }
+        let bytes = rate * QUEUEING_MAX.as_secs_f64() / f64::from(Share::Batches as u8) / copies as f64;
+        Room { window_bytes: room.window_bytes.min(bytes as usize), ..room }
+    }
+}
