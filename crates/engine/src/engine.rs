@@ -41,7 +41,9 @@ impl Engine {
             Input::Frame { from, frame } => core.on_frame(from, &frame),
             Input::Link { peer, up } => core.on_link(peer, up),
             Input::WallClock(wall_clock) => core.peers.set_own_clock(core.now, wall_clock),
-            Input::Deliveries(links) => core.peers.take_deliveries(core.now, &links),
+            Input::Deliveries(links) => {
+                core.peers.take_deliveries(core.now, &links, core.chain.epochs.current().quorum())
+            }
             Input::Submit(batch) => core.on_submit(batch),
             Input::Read { token } => core.on_read(token),
             Input::Checked { job, verdicts } => core.on_checked(job, verdicts),

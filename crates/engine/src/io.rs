@@ -150,6 +150,8 @@ pub struct Room {
     pub bytes: usize,
     /// A client with a backlog may begin another submission only within this, so that others can pass it.
     pub window_bytes: usize,
+    /// The same for every client, while the line to the other validators is full.
+    pub line_bytes: usize,
 }
 
 impl Room {

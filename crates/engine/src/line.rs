@@ -19,14 +19,16 @@ use crate::{Room, ms};
 const QUEUED_SAMPLES_MIN: u32 = 3;
 const DELAY_MAX: Duration = ms(3000);
 const DELIVERY_MEMORY: Duration = ms(400);
-/// What each sample leaves of the rate while the queue grows, down to the second share of what gets through.
-const CUT: f64 = 0.85;
-const CUTS_MAX: f64 = 0.125;
+/// What a queue leaves of the rate, and again after each such time in which it has not shrunk.
+const CUT: f64 = 0.8;
+const CUT_INTERVAL: Duration = ms(500);
+/// Only this part of the rate is used until the queue has gone.
+const DRAINING: f64 = 0.25;
 const BYTES_PER_SECOND_MIN: f64 = 32e3;
 /// In a second, the rate's logarithm grows by this much, and by as much again for each second without a queue.
-const GROWTH: f64 = 0.1;
-/// By then the rate has grown some thousand times.
-const MEMORY: Duration = ms(12_000);
+const GROWTH: f64 = 0.04;
+/// By then the rate has grown a hundredfold.
+const MEMORY: Duration = ms(15_000);
 /// What the votes on one proposal come to, for each validator that they are sent to.
 const PROPOSAL_BYTES_PER_PEER: usize = 1 << 10;
 const PROPOSAL_INTERVAL_MAX: Duration = ms(250);
@@ -53,6 +55,8 @@ pub struct Line {
     rate: Option<f64>,
     queued_samples: u32,
     last_full: Time,
+    /// When the rate was last reviewed for a cut, and the delay then.
+    last_cut: (Time, Duration),
     /// How long frames now queue, if the line is full.
     delay: Duration,
     batches: Debt,
@@ -65,15 +69,18 @@ impl Line {
         let weight = gap.div_duration_f64(DELIVERY_MEMORY).min(1.0);
         self.delivered += weight * (delivered_bytes as f64 / gap.as_secs_f64() - self.delivered);
         self.queued_samples = if delay > QUEUEING_MAX { self.queued_samples.saturating_add(1) } else { 0 };
-        let delay = if self.queued_samples < QUEUED_SAMPLES_MIN { ms(0) } else { delay.min(DELAY_MAX) };
-        let is_draining = delay < std::mem::replace(&mut self.delay, delay);
-        if !delay.is_zero() {
-            let cut = if is_draining { 1.0 } else { CUT };
-            let rate = self.rate.map_or(self.delivered, |rate| rate.min(self.delivered)) * cut;
-            self.rate = Some(rate.max(self.delivered * CUTS_MAX).max(BYTES_PER_SECOND_MIN));
+        self.delay = if self.queued_samples < QUEUED_SAMPLES_MIN { ms(0) } else { delay.min(DELAY_MAX) };
+        let calm = now - self.last_full;
+        if !self.delay.is_zero() {
+            // What gets through shows the line's rate only before the draining has begun.
+            let is_new = self.rate.is_none() || calm > 2 * CUT_INTERVAL;
+            if is_new || now - self.last_cut.0 >= CUT_INTERVAL {
+                let rate = self.rate.unwrap_or(f64::MAX).min(if is_new { self.delivered } else { f64::MAX });
+                let cut = if is_new || self.delay >= self.last_cut.1 { CUT } else { 1.0 };
+                (self.rate, self.last_cut) = (Some(BYTES_PER_SECOND_MIN.max(rate * cut)), (now, self.delay));
+            }
             self.last_full = now;
         } else if self.queued_samples == 0 {
-            let calm = now - self.last_full;
             let growth = (GROWTH * (1.0 + calm.as_secs_f64()) * gap.as_secs_f64()).exp();
             self.rate = self.rate.filter(|_| calm < MEMORY).map(|rate| rate * growth);
         }
@@ -84,10 +91,14 @@ impl Line {
         self.delay
     }
 
+    fn usable_rate(&self) -> Option<f64> {
+        self.rate.map(|rate| if self.delay.is_zero() { rate } else { rate * DRAINING })
+    }
+
     /// How long `bytes` take at their share of the rate.
     pub fn time_for(&self, share: Share, bytes: usize) -> Duration {
         let seconds = |rate| bytes as f64 * f64::from(share as u8) / rate;
-        Duration::from_secs_f64(self.rate.map_or(0.0, seconds))
+        Duration::from_secs_f64(self.usable_rate().map_or(0.0, seconds))
     }
 
     /// The least time between two proposals whose votes go to so many `peers`.
@@ -111,11 +122,11 @@ impl Line {
 
     /// What is left of `room`, if each byte of a batch puts so many `copies` on the line.
     pub fn narrow(&self, now: Time, room: Room, copies: usize) -> Room {
-        let Some(rate) = self.rate else { return room };
+        let Some(rate) = self.usable_rate() else { return room };
         if self.batches.owed(now) > INTAKE_AHEAD {
             return Room::default();
         }
         let bytes = rate * QUEUEING_MAX.as_secs_f64() / f64::from(Share::Batches as u8) / copies as f64;
-        Room { window_bytes: room.window_bytes.min(bytes as usize), ..room }
+        Room { line_bytes: bytes.ceil() as usize, ..room }
     }
 }

@@ -19,7 +19,12 @@ pub(crate) struct Backlog {
 
 impl Backlog {
     /// Returns the oldest sample at which something was waiting that still is, and the bytes delivered since the last.
-    pub fn sample(&mut self, now: Instant, socket: impl AsFd, unwritten_bytes: usize) -> (Option<Instant>, usize) {
+    pub fn sample(
+        &mut self,
+        now: Instant,
+        socket: impl AsFd,
+        unwritten_bytes: usize,
+    ) -> (Option<Instant>, usize) {
         let is_quiet = self.delivered_bytes == self.written_bytes;
         let in_kernel = if is_quiet { 0 } else { unacknowledged_bytes(socket).unwrap_or(0) };
         let delivered = self.written_bytes.saturating_sub(in_kernel).max(self.delivered_bytes);

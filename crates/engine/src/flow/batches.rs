@@ -28,7 +28,9 @@ impl Core {
 
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.may_submit()?;
-        Some(self.peers.line.narrow(self.now, self.mempool.room(), self.copies())).filter(|room| room.bytes > 0).ok_or(DropReason::Busy)
+        Some(self.peers.line.narrow(self.now, self.mempool.room(), self.copies()))
+            .filter(|room| room.bytes > 0)
+            .ok_or(DropReason::Busy)
     }
 
     pub(super) fn add_checked(&mut self, batch: Verified<Batch>, origin: Option<ValidatorId>) {

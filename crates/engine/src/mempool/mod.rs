@@ -120,7 +120,11 @@ impl Mempool {
     pub fn room(&self) -> Room {
         let (window, used) = (self.own_window.bytes(), self.pool.own_loose_bytes());
         let bytes = (window + BATCH_BYTES_MAX + Room::RESERVED_BYTES).saturating_sub(used);
-        Room { bytes: bytes.min(self.pool.own_room_bytes()), window_bytes: window.saturating_sub(used) }
+        Room {
+            bytes: bytes.min(self.pool.own_room_bytes()),
+            window_bytes: window.saturating_sub(used),
+            line_bytes: usize::MAX,
+        }
     }
 
     /// While this validator's batches are late, or will be by their detour, it makes no more of them than it can report.

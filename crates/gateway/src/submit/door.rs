@@ -91,6 +91,7 @@ impl Door {
         if let Some(room) = &mut *self.room.lock() {
             room.bytes = room.bytes.saturating_sub(bytes);
             room.window_bytes = room.window_bytes.saturating_sub(bytes);
+            room.line_bytes = room.line_bytes.saturating_sub(bytes);
         }
     }
 
@@ -172,7 +173,8 @@ impl Queues {
                 true => (room.window_bytes, room.bytes.saturating_sub(Room::RESERVED_BYTES)),
                 false => (room.bytes, room.bytes),
             };
-            let bytes_max = room_bytes.min(BATCH_BYTES_MAX);
+            let (window_bytes, bytes_max) =
+                (window_bytes.min(room.line_bytes), room_bytes.min(BATCH_BYTES_MAX));
             let mut run = Vec::new();
             while let Some((arrival, ticket)) =
                 backlog.pop_if(|_, bytes| taken < window_bytes && taken + bytes <= bytes_max)
@@ -243,7 +245,7 @@ mod tests {
         door.push(door.new_stream(), tickets(0..10, 50_000));
         door.push(door.new_stream(), tickets(10..11, 150));
         let runs = |bytes| {
-            let room = Room { bytes, window_bytes: bytes };
+            let room = Room { bytes, window_bytes: bytes, line_bytes: usize::MAX };
             door.queues.lock().cut(room, start).runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
         };
         assert_eq!(runs(usize::MAX), [vec![10], vec![0, 1]]);
@@ -269,7 +271,11 @@ mod tests {
         let (door, start) = (Door::default(), Instant::now());
         door.push(door.new_stream(), tickets(0..10, 50_000));
         let cut = |window_bytes| {
-            let runs = door.queues.lock().cut(Room { bytes: 1 << 20, window_bytes }, start).runs;
+            let runs = door
+                .queues
+                .lock()
+                .cut(Room { bytes: 1 << 20, window_bytes, line_bytes: usize::MAX }, start)
+                .runs;
             runs.iter().map(|run| numbers(run)).collect::<Vec<_>>()
         };
         assert_eq!(cut(1), [[0]]);

@@ -29,7 +29,7 @@ pub struct Validator {
 }
 
 pub const CONNECTIONS_BYTES: usize = 12 << 20;
-pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20 };
+pub const ROOM: Room = Room { bytes: 64 << 20, window_bytes: 64 << 20, line_bytes: usize::MAX };
 
 impl Validator {
     pub fn new() -> Self {

@@ -83,8 +83,14 @@ impl Outflow {
     pub fn push(&mut self, now: Instant, frame: &Bytes) {
         let ranges = packet::cut(frame.len(), self.segment_bytes_max);
         self.bytes += frame.len() + ranges.len() * ENTRY_BYTES;
-        let segment =
-            |range| Segment { frame: frame.clone(), queued: now, range, place: 0, resends: 0, is_acknowledged: false };
+        let segment = |range| Segment {
+            frame: frame.clone(),
+            queued: now,
+            range,
+            place: 0,
+            resends: 0,
+            is_acknowledged: false,
+        };
         self.segments.extend(ranges.map(segment));
     }
 
