@@ -18,6 +18,7 @@ use crate::{Room, ms};
 /// One pause, or one lost packet, holds up fewer samples in a row.
 const QUEUED_SAMPLES_MIN: u32 = 3;
 const DELAY_MAX: Duration = ms(3000);
+const DELAY_MEMORY: Duration = ms(2000);
 const DELIVERY_MEMORY: Duration = ms(400);
 /// What a queue leaves of the rate, and again after each such time in which it has not shrunk.
 const CUT: f64 = 0.8;
@@ -59,6 +60,8 @@ pub struct Line {
     last_cut: (Time, Duration),
     /// How long frames now queue, if the line is full.
     delay: Duration,
+    /// The longest that they lately have.
+    recent_delay: Duration,
     batches: Debt,
 }
 
@@ -70,6 +73,8 @@ impl Line {
         self.delivered += weight * (delivered_bytes as f64 / gap.as_secs_f64() - self.delivered);
         self.queued_samples = if delay > QUEUEING_MAX { self.queued_samples.saturating_add(1) } else { 0 };
         self.delay = if self.queued_samples < QUEUED_SAMPLES_MIN { ms(0) } else { delay.min(DELAY_MAX) };
+        let fading = (-gap.div_duration_f64(DELAY_MEMORY)).exp();
+        self.recent_delay = self.recent_delay.mul_f64(fading).max(self.delay);
         let calm = now - self.last_full;
         if !self.delay.is_zero() {
             // What gets through shows the line's rate only before the draining has begun.
@@ -88,17 +93,18 @@ impl Line {
 
     /// What every wait for the others must allow for.
     pub fn delay(&self) -> Duration {
-        self.delay
+        if self.rate.is_some() { self.recent_delay } else { Duration::ZERO }
     }
 
-    fn usable_rate(&self) -> Option<f64> {
-        self.rate.map(|rate| if self.delay.is_zero() { rate } else { rate * DRAINING })
+    /// Unless the line is wide.
+    pub fn bytes_per_second(&self, share: Share) -> Option<f64> {
+        let usable = if self.delay.is_zero() { 1.0 } else { DRAINING };
+        self.rate.map(|rate| rate * usable / f64::from(share as u8))
     }
 
     /// How long `bytes` take at their share of the rate.
     pub fn time_for(&self, share: Share, bytes: usize) -> Duration {
-        let seconds = |rate| bytes as f64 * f64::from(share as u8) / rate;
-        Duration::from_secs_f64(self.usable_rate().map_or(0.0, seconds))
+        Duration::from_secs_f64(self.bytes_per_second(share).map_or(0.0, |rate| bytes as f64 / rate))
     }
 
     /// The least time between two proposals whose votes go to so many `peers`.
@@ -122,11 +128,11 @@ impl Line {
 
     /// What is left of `room`, if each byte of a batch puts so many `copies` on the line.
     pub fn narrow(&self, now: Time, room: Room, copies: usize) -> Room {
-        let Some(rate) = self.usable_rate() else { return room };
+        let Some(rate) = self.bytes_per_second(Share::Batches) else { return room };
         if self.batches.owed(now) > INTAKE_AHEAD {
             return Room::default();
         }
-        let bytes = rate * QUEUEING_MAX.as_secs_f64() / f64::from(Share::Batches as u8) / copies as f64;
+        let bytes = rate * QUEUEING_MAX.as_secs_f64() / copies as f64;
         Room { line_bytes: bytes.ceil() as usize, ..room }
     }
 }

@@ -66,7 +66,7 @@ impl Host for Core {
             batches,
         });
         let dealt_bytes = if self.is_carrying() { proposal.batch_bytes() } else { 0 };
-        let dealing = Duration::from_secs_f64(dealt_bytes as f64 / self.mempool.dealing_bytes_per_second());
+        let dealing = Duration::from_secs_f64(dealt_bytes as f64 / self.dealing_bytes_per_second());
         // The last term keeps a long round trip from filling the pipeline's depth.
         self.timers.proposal =
             self.now + self.pace.after(proposal.batches.len()).max(dealing).max(self.peers.round_trip() / 24);

@@ -1,6 +1,7 @@
 //! What a leader puts in its next proposal.
 
 use super::*;
+use crate::line::Share;
 use crate::tuning::EMPTY_BLOCK_INTERVAL;
 
 impl Core {
@@ -11,8 +12,13 @@ impl Core {
         let tree = &self.chain.tree;
         let taken =
             tree.ancestry(parent).flat_map(|node| &node.proposal.batches).map(|batch| batch.id).collect();
-        let dealing = self.pace.proposal.as_secs_f64() * self.mempool.dealing_bytes_per_second();
+        let dealing = self.pace.proposal.as_secs_f64() * self.dealing_bytes_per_second();
         self.mempool.select(taken, tree.pinned_bytes(), self.is_carrying().then_some(dealing as usize))
+    }
+
+    pub(super) fn dealing_bytes_per_second(&self) -> f64 {
+        let line = self.peers.line.bytes_per_second(Share::Batches);
+        self.mempool.dealing_bytes_per_second().min(line.unwrap_or(f64::MAX))
     }
 
     pub(super) fn date(&mut self, parent: ProposalId, batches: &[BatchRef]) -> Timestamp {

@@ -16,6 +16,8 @@ const BYTES_PER_S_MAX: f64 = 48e6;
 const BYTES_PER_S_MIN: f64 = 16e3;
 /// Below this rate, frames may wait for so long before datagrams are given up.
 const STARVATION: (f64, Duration) = (500e3, Duration::from_secs(1));
+/// Heavy loss may hold up a frame for so long before they are given up, whatever the rate.
+const OVERTAKEN_MAX: Duration = Duration::from_millis(400);
 const BURST: Duration = Duration::from_millis(4);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(5);
 
@@ -120,8 +122,10 @@ impl Pace {
         self.behind_since = more_waits.then(|| self.behind_since.unwrap_or(now));
     }
 
-    pub fn is_starving(&self, now: Instant) -> bool {
+    /// Later datagrams have `overtaken` the oldest frame by so long.
+    pub fn is_starving(&self, now: Instant, overtaken: Duration) -> bool {
         self.bytes_per_s < STARVATION.0 && self.behind_since.is_some_and(|since| now - since > STARVATION.1)
+            || self.overflows > 0 && overtaken > OVERTAKEN_MAX
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -131,7 +135,7 @@ impl Pace {
     /// It errs high by one standard deviation, since too little parity costs far more than too much.
     pub fn loss(&self) -> f64 {
         let Counts { sent, lost, .. } = self.recent;
-        if lost < CLEAN_WEIGHT { 0.0 } else { (lost + lost.sqrt()) / sent }
+        if lost < CLEAN_WEIGHT || self.bytes_per_s < STARVATION.0 { 0.0 } else { (lost + lost.sqrt()) / sent }
     }
 
     /// How long a group stays open, and a copy waits for a packet that is leaving anyway.
