@@ -36,6 +36,8 @@ const PROPOSAL_INTERVAL_MAX: Duration = ms(250);
 /// New batches are taken this far ahead of the rate. Old ones are sent again further ahead, so they come first.
 const INTAKE_AHEAD: Duration = ms(50);
 const RESENDING_AHEAD: Duration = ms(500);
+/// None is taken while those that wait to be proposed are worth more of the rate than this.
+const WAITING_MAX: Duration = ms(500);
 /// The most that one batch holds up the next, since the rate may have grown by then.
 const BATCH_TIME_MAX: Duration = ms(5000);
 
@@ -126,10 +128,13 @@ impl Line {
         is_affordable
     }
 
-    /// What is left of `room`, if each byte of a batch puts so many `copies` on the line.
-    pub fn narrow(&self, now: Time, room: Room, copies: usize) -> Room {
+    /// What is left of `room`, if each byte of a batch puts so many `copies` on the line, and `waiting_bytes` have
+    /// yet to be proposed. Those show a queue that is elsewhere, such as at the leader's line.
+    pub fn narrow(&self, now: Time, room: Room, copies: usize, waiting_bytes: usize) -> Room {
         let Some(rate) = self.bytes_per_second(Share::Batches) else { return room };
-        if self.batches.owed(now) > INTAKE_AHEAD {
+        if self.batches.owed(now) > INTAKE_AHEAD
+            || self.time_for(Share::Batches, waiting_bytes * copies) > WAITING_MAX
+        {
             return Room::default();
         }
         let bytes = rate * QUEUEING_MAX.as_secs_f64() / copies as f64;

@@ -28,7 +28,8 @@ impl Core {
 
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.may_submit()?;
-        Some(self.peers.line.narrow(self.now, self.mempool.room(), self.copies()))
+        let (room, waiting_bytes) = (self.mempool.room(), self.mempool.pool.own_loose_bytes());
+        Some(self.peers.line.narrow(self.now, room, self.copies(), waiting_bytes))
             .filter(|room| room.bytes > 0)
             .ok_or(DropReason::Busy)
     }
