@@ -98,6 +98,12 @@ impl Line {
         if self.rate.is_some() { self.recent_delay } else { Duration::ZERO }
     }
 
+    /// What a leader is allowed on top, since the others' lines are probably as narrow, and its own is the busiest.
+    pub fn patience(&self) -> Duration {
+        let left = 1.0 - (self.sampled - self.last_full).div_duration_f64(MEMORY).min(1.0);
+        self.rate.map_or(Duration::ZERO, |_| WAITING_MAX.mul_f64(left))
+    }
+
     /// Unless the line is wide.
     pub fn bytes_per_second(&self, share: Share) -> Option<f64> {
         let usable = if self.delay.is_zero() { 1.0 } else { DRAINING };

@@ -16,8 +16,6 @@ const BYTES_PER_S_MAX: f64 = 48e6;
 const BYTES_PER_S_MIN: f64 = 16e3;
 /// Below this rate, frames may wait for so long before datagrams are given up.
 const STARVATION: (f64, Duration) = (500e3, Duration::from_secs(1));
-/// Heavy loss may hold up a frame for so long before they are given up, whatever the rate.
-const OVERTAKEN_MAX: Duration = Duration::from_millis(400);
 const BURST: Duration = Duration::from_millis(4);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(5);
 
@@ -122,17 +120,21 @@ impl Pace {
         self.behind_since = more_waits.then(|| self.behind_since.unwrap_or(now));
     }
 
-    /// Later datagrams have `overtaken` the oldest frame by so long.
-    pub fn is_starving(&self, now: Instant, overtaken: Duration) -> bool {
+    /// Whether the last round had heavy loss.
+    pub fn is_overflowing(&self) -> bool {
+        self.overflows > 0
+    }
+
+    pub fn is_starving(&self, now: Instant) -> bool {
         self.bytes_per_s < STARVATION.0 && self.behind_since.is_some_and(|since| now - since > STARVATION.1)
-            || self.overflows > 0 && overtaken > OVERTAKEN_MAX
     }
 
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
-    /// It errs high by one standard deviation, since too little parity costs far more than too much.
+    /// It errs high by one standard deviation, since too little parity costs far more than too much. A link that
+    /// has been cut to a very low rate counts as clean, since parity would take most of that rate.
     pub fn loss(&self) -> f64 {
         let Counts { sent, lost, .. } = self.recent;
         if lost < CLEAN_WEIGHT || self.bytes_per_s < STARVATION.0 { 0.0 } else { (lost + lost.sqrt()) / sent }
