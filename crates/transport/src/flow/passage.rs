@@ -22,16 +22,25 @@ const CALL_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// whenever that happens again within the second.
 const REST: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(480);
 
-/// The last rest that a passage was given.
 #[derive(Default)]
-pub(super) struct Rest(Option<Range<Instant>>);
+pub(super) struct Rest {
+    /// The last that the passage was given.
+    last: Option<Range<Instant>>,
+    failed: Option<Instant>,
+}
 
 impl Rest {
     /// Returns when it ends.
     pub fn begin(&mut self, now: Instant) -> Instant {
-        let recent = self.0.as_ref().filter(|last| now < last.end + REST.end);
+        let recent = self.last.as_ref().filter(|last| now < last.end + REST.end);
         let length = recent.map_or(REST.start, |last| REST.end.min(2 * (last.end - last.start)));
-        self.0.insert(now..now + length).end
+        self.last.insert(now..now + length).end
+    }
+
+    /// For a failure that calls may show too. The rest is empty unless the passage has lately failed before.
+    pub fn begin_at_relapse(&mut self, now: Instant) -> Instant {
+        let is_relapse = self.failed.replace(now).is_some_and(|last| now < last + 2 * REST.start);
+        if is_relapse { self.begin(now) } else { now }
     }
 }
 
