@@ -31,8 +31,10 @@ def test_a_short_genesis_serves_every_call(tmp_path: Path, has_stray: bool) -> N
     draft = json.loads((tmp_path / "draft/genesis.json").read_text())
     draft["accounts"][STRAY]["member"] = int(has_stray)
     (tmp_path / "draft/genesis.json").write_text(json.dumps(draft))
-    for name in members:
-        run(f"genesis sign --net draft --key {name}-operator.key")
+    for number, name in enumerate(members):
+        held = sum(account["member"] == number for account in draft["accounts"])
+        (tmp_path / "accounts.csv").write_text("key,balance\n" + f"{account_key},10\n" * held)
+        run(f"genesis sign --net draft --key {name}-operator.key --accounts accounts.csv")
     with ExitStack() as nodes:
         for name in members:
             run(f"init --net draft --dir {name} --key {name}-validator.key")

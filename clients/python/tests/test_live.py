@@ -155,7 +155,7 @@ def test_a_client_outlives_its_validator_and_that_validators_certificate(tmp_pat
     member = f"--name alder --validator-key {keys['validator']} --operator-key {keys['operator']}"
     member += f" --address 127.0.0.1:{free_ports(3)} --accounts accounts.csv"
     run(f"genesis add --net draft --network-name example {member}")
-    run("genesis sign --net draft --key operator.key")
+    run("genesis sign --net draft --key operator.key --accounts accounts.csv")
     run("init --net draft --dir home --key validator.key --tls")
     network = Network.load(tmp_path / "home/client")
     key = SecretKey.load(tmp_path / "account.key")

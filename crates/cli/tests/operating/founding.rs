@@ -1,8 +1,5 @@
 //! What founding refuses. `scripts/founding.sh` takes the whole way that works.
 
-use std::process::Stdio;
-
-use rustix::pty;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -22,7 +19,7 @@ fn add(folder: &Folder, name: &str, options: &str) -> Ran {
 fn signed_by_its_one_member() -> Folder {
     let folder = Folder::new();
     add(&folder, "alder", "--network-name example").done();
-    folder.run("genesis sign --net draft --key alder.operator").done();
+    folder.run("genesis sign --net draft --key alder.operator --no-accounts").done();
     folder
 }
 
@@ -146,10 +143,7 @@ fn a_founder_does_not_sign_accounts_that_the_drafter_has_changed() {
     edit_draft(&folder, &honest, |genesis| {
         (0..2).for_each(|account| genesis["accounts"][account]["member"] = json!(0))
     });
-    let terminal =
-        pty::openpt(pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC).unwrap();
-    let typed = folder.command(sign).arg("--json").stdin(terminal).stdout(Stdio::piped()).spawn().unwrap();
-    Ran::of(typed).fails(2, "give --accounts");
+    folder.run(sign).fails(2, "give --accounts");
     assert!(!folder.path("draft/signatures").exists());
     edit_draft(&folder, &honest, |_| ());
     folder.run(&format!("{sign} --accounts own.csv")).done();
@@ -175,16 +169,11 @@ fn only_a_client_beside_its_validator_is_sent_to_loopback() {
     assert_eq!(["home/client", "."].map(api), ["127.0.0.1:7401", "alder.invalid:7401"]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it signed accounts that nobody compared")]
 fn a_program_cannot_sign_without_its_own_accounts() {
     let folder = Folder::new();
     folder.write("swapped.csv", &format!("key,balance\n{},7\n", keygen(&folder, "drafters")));
     add(&folder, "alder", "--network-name example --accounts swapped.csv").done();
-    let mut sign = folder.command("genesis sign --net draft --key alder.operator");
-    assert!(
-        !sign.stdin(Stdio::null()).output().unwrap().status.success(),
-        "it signed accounts that nobody compared"
-    );
+    folder.run("genesis sign --net draft --key alder.operator").fails(2, "give --accounts");
+    assert!(!folder.path("draft/signatures").exists());
 }

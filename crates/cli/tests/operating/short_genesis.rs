@@ -40,9 +40,14 @@ fn found_with(change: fn(&mut Value)) -> Folder {
     let mut draft = serde_json::from_str(&folder.read("draft/genesis.json")).unwrap();
     change(&mut draft);
     folder.write("draft/genesis.json", &draft.to_string());
-    (0..4).for_each(|member| {
-        drop(folder.run(&format!("genesis sign --net draft --key operator-{member}")).done())
-    });
+    for member in 0..4 {
+        let held = draft["accounts"].as_array().unwrap().iter().filter(|account| account["member"] == member);
+        let rows = held.map(|account| format!("{key},{}\n", account["balance"]));
+        folder.write("accounts.csv", &format!("key,balance\n{}", rows.collect::<String>()));
+        folder
+            .run(&format!("genesis sign --net draft --key operator-{member} --accounts accounts.csv"))
+            .done();
+    }
     (0..4).for_each(|member| drop(folder.run(&format!("init --net draft --dir validator-{member}")).done()));
     for file in [Network::GENESIS_FILE, Network::ADDRESS_FILE] {
         fs::copy(folder.path("validator-0/client").join(file), folder.path(file)).unwrap();

@@ -53,7 +53,7 @@ fn every_file_of_a_founding_is_on_the_disk_when_its_command_ends() {
     let [validator, operator] = ["validator", "operator"].map(|key| run(&format!("keygen --out {key}")));
     let keys = format!("--validator-key {validator} --operator-key {operator}");
     run(&format!("genesis add --net new/draft --network-name n --name a --address a.invalid:7400 {keys}"));
-    run("genesis sign --net new/draft --key operator");
+    run("genesis sign --net new/draft --key operator --no-accounts");
     run("init --net new/draft --key validator --dir var/lib/first");
     run("init --net new/draft --key validator --dir second --replace 0");
     run("keygen --client-tls new/draft");

@@ -3,7 +3,6 @@ mod holdings;
 mod shorten;
 mod signatures;
 
-use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -142,25 +141,15 @@ fn sign(SignArgs { draft, key, accounts, no_accounts, checks }: &SignArgs) -> Re
         );
         return Err(Failure::refused("dated_ahead", message));
     }
-    if accounts.is_some() || *no_accounts {
-        holdings::compare(&genesis, member, accounts.as_deref(), checks)?;
-    } else if is_attended() {
+    if accounts.is_none() && !no_accounts {
         let message = "give --accounts with your own copy of your opening accounts, or --no-accounts if you have none: \
                        the drafter could have changed them or left them out";
         return Err(Failure::input("usage", message));
     }
+    holdings::compare(&genesis, member, accounts.as_deref(), checks)?;
     let path = signatures::write(&draft.net, &genesis, member, &operator)?.display().to_string();
     let text = format!("{}signed as member {member}: send {path} to the other founders", describe(&genesis));
-    let json = json!({
-        "fingerprint": genesis.id(), "member": member, "signature_file": path, "accounts_compared": accounts.is_some() || *no_accounts,
-        "holding": Holding::all(&genesis)[member.index()],
-    });
-    Ok(Report::new(text, json))
-}
-
-/// A program that signs has the member's holding in the answer to compare.
-fn is_attended() -> bool {
-    std::io::stdin().is_terminal() || std::io::stdout().is_terminal() || std::io::stderr().is_terminal()
+    Ok(Report::new(text, json!({ "fingerprint": genesis.id(), "member": member, "signature_file": path })))
 }
 
 fn check(draft: &Draft) -> Result<Report, Failure> {
