@@ -43,6 +43,17 @@ def test_no_block_is_shown_that_only_the_liar_says_stands(network: Network, clie
             reader.block_hash(heights[0])
 
 
+def test_only_its_first_sending_spares_a_submission_the_witnesses(network: Network) -> None:
+    hooks: dict[int, Hooks] = {validator: {} for validator in HONEST}
+    with fronted(network, hooks) as misled, Client(misled, LIAR, timeout_seconds=3) as payer:
+        payment = pay(payer, network, Transfer(12, 13, 1))
+        assert payer.submit(payment)
+        for its_hooks in hooks.values():
+            its_hooks["Witness"] = refusing(api.CAUSE_BEHIND)
+        with pytest.raises(Unanswered):
+            payer.submit(payment)
+
+
 def test_the_rest_of_a_blocks_credits_are_not_handed_out_on_an_old_word(
     network: Network, client: Client
 ) -> None:

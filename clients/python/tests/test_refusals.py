@@ -192,6 +192,15 @@ def test_a_receipt_that_was_held_back_through_a_long_call_needs_the_witnesses(
         client.submit(PAID)
 
 
+def test_no_call_rests_on_what_the_witnesses_said_before_it_began() -> None:
+    with hearing(*[RECEIPT] * 4, timeout_seconds=2) as client:
+        client.submit(PAID)
+        for fake in RUNNING[1:]:
+            fake.stance = None
+        with pytest.raises(Unanswered):
+            client.receipt(PAYER, PAID.content.id)
+
+
 def test_a_refusal_for_now_is_final_once_its_submission_has_expired() -> None:
     with fakes(GENESIS, ["unauthorised"] * 4) as network, Client(network) as client:
         with pytest.raises(Unanswered):
@@ -202,7 +211,6 @@ def test_a_refusal_for_now_is_final_once_its_submission_has_expired() -> None:
             client.submit(PAID)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a slow clock takes the block for new")
 def test_stored_bytes_need_the_witnesses_on_a_machine_whose_clock_is_slow(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -69,8 +69,7 @@ impl Client {
                 _ => height,
             };
             let all = self.pages(accounts, height, proofs).await?;
-            let made = self.shared.chain.header(all.height).map(|header| header.time);
-            if proofs == Proofs::Skipped || self.stands(all.height, made, asking).await? {
+            if proofs == Proofs::Skipped || self.stands(all.height, asking).await? {
                 return Ok(all);
             }
         }

@@ -21,6 +21,7 @@ use crate::sieve::Sieve;
 use crate::silence::Lookout;
 use crate::standing::Witnessed;
 use crate::submit::IN_FLIGHT_MAX;
+use crate::unsent::Unsent;
 use crate::{Confirmation, Error, Network, channel};
 
 /// What the client takes to be normal until it has timed an answer.
@@ -65,6 +66,7 @@ pub(crate) struct Shared {
     pub in_flight: Semaphore,
     pub backlog: Backlog,
     pub witnessed: Witnessed,
+    pub unsent: Unsent,
     pub sieve: Sieve,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
@@ -108,6 +110,7 @@ impl Client {
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
             backlog: Backlog::new(),
             witnessed: Witnessed::default(),
+            unsent: Unsent::default(),
             sieve: Sieve::new(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),

@@ -17,9 +17,8 @@ use tonic::Streaming;
 use crate::line::TRICKLE_MAX;
 use crate::link::Link;
 use crate::setback::Setback;
-use crate::standing::is_present;
 use crate::trail::{Last, Trail};
-use crate::{Bookmark, Client, Error, FinalBlock};
+use crate::{Bookmark, Client, Error, FinalBlock, now};
 
 /// A quiet stream may be an idle network, or a validator that is frozen or holds blocks back.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -30,11 +29,14 @@ const IDLING_MAX: Duration = Duration::from_secs(2);
 /// A line that is full brings bytes this often.
 const BUSY_LINE_GAP_MAX: Duration = Duration::from_millis(100);
 const SLOW_LINE_BYTES_PER_SECOND: f64 = 16_000.0;
+/// The wait for a block that is no older is the network's doing, and not its source's.
+const NEW_BLOCK_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// Yields every block in order. To resume after a restart, give [`Self::next_height`] and [`Self::last_block`] to
 /// [`Client::resume`].
 pub struct Follower {
     client: Client,
+    began: Instant,
     next_height: Height,
     until: Option<Height>,
     /// Asked first, and then never preferred again.
@@ -81,7 +83,8 @@ impl Source {
         let received = received.or_else(|| (waited >= TRICKLE_MAX).then(cut_off))?;
         Some(received.map(|(block, bytes)| {
             let explained = Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_SECOND);
-            (self.waited, self.idled) = match is_present(block.block.header.time) {
+            let made = block.block.header.time;
+            (self.waited, self.idled) = match (now() - made).max(made - now()) <= NEW_BLOCK_AGE_MAX {
                 true => Default::default(),
                 false => (self.waited + waited, self.idled + waited.saturating_sub(explained)),
             };
@@ -104,7 +107,8 @@ impl Client {
 
     pub(crate) fn follow_after(&self, from: Height, last: Last) -> Follower {
         let (next_height, trail) = (from.max(Height(1)), Trail::new(last));
-        Follower { client: self.for_bulk(), next_height, until: None, prefer: None, source: None, trail }
+        let (client, began) = (self.for_bulk(), Instant::now());
+        Follower { client, began, next_height, until: None, prefer: None, source: None, trail }
     }
 
     /// Blocks that exist already, from `prefer` unless it fails. Calls may run side by side.
@@ -139,10 +143,9 @@ impl Follower {
     /// recovery has given up a block that was read.
     pub async fn next(&mut self) -> Result<FinalBlock, Error> {
         loop {
-            let asking = self.client.asking();
+            let asking = self.client.asking_since(self.began);
             let (source, block) = self.fetch().await?;
-            let Header { height, time, .. } = block.block.header;
-            if self.client.stands(height, Some(time), asking).await? {
+            if self.client.stands(block.block.header.height, asking).await? {
                 self.trail.extend(&self.client, &block).await?;
                 (self.source, self.next_height) = (source.filter(Source::has_turn), self.next_height.next());
                 return Ok(block);
@@ -150,13 +153,13 @@ impl Follower {
         }
     }
 
-    /// Fails if the block of `header`, which was read last, no longer stands. It is for a caller that has waited for
-    /// something else since, and is about to act on that block.
+    /// Fails if the block of `header`, which was read last, no longer stands. It asks the witnesses anew, for a caller
+    /// that has waited for something else since, and is about to act on that block.
     pub async fn confirm(&self, header: &Header) -> Result<(), Error> {
         loop {
             let asking = self.client.asking();
             self.trail.require_kept(&self.client, header.height).await?;
-            if self.client.stands(header.height, Some(header.time), asking).await? {
+            if self.client.stands(header.height, asking).await? {
                 return Ok(());
             }
         }

@@ -33,6 +33,7 @@ mod stream;
 mod submit;
 mod switch;
 mod trail;
+mod unsent;
 mod witness;
 
 pub use accounts::{Accounts, Proofs};

@@ -187,7 +187,7 @@ impl Client {
                 Error::Unavailable { detail }
             });
         }
-        self.stands(page.last, None, asking).await?;
+        self.stands(page.last, asking).await?;
         Ok(page)
     }
 

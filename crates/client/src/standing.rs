@@ -1,8 +1,8 @@
 //! Whether an answer comes from the chain that stands. A chain that a recovery gave up has true certificates, so a
 //! liar could show its receipts and blocks to a client that has not heard of that recovery.
 //!
-//! So nothing is shown unless enough validators have said, within the last second, which recoveries there
-//! are. No block's time spares a read that question, since this machine's clock may be off the chain's by any amount.
+//! So nothing is shown unless enough validators, asked after the call began, have said which recoveries there are. The
+//! answer then stood at some moment of the call. Neither a block's time nor this machine's clock spares that question.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -17,12 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
-use crate::{Client, Error, now};
+use crate::{Client, Error};
 
-/// No recovery is decided and carried out in less.
-const RECOVERY_MIN: Duration = Duration::from_secs(1);
-/// A receipt that takes longer is asked about. Under load many take over a second, and a question is more load.
-const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
+/// A long call, such as a follower's, asks again this often, so that it soon learns of a recovery in its course.
+const WORD_AGE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Of a call's timeout. Were the whole spent waiting for a turn, thousands of calls would each ask as they gave up.
 const TURN_WAIT_SHARE: f64 = 0.9;
@@ -31,48 +29,39 @@ const TURN_WAIT_SHARE: f64 = 0.9;
 #[derive(Default)]
 pub(crate) struct Witnessed {
     turn: Mutex<()>,
-    /// When the witnesses were last asked, and the height that they had all reached. It wakes all that wait at once,
-    /// since a lock passes on only once in each round of a busy runtime.
+    /// When the witnesses were last asked, and a height that an honest one had reached. It wakes all that wait at
+    /// once, since a lock passes on only once in each round of a busy runtime.
     word: watch::Sender<Option<(Instant, Height)>>,
 }
 
-/// The newest recovery that a client knew when it asked for a proof.
+/// When a call began, and the newest recovery that the client knew when it asked for a proof.
 #[derive(Clone, Copy)]
-pub(crate) struct Asking(Option<Round>);
-
-/// Whether no recovery fits between `time` and now, by this machine's clock.
-pub(crate) fn is_present(time: Timestamp) -> bool {
-    let now = now();
-    (now - time).max(time - now) <= RECOVERY_MIN
-}
-
-/// Whether `time` lies within a call that `began` then, and so lately that the call has not waited through a recovery.
-pub(crate) fn is_lately_in_call(began: Timestamp, time: Timestamp) -> bool {
-    let now = now();
-    began - time <= RECOVERY_MIN && now - time <= RECEIPT_DELAY_MAX && time - now <= RECOVERY_MIN
+pub(crate) struct Asking {
+    since: Instant,
+    recovery: Option<Round>,
 }
 
 impl Client {
     pub(crate) fn asking(&self) -> Asking {
-        Asking(self.shared.chain.newest_recovery())
+        self.asking_since(Instant::now())
+    }
+
+    /// For one of the many answers of a call that began `since` then.
+    pub(crate) fn asking_since(&self, since: Instant) -> Asking {
+        Asking { since, recovery: self.shared.chain.newest_recovery() }
     }
 
     pub(crate) fn has_news(&self, asking: Asking) -> bool {
-        self.shared.chain.newest_recovery() != asking.0
+        self.shared.chain.newest_recovery() != asking.recovery
     }
 
     /// Whether the block at `height`, which was proved after `asking`, stands. If not, the client has learnt of a
-    /// recovery since, and must ask again. `made` is the block's time, if that is known.
-    pub(crate) async fn stands(
-        &self,
-        height: Height,
-        made: Option<Timestamp>,
-        asking: Asking,
-    ) -> Result<bool, Error> {
+    /// recovery since, and must ask again.
+    pub(crate) async fn stands(&self, height: Height, asking: Asking) -> Result<bool, Error> {
         if self.witnesses() == 1 || height == Height(0) {
             return Ok(true);
         }
-        Box::pin(self.hear_witnesses(height, made.is_some_and(is_present), asking)).await
+        Box::pin(self.hear_witnesses(height, asking)).await
     }
 
     /// Repeats `ask` until its answer stands. `place` gives the newest block that the answer rests on.
@@ -83,8 +72,7 @@ impl Client {
     ) -> Result<T, Error> {
         loop {
             let (asking, answer) = (self.asking(), ask().await?);
-            let &Header { height, time, .. } = place(&answer);
-            if self.stands(height, Some(time), asking).await? {
+            if self.stands(place(&answer).height, asking).await? {
                 return Ok(answer);
             }
         }
@@ -101,11 +89,12 @@ impl Client {
         }
     }
 
-    /// A block that `is_new` may be beyond the height that the witnesses had a moment ago.
-    async fn hear_witnesses(&self, height: Height, is_new: bool, asking: Asking) -> Result<bool, Error> {
+    async fn hear_witnesses(&self, height: Height, asking: Asking) -> Result<bool, Error> {
         let has_news = || self.has_news(asking);
         let (began, deadline) = (Instant::now(), Instant::now() + self.timeout);
-        let covers = |(asked_at, reached)| asked_at + RECOVERY_MIN >= began && (is_new || reached >= height);
+        let covers = |(asked_at, reached)| {
+            asked_at > asking.since && asked_at + WORD_AGE_MAX >= began && reached >= height
+        };
         let unconfirmed = |cause: &dyn Display| Error::Unavailable {
             detail: format!("too few validators say that no recovery has undone block {height}: {cause}"),
         };
@@ -125,13 +114,17 @@ impl Client {
             let judge = |its_height| {
                 reached.push(its_height);
                 match self.attesters().saturating_sub(reached.len()) {
-                    0 => Verdict::Done(reached.iter().copied().min()),
+                    0 => {
+                        // With the lowest, a liar could have every block cost a question of its own.
+                        reached.sort_unstable();
+                        Verdict::Done(reached[reached.len() - self.witnesses()])
+                    }
                     more => Verdict::Needs(more),
                 }
             };
             match client.race(plan, |validator| witness(client.link(validator).clone(), height), judge).await
             {
-                Ok(lowest) => _ = word.send_replace(lowest.map(|lowest| (asked_at, lowest))),
+                Ok(reached) => _ = word.send_replace(Some((asked_at, reached))),
                 Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
                 Err(error) => return Err(unconfirmed(&error)),
             }

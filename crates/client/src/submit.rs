@@ -12,14 +12,13 @@ use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::*;
 use tokio::sync::SemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
-use crate::standing::is_lately_in_call;
 use crate::{Client, Confirmation, Error, now};
 
 /// More than this only wait. Without a limit, a process that is offered more than it can check falls so far
@@ -31,23 +30,31 @@ const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(5);
 const SERIES_BYTES_AHEAD: usize = 2 << 20;
 /// A submission of this size travels as a series does.
 const BULK_BYTES_MIN: usize = 16 << 10;
+/// A call that has taken longer asks the witnesses even about a new submission, as a recovery may have come meanwhile.
+const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
     content: Content,
     bytes: Bytes,
+    /// When the call began.
+    began: Instant,
+    /// No validator had it before this call.
+    is_new: bool,
     /// Somebody has given an answer that counts only if it is signed, so later attempts ask for signed ones.
     is_disputed: AtomicBool,
 }
 
 impl Outgoing {
-    fn new(submission: &Submission) -> Result<Arc<Self>, SubmissionError> {
+    fn new(client: &Client, submission: &Submission) -> Result<Arc<Self>, SubmissionError> {
         submission.content.check_limits()?;
         let bytes = Bytes::from(encode(submission));
         if bytes.len() > BATCH_BYTES_MAX {
             return Err(SubmissionError::Size { bytes: bytes.len() });
         }
-        Ok(Arc::new(Self { content: submission.content.clone(), bytes, is_disputed: AtomicBool::new(false) }))
+        let (content, began) = (submission.content.clone(), Instant::now());
+        let is_new = client.shared.unsent.take(content.id);
+        Ok(Arc::new(Self { content, bytes, began, is_new, is_disputed: AtomicBool::new(false) }))
     }
 
     /// One validator's answer: from its stream if there is a `ticket`, and otherwise signed.
@@ -101,7 +108,15 @@ impl Client {
     /// Signs `action` under a new id, which can be ordered for the next 60 seconds.
     pub fn sign(&self, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
         let id = SubmissionId::new(self.id_time(), &rand::random());
-        Submission::sign(self.network_id(), key, Content { id, name, action })
+        let submission = Submission::sign(self.network_id(), key, Content { id, name, action });
+        self.declare_unsent(id);
+        submission
+    }
+
+    /// For a submission that was not made by [`Self::sign`], and that nobody has ever sent. It spares the receipt a
+    /// question to the witnesses, if the submission is sent within a second. Never call it for stored bytes.
+    pub fn declare_unsent(&self, id: SubmissionId) {
+        self.shared.unsent.note(id);
     }
 
     /// Sends `submission`, to other validators too if need be, until it has a checked receipt. It starts
@@ -112,7 +127,7 @@ impl Client {
         prefer: Option<ValidatorId>,
     ) -> Result<Confirmation, Error> {
         let _place = self.admit().await?;
-        let outgoing = Outgoing::new(submission)?;
+        let outgoing = Outgoing::new(self, submission)?;
         let prefer = self.first_choice(&outgoing.content, prefer)?;
         let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
         let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
@@ -131,7 +146,7 @@ impl Client {
         mut confirmed: impl FnMut(Confirmation),
     ) -> Result<(), Error> {
         let _place = self.admit().await?;
-        let parts: Vec<_> = parts.iter().map(Outgoing::new).collect::<Result<_, _>>()?;
+        let parts: Vec<_> = parts.iter().map(|part| Outgoing::new(self, part)).collect::<Result<_, _>>()?;
         let Some(first) = parts.first() else { return Ok(()) };
         let mut prefer = self.first_choice(&first.content, prefer)?;
         let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
@@ -214,7 +229,7 @@ impl Client {
                 let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
             };
-            let (asking, began) = (self.asking(), now());
+            let asking = self.asking_since(outgoing.began);
             let answer = self.race(plan, ask, judge_receipts(self.witnesses())).await;
             if matches!(
                 answer,
@@ -230,13 +245,11 @@ impl Client {
                 Box::pin(self.close_period(expiry)).await.ok();
             }
             let receipt = answer.map_err(|error| self.with_first_cause(outgoing.content.id, error))?;
-            // A submission that was signed or ordered just now was in no earlier block, so it needs no witnesses.
-            let is_new =
-                [receipt.id().time(), receipt.header().time].iter().any(|its| is_lately_in_call(began, *its));
+            let is_new = outgoing.is_new && outgoing.began.elapsed() <= RECEIPT_DELAY_MAX;
             if is_new && receipt.id() == outgoing.content.id {
                 return Ok(receipt);
             }
-            match self.stands(receipt.height(), Some(receipt.header().time), asking).await {
+            match self.stands(receipt.height(), asking).await {
                 Ok(true) => return Ok(receipt),
                 Ok(false) => {}
                 Err(error) => return Err(Error::Unknown { last: None, detail: error.to_string() }),

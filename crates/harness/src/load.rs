@@ -100,6 +100,7 @@ pub async fn drive(
             let (client, record) = (client.clone(), record.clone());
             tokio::spawn(async move {
                 let sent = start.elapsed();
+                client.declare_unsent(submission.content.id);
                 let result = match &permit {
                     Ok(_) => client.submit(&submission, Some(first)).await.map_err(Some),
                     Err(_) => Err(None),

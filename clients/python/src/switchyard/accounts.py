@@ -17,16 +17,13 @@ class Reading(NamedTuple):
     place: tuple[int, int]
     account: Account | None
     """None at block 0, which has no state root."""
-    time_us: int = 0
 
 
 async def read_account(
     reads: Validators, standing: Standing, genesis: Genesis, number: int, latest: bool
 ) -> Account:
     """If `latest`, the newest from more validators than can lie, and otherwise one validator's."""
-    newest = await standing.checked(
-        lambda: _newest(reads, number, latest), lambda reading: (reading.place[1], reading.time_us)
-    )
+    newest = await standing.checked(lambda: _newest(reads, number, latest), lambda reading: reading.place[1])
     return newest.account or genesis.account(number) or await _opening(reads, number)
 
 
@@ -55,7 +52,7 @@ async def _check(link: Link, reply: api.AccountsReply, number: int) -> Reading:
     account = check_account(header, number, reply.accounts[0].proof)
     if account is None:
         raise ProofError(f"the reply has account {number}, and its proof has not")
-    return Reading(header.place(), account, header.time_us)
+    return Reading(header.place(), account)
 
 
 async def _opening(reads: Validators, number: int) -> Account:

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, Iterable, Iterator
 from contextlib import aclosing, suppress
@@ -30,14 +31,17 @@ from .results import (
     witnesses_needed,
 )
 from .sieve import Sieve
-from .standing import Standing, is_lately_in_call, now_us
+from .standing import Standing
 from .submission import Content, Name, Submission, Transfer, new_id, part_number
 from .submitter import IN_FLIGHT_MAX, Submitter
+from .unsent import Unsent
 from .v1 import validator_pb2 as api
 from .validators import Validators
 
 REFUSAL_PAUSE_SECONDS = 1.0
 ID_LATE_MAX_US = 60_000_000
+# A call that has taken longer asks the witnesses even about a new submission: a recovery may have come.
+RECEIPT_DELAY_MAX_SECONDS = 5.0
 
 
 class AsyncClient:
@@ -65,6 +69,7 @@ class AsyncClient:
         self._standing: Standing | None = None
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
+        self._unsent = Unsent()
         self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 
@@ -89,9 +94,10 @@ class AsyncClient:
         """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
         action = tuple(transfers)
         job = None if name is None else Name.of_job(name, action)
-        return Submission.sign(
-            self._genesis.network_id, key, Content(new_id(self._proved.time_us), job, action)
-        )
+        content = Content(new_id(self._proved.time_us), job, action)
+        submission = Submission.sign(self._genesis.network_id, key, content)
+        self._unsent.note(content.id)
+        return submission
 
     async def submit(self, submission: Submission) -> Confirmation:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
@@ -125,7 +131,7 @@ class AsyncClient:
         self._refused_for_now[refused] = cause
         if len(self._refused_for_now) > IN_FLIGHT_MAX:
             self._refused_for_now.popitem(last=False)
-        if (expiry_us := (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1) < now_us():
+        if (expiry_us := (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1) < time.time_ns() // 1000:
             request, reads = api.HeightAtRequest(time_us=expiry_us, close=True), self._reader()
             close = in_tasks(
                 lambda link, _: link.ask("GetHeightAt", request, api.HeightAtReply, signed=False)
@@ -151,17 +157,14 @@ class AsyncClient:
         return await self._submitter.submit(submission)
 
     async def _standing_receipt(self, submission: Submission) -> Confirmation:
-        own_id = submission.content.id
+        own_id, began = submission.content.id, time.monotonic()
+        is_new = self._unsent.take(own_id)
         while True:
-            recovery, began_us = self._proved.recovery_round, now_us()
-            receipt = await self._first_receipt(submission)
-            # A submission that was signed or ordered just now was in no earlier block.
-            is_new = any(
-                is_lately_in_call(began_us, its) for its in (receipt.time_us, (own_id.int >> 80) * 1000)
-            )
-            if is_new and receipt.submission.content.id == own_id:
+            recovery, receipt = self._proved.recovery_round, await self._first_receipt(submission)
+            is_prompt = time.monotonic() - began <= RECEIPT_DELAY_MAX_SECONDS
+            if is_new and is_prompt and receipt.submission.content.id == own_id:
                 return receipt
-            if await self._witnesses().holds(receipt.height, receipt.time_us, recovery):
+            if await self._witnesses().holds(receipt.height, recovery, began):
                 return receipt
 
     async def receipt(self, payer: int, id_or_name: UUID | str, part: int = 0) -> Confirmation:
@@ -187,7 +190,7 @@ class AsyncClient:
             return confirmation_of(await Race(reads, ask, witnesses_needed).run())
 
         try:
-            return await self._witnesses().checked(find, lambda receipt: (receipt.height, receipt.time_us))
+            return await self._witnesses().checked(find, lambda receipt: receipt.height)
         except (Refused, MaybePruned) as lack:
             if isinstance(id_or_name, str) and (isinstance(lack, MaybePruned) or lack.cause == "pruned"):
                 first, _ = await first_use(reads, payer, id_or_name, part)

@@ -48,7 +48,7 @@ class Client:
             _run(self._connected().close())
 
     def sign(self, key: SecretKey, transfers: Iterable[Transfer], name: str | None = None) -> Submission:
-        return self._client.sign(key, transfers, name)
+        return self._own().sign(key, transfers, name)
 
     def submit(self, submission: Submission) -> Confirmation:
         return _run(self._connected().submit(submission))
@@ -83,10 +83,14 @@ class Client:
         while credits := _run(next_run()):
             yield from credits
 
-    def _connected(self) -> AsyncClient:
+    def _own(self) -> AsyncClient:
         if self._process != os.getpid():
             # A fork has copied the parent's connections, and not its thread.
             self._client, self._process, self._finalizer = self._new_client(), os.getpid(), None
+        return self._client
+
+    def _connected(self) -> AsyncClient:
+        self._own()
         if self._finalizer is None:
             self._finalizer = weakref.finalize(self, _close_dropped, self._client, self._process)
             self._finalizer.atexit = False

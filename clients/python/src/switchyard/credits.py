@@ -14,7 +14,7 @@ from .errors import Refused
 from .follow import Block, Follower
 from .founding import founding_members
 from .genesis import Genesis
-from .standing import RECOVERY_MIN_US, Standing
+from .standing import WORD_AGE_MAX_SECONDS, Standing
 from .submission import Transfer
 from .validators import Validators
 
@@ -70,7 +70,7 @@ class Feed:
                 # Looking up payees may outlast a recovery, and so may the caller's work on earlier credits.
                 while credits:
                     await follower.confirm(block)
-                    yield _until(monotonic() + RECOVERY_MIN_US / 1e6, credits)
+                    yield _until(monotonic() + WORD_AGE_MAX_SECONDS, credits)
 
     async def _credits_in(self, block: Block) -> list[Credit]:
         header, bookmark, credits = block.header, block.bookmark().encode(), []

@@ -9,7 +9,7 @@ import random
 from collections.abc import AsyncGenerator
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from time import monotonic
+from time import monotonic, time_ns
 from typing import Self
 
 from .bookmark import Bookmark, Landmark
@@ -23,7 +23,7 @@ from .link import Link
 from .race import Begun, Race, in_tasks
 from .receipt import Entry
 from .setback import SETBACKS, Word
-from .standing import Standing, is_present
+from .standing import Standing
 from .v1 import validator_pb2 as api
 from .validators import Validator, Validators
 
@@ -38,6 +38,8 @@ IDLING_MAX_SECONDS = 2.0
 # A line that is full brings bytes this often.
 BUSY_LINE_GAP_MAX_SECONDS = 0.1
 SLOW_LINE_BYTES_PER_SECOND = 16_000
+# The wait for a block that is no older is the network's doing, and not its source's.
+NEW_BLOCK_AGE_MAX_US = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -72,7 +74,7 @@ class Follower:
     def __init__(self, reads: Validators, standing: Standing, height: int, last: Bookmark | None) -> None:
         self._reads, self._standing, self._proved = reads, standing, reads.home.proved
         self._height, self._last_block = max(height, 1), last.block if last else None
-        self._has_begun = False
+        self._since, self._has_begun = monotonic(), False
         self._waited = self._idled = 0.0
         """For the stream's blocks since it last sent a new one."""
         self._passed = last.recoveries if last else ()
@@ -110,7 +112,7 @@ class Follower:
         while True:
             recovery = self._proved.recovery_round
             await self._require_kept(block.header.height)
-            if await self._standing.holds(*_place(block.header), recovery):
+            if await self._standing.holds(block.header.height, recovery, self._since):
                 return
 
     def _has_turn(self) -> bool:
@@ -131,7 +133,7 @@ class Follower:
             explained = is_busy * (len(reply.block) + len(reply.finality)) / SLOW_LINE_BYTES_PER_SECOND
             self._waited += waited
             self._idled += max(0.0, waited - explained)
-            if is_present(block.header.time_us):
+            if abs(time_ns() // 1000 - block.header.time_us) <= NEW_BLOCK_AGE_MAX_US:
                 self._waited = self._idled = 0.0
             return source, block
 
@@ -192,7 +194,9 @@ class Follower:
 
     async def _check(self, link: Link, reply: api.BlockReply, signed: bool) -> Block:
         height = self._height
-        header = await self._standing.checked(lambda: _final_header(link, reply, height, signed), _place)
+        header = await self._standing.checked(
+            lambda: _final_header(link, reply, height, signed), lambda _: height, self._since
+        )
         recovery, block = self._proved.recovery_round, decode(reply.block, Block.read)
         require(block.header == header and block.is_whole(), f"block {height} differs from what is certified")
         if header.next_epoch and not header.entries:
@@ -235,11 +239,7 @@ async def block_hash(reads: Validators, standing: Standing, height: int) -> byte
     async def find() -> Header:
         return (await Race(reads, in_tasks(attempt), unseen_bytes=BLOCK_UNSEEN_BYTES).run())[-1]
 
-    return (await standing.checked(find, _place)).hash
-
-
-def _place(header: Header) -> tuple[int, int]:
-    return header.height, header.time_us
+    return (await standing.checked(find, lambda _: height)).hash
 
 
 async def _final_header(link: Link, reply: api.BlockReply, height: int, signed: bool) -> Header:

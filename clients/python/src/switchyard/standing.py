@@ -3,8 +3,9 @@
 A chain that a recovery gave up has true certificates, so a liar could show its receipts and blocks to a
 client that has not heard of that recovery.
 
-So nothing is shown unless enough validators have said, within the last second, which recoveries
-there are. No block's time spares a read that question, since this machine's clock may be off by any amount.
+So nothing is shown unless enough validators, asked after the call began, have said which recoveries there
+are. The answer then stood at some moment of the call. Neither a block's time nor this machine's clock spares
+that question.
 """
 
 import asyncio
@@ -25,27 +26,10 @@ from .validators import Validators
 
 T = TypeVar("T")
 
-# No recovery is decided and carried out in less.
-RECOVERY_MIN_US = 1_000_000
-# A receipt that takes longer is asked about. Under load many take over a second, and a question is more load.
-RECEIPT_DELAY_MAX_US = 5_000_000
+# A long call, such as a follower's, asks again this often, so that it soon learns of a later recovery.
+WORD_AGE_MAX_SECONDS = 1.0
 # Of a call's timeout. Were the whole spent waiting for a turn, thousands would each ask as they gave up.
 TURN_WAIT_SHARE = 0.9
-
-
-def now_us() -> int:
-    return time.time_ns() // 1000
-
-
-def is_present(time_us: int) -> bool:
-    """Whether no recovery fits between that time and now, by this machine's clock."""
-    return abs(now_us() - time_us) <= RECOVERY_MIN_US
-
-
-def is_lately_in_call(began_us: int, time_us: int) -> bool:
-    """Whether that time lies within a call, and so lately that the call has not waited through a recovery."""
-    now = now_us()
-    return max(began_us - RECOVERY_MIN_US, now - RECEIPT_DELAY_MAX_US) <= time_us <= now + RECOVERY_MIN_US
 
 
 class Standing:
@@ -57,22 +41,24 @@ class Standing:
         self._question_ended: asyncio.Event | None = None
         self._heard_at, self._height = -inf, 0
 
-    async def checked(self, ask: Callable[[], Awaitable[T]], place: Callable[[T], tuple[int, int]]) -> T:
-        """Repeats `ask` until its answer stands. `place` gives the height and time of the answer's block."""
+    async def checked(
+        self, ask: Callable[[], Awaitable[T]], height_of: Callable[[T], int], since: float | None = None
+    ) -> T:
+        """Repeats `ask` until its answer stands. `since` is when the call began, if that was earlier."""
+        since = time.monotonic() if since is None else since
         while True:
             recovery, answer = self._proved.recovery_round, await ask()
-            if await self.holds(*place(answer), recovery):
+            if await self.holds(height_of(answer), recovery, since):
                 return answer
 
-    async def holds(self, height: int, made_us: int, recovery: int) -> bool:
+    async def holds(self, height: int, recovery: int, since: float) -> bool:
         """Whether a block stands that was proved after `recovery`. If not, there is news, so ask again."""
         if not self.is_needed or height == 0:
             return True
-        began, is_new = time.monotonic(), is_present(made_us)
+        began = time.monotonic()
 
         def is_covered() -> bool:
-            """A new block may be beyond the height that the witnesses had a moment ago."""
-            return self._heard_at + RECOVERY_MIN_US / 1e6 >= began and (is_new or height <= self._height)
+            return self._heard_at > max(since, began - WORD_AGE_MAX_SECONDS) and height <= self._height
 
         def has_news() -> bool:
             return self._proved.recovery_round != recovery
@@ -95,7 +81,8 @@ class Standing:
                 asked_at, race = time.monotonic(), Race(self._reads, in_tasks(attempt), judge, is_short=True)
                 heights = await race.run(width=self._attesters(), began=began)
                 if not has_news():
-                    self._heard_at, self._height = asked_at, min(heights)
+                    # With the lowest, a liar could have every block cost a question of its own.
+                    self._heard_at, self._height = asked_at, sorted(heights)[-self._reads.witnesses]
             finally:
                 self._question_ended = None
                 ended.set()

@@ -69,11 +69,15 @@ async fn follow(args: Args, json: bool) -> Result<(), Failure> {
         let FinalBlock { block: Block { header, entries }, .. } = follower.next().await.map_err(resumable)?;
         let block = follower.last_block().expect("it has just read one").to_string();
         let movements = entries.iter().flat_map(|entry| Movement::all_in(entry, &header));
+        let known = payees.members.len();
         let credits =
             payees.keep_credits(movements.filter(|movement| movement.outcome.is_success()).collect());
         let credits = credits.await;
         // Looking up payees may outlast a recovery, which may have undone their accounts too.
-        if credits.as_ref().map_or_else(|error| error.is_refusal(Cause::NotFound), |some| !some.is_empty()) {
+        if credits
+            .as_ref()
+            .map_or_else(|error| error.is_refusal(Cause::NotFound), |_| payees.members.len() > known)
+        {
             follower.confirm(&header).await.map_err(resumable)?;
         }
         let credits = credits.map_err(resumable)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use switchyard_client::{Cause, Error, Holder};
+use switchyard_client::{Cause, Client, Error, Holder, Options};
 use switchyard_types::*;
 
 use crate::fake::Conduct::*;
@@ -102,4 +102,40 @@ async fn the_liars_and_all_that_can_have_missed_a_recovery_do_not_show_that_a_bl
     assert!(matches!(net.hasty().block(Height(1)).await, Err(Error::Unavailable { .. })));
     net.set(VALIDATORS - 1, Honest);
     net.client.block(Height(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_call_rests_on_what_the_witnesses_said_before_it_began() {
+    let net = three_blocks(&[]);
+    let (_, Block { entries, .. }) = net.chain.lock().blocks[0].clone();
+    let (paid, client) = (&entries[0].submission, net.hasty());
+    let mut follower = net.client.follow(Height(1));
+    let header = follower.next().await.unwrap().block.header;
+    cast_doubt(&net);
+    let lookup = Lookup::Id(paid.content.id);
+    let ends = join_all([
+        client.block(Height(1)).map(|end| end.is_ok()).boxed_local(),
+        client.receipt(paid.content.scope(), &lookup).map(|end| end.is_ok()).boxed_local(),
+        client.follow(Height(1)).next().map(|end| end.is_ok()).boxed_local(),
+    ])
+    .await;
+    assert_eq!(ends, [false; 3]);
+    net.chain.lock().give_up_all();
+    assert!(matches!(follower.confirm(&header).await, Err(Error::GivenUp { .. })));
+}
+
+#[tokio::test]
+async fn only_the_first_sending_by_its_signer_spares_a_submission_the_witnesses() {
+    let mut conducts = [Refuses(Cause::Expired); VALIDATORS];
+    conducts[0] = ReplaysOnce;
+    let net = Fakes::start(&conducts);
+    let other = Client::new(net.client.network().clone(), Options::default()).unwrap();
+    let payment = net.payment(5, None);
+    net.chain.lock().order(payment.clone()).unwrap();
+    net.client.only(ValidatorId(0)).submit(&payment, None).await.unwrap();
+    net.chain.lock().give_up_all();
+    for client in [&net.client, &other] {
+        let end = client.submit(&payment, None).await;
+        assert!(end.as_ref().is_err_and(|error| error.is_refusal(Cause::Expired)), "{end:?}");
+    }
 }

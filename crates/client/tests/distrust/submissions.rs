@@ -215,7 +215,7 @@ async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_b
         assert_eq!(matches!(error, Error::Unavailable { .. }), holds_back, "{cause:?}: {error}");
         old.shutdown().await;
         net.set(0, Honest);
-        net.client.submit(&payment, None).await.unwrap();
+        net.client.submit(&net.payment(1, None), None).await.unwrap();
     }
 }
 
@@ -243,7 +243,7 @@ async fn a_client_that_is_full_sends_nothing_more_until_it_has_room() {
     assert!(matches!(net.hasty().submit(&payment, None).await, Err(Error::Unavailable { .. })));
     drop(in_flight);
     net.set(6, Honest);
-    net.client.submit(&payment, Some(ValidatorId(6))).await.unwrap();
+    net.client.submit(&net.payment(1, None), Some(ValidatorId(6))).await.unwrap();
 }
 
 #[tokio::test]

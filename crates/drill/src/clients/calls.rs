@@ -26,6 +26,7 @@ impl Scene {
 
     /// Like a payer, it sends the submission again for as long as that may settle.
     pub async fn submit_by_client(&self, submission: Submission, due: Time) {
+        self.client.declare_unsent(submission.content.id);
         let result = loop {
             match self.client.submit(&submission, None).await {
                 Err(error @ (Error::Unknown { .. } | Error::Unavailable { .. } | Error::Behind { .. }))
