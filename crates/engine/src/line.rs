@@ -147,3 +147,64 @@ impl Line {
         Room { line_bytes: bytes.ceil() as usize, ..room }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WIDE: Room = Room { bytes: 1 << 20, window_bytes: 1 << 20, line_bytes: usize::MAX };
+    const STEP: Duration = ms(100);
+
+    /// A line whose frames queue for each of these times in turn, while 500 KB a second get through.
+    fn after(delays_ms: impl IntoIterator<Item = u64>) -> Line {
+        let mut line = Line::default();
+        for delay in [0; 30].into_iter().chain(delays_ms) {
+            line.sample(line.sampled + STEP, ms(delay), 50_000);
+        }
+        line
+    }
+
+    fn limits_nothing(mut line: Line) -> bool {
+        let now = line.sampled;
+        line.afford_resending(now, 1 << 30)
+            && line.narrow(now, WIDE, 48, 1 << 30) == WIDE
+            && (line.delay() + line.patience() + line.proposal_interval(49)).is_zero()
+    }
+
+    #[test]
+    fn pauses_limit_nothing_and_a_queue_is_forgotten() {
+        assert!(limits_nothing(after([2000, 2000, 0].repeat(20))));
+        assert!(!limits_nothing(after([200; 3])));
+        assert!(limits_nothing(after([2000; 100].into_iter().chain([0; 150]))));
+    }
+
+    #[test]
+    fn no_batch_is_sent_again_while_frames_queue() {
+        let affords = |mut line: Line| line.afford_resending(line.sampled, 100);
+        assert_eq!([after([200; 3]), after([200, 200, 200, 0])].map(affords), [false, true]);
+    }
+
+    #[test]
+    fn clients_without_end_keep_a_line_busy_and_its_queue_short() {
+        const COPIES: usize = 6;
+        for capacity in [12_000, 50_000, 5_000_000] {
+            let (mut line, mut queue, mut carried, mut longest) = (Line::default(), capacity * 10, 0, ms(0));
+            for step in 1..=1200 {
+                let start = Time(0) + STEP * step;
+                for now in (0..10).map(|tick| start + ms(10) * tick) {
+                    let bytes = line.narrow(now, WIDE, COPIES, 0).line_bytes.min(capacity / 30) * COPIES;
+                    line.charge(now, bytes);
+                    queue += bytes;
+                }
+                let delivered = queue.min(capacity);
+                queue -= delivered;
+                let delay = STEP.mul_f64(queue as f64 / capacity as f64);
+                line.sample(start + STEP, delay, delivered);
+                if step > 200 {
+                    (carried, longest) = (carried + delivered, longest.max(delay));
+                }
+            }
+            assert!(carried > capacity * 500 && longest < ms(500), "{capacity}: {carried}, {longest:?}");
+        }
+    }
+}

@@ -7,6 +7,7 @@ use switchyard_api::*;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::context::Context;
+use crate::framed::Framed;
 use crate::outlet::Replies;
 use crate::room::Caller;
 use crate::{decision, read, submit};
@@ -96,7 +97,11 @@ impl Validator for Service {
 
     async fn follow_commits(&self, request: Request<Span>) -> Reply<Replies<CommitReply>> {
         self.0.require_confirmed().await?;
-        reply(read::follow::commits(&self.0, caller(&request), request.into_inner()))
+        let (caller, span) = (caller(&request), request.into_inner());
+        match span.in_pieces {
+            true => reply(read::follow::commits_in_pieces(&self.0, caller, span)),
+            false => Ok(Framed::response(read::follow::whole_commits(&self.0, caller, span)?)),
+        }
     }
 
     async fn get_movements_digest(&self, request: Request<MovementsRequest>) -> Reply<MovementsDigest> {

@@ -48,3 +48,31 @@ fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<u64> {
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn bytes_wait_until_the_peers_machine_has_taken_them() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
+        socket.set_nonblocking(true).unwrap();
+        while let Ok(bytes) = socket.write(&[0; 1 << 16]) {
+            backlog.written_bytes += bytes as u64;
+        }
+        let [first, second] = [(); 2].map(|()| backlog.sample(start, &socket, 0));
+        assert_eq!([first.0, second.0], [None, Some(start)]);
+
+        listener.accept().unwrap().0.read_exact(&mut vec![0; backlog.written_bytes as usize]).unwrap();
+        let mut delivered_bytes = first.1 + second.1;
+        while delivered_bytes < backlog.written_bytes as usize {
+            delivered_bytes += backlog.sample(start, &socket, 0).1;
+        }
+        assert_eq!(backlog.sample(start, &socket, 0), (None, 0));
+    }
+}

@@ -18,6 +18,7 @@ use tower::ServiceExt;
 
 use self::request::RequestBody;
 use crate::allowance::Charge;
+use crate::framed::Framed;
 use crate::limits::*;
 use crate::room::Caller;
 
@@ -67,7 +68,7 @@ pub fn serve(
             return busy().into_http();
         }
         let meter = move |bytes| Bytes::from_owner(Unsent::new(bytes, &call));
-        response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&meter))))
+        Framed::take_over(response).map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&meter))))
     }
 }
 

@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
+use prost::Message;
 use switchyard_api::{CommitReply, Refusal, Span};
 use switchyard_store::{History, Passage, Point, ReadError};
 use switchyard_types::*;
@@ -16,6 +18,8 @@ use crate::stored;
 
 /// A stream holds about four of these at once, and the least room for all connections is 4 MiB.
 const PIECE_BYTES: usize = 256 << 10;
+/// An encoded commit begins with its epoch and the number of its steps.
+const COMMIT_HEAD_BYTES: usize = size_of::<EpochNumber>() + size_of::<u32>();
 
 /// How far a stream has come.
 #[derive(Clone, Copy)]
@@ -23,45 +27,111 @@ struct Sent {
     point: Point,
     /// Of the step after `point`. That is read again for each piece, so that no more than a piece is held.
     step_bytes: usize,
+    /// What is left of the message that has been begun, if commits are sent whole.
+    owed_bytes: usize,
+}
+
+impl Sent {
+    fn up_to(point: Point) -> Self {
+        Self { point, step_bytes: 0, owed_bytes: 0 }
+    }
 }
 
 /// Replies, and the last block whose commit they end.
-type Read = Result<(Vec<CommitReply>, Height), ReadError>;
+type Read<T> = Result<(Vec<T>, Height), ReadError>;
 
-pub fn commits(
+pub fn commits_in_pieces(
     context: &Arc<Context>,
     caller: Arc<Caller>,
     span: Span,
 ) -> Result<Replies<CommitReply>, Refusal> {
-    let (sent, in_pieces) = (Mutex::new(None), span.in_pieces);
-    let read = if in_pieces { pieces } else { whole };
-    follow(context, caller, span, move |context, heights| {
-        let (history, mut sent) = (context.sources.reader.history(), sent.lock());
-        let start =
-            || point_before(history, *heights.start(), in_pieces).map(|point| Sent { point, step_bytes: 0 });
-        let so_far = sent.map_or_else(start, Ok).map_err(stored::refusal)?;
-        read(history, heights, sent.insert(so_far)).map_err(stored::refusal)
+    commits(context, caller, span, |history, heights, sent| {
+        pieces(history, heights, sent, usize::MAX).map_err(stored::refusal)
     })
 }
 
-fn whole(history: &History, heights: RangeInclusive<Height>, sent: &mut Sent) -> Read {
-    let mut replies = Vec::new();
-    for commit in history.commits_after(sent.point) {
-        let commit = commit?;
-        replies.push(CommitReply { commit: encode(&commit).into(), ..CommitReply::default() });
-        if let Some(last) = commit.headers().next_back() {
-            sent.point = end_of(&commit);
-            return Ok((replies, last.height));
-        }
-    }
-    Err(ReadError::Behind { newest: Height(heights.start().0 - 1) })
+/// The bytes of a gRPC message for each commit. A commit may outgrow the room, so it is never held whole.
+pub fn whole_commits(
+    context: &Arc<Context>,
+    caller: Arc<Caller>,
+    span: Span,
+) -> Result<Replies<Bytes>, Refusal> {
+    commits(context, caller, span, part_of_message)
 }
 
-fn pieces(history: &History, heights: RangeInclusive<Height>, sent: &mut Sent) -> Read {
+fn commits<T: Message + 'static>(
+    context: &Arc<Context>,
+    caller: Arc<Caller>,
+    span: Span,
+    read: fn(&History, RangeInclusive<Height>, &mut Sent) -> Result<(Vec<T>, Height), Refusal>,
+) -> Result<Replies<T>, Refusal> {
+    let (sent, in_pieces) = (Mutex::new(None), span.in_pieces);
+    follow(context, caller, span, move |context, heights| {
+        let (history, mut kept) = (context.sources.reader.history(), sent.lock());
+        let start = || point_before(history, *heights.start(), in_pieces).map(Sent::up_to);
+        let mut sent = kept.map_or_else(start, Ok).map_err(stored::refusal)?;
+        // A read that fails may be tried again.
+        read(history, heights, &mut sent).inspect(|_| *kept = Some(sent))
+    })
+}
+
+fn part_of_message(
+    history: &History,
+    heights: RangeInclusive<Height>,
+    sent: &mut Sent,
+) -> Result<(Vec<Bytes>, Height), Refusal> {
+    let (mut bytes, first) = (Vec::new(), *heights.start());
+    let owed_bytes = match sent.owed_bytes {
+        0 => begin_message(history, sent.point, first, &mut bytes).map_err(stored::refusal)?,
+        owed_bytes => owed_bytes,
+    };
+    let (replies, reached) = pieces(history, heights, sent, 1).map_err(stored::refusal)?;
+    let CommitReply { steps, commit } = replies.into_iter().next().unwrap_or_default();
+    let certificate = commit.get(COMMIT_HEAD_BYTES..).unwrap_or_default();
+    // Mending may have replaced the commit by one with other steps since its length was announced.
+    let left = owed_bytes.checked_sub(steps.len() + certificate.len());
+    sent.owed_bytes =
+        left.filter(|&left| (left == 0) != commit.is_empty()).ok_or_else(|| stored::at_odds(first))?;
+    Ok((vec![[&bytes, &steps[..], certificate].concat().into()], reached))
+}
+
+/// Writes all of the next commit's message that comes before its steps, and returns the length of the rest.
+fn begin_message(
+    history: &History,
+    after: Point,
+    first: Height,
+    bytes: &mut Vec<u8>,
+) -> Result<usize, ReadError> {
+    const COMMIT_FIELD: u8 = 1 << 3 | 2;
+    let mut rest_bytes = 0;
+    for (passage, steps) in history.passages_after(after).zip(1u32..) {
+        let Passage { step, end } = passage?;
+        rest_bytes += borsh::object_length(&step).expect("counting cannot fail");
+        if let Some((certificate, _)) = end {
+            rest_bytes += encode(&certificate).len();
+            let commit_bytes = COMMIT_HEAD_BYTES + rest_bytes;
+            let message_bytes = 1 + prost::length_delimiter_len(commit_bytes) + commit_bytes;
+            bytes.put_u8(0);
+            bytes.put_u32(message_bytes as u32);
+            bytes.put_u8(COMMIT_FIELD);
+            prost::encode_length_delimiter(commit_bytes, bytes).expect("a vector grows");
+            bytes.extend(encode(&(after.epoch, steps)));
+            return Ok(rest_bytes);
+        }
+    }
+    Err(ReadError::Behind { newest: Height(first.0 - 1) })
+}
+
+fn pieces(
+    history: &History,
+    heights: RangeInclusive<Height>,
+    sent: &mut Sent,
+    commits_max: usize,
+) -> Read<CommitReply> {
     let (mut replies, mut steps, mut room) = (Vec::new(), Vec::new(), PIECE_BYTES);
     let mut reached = Height(heights.start().0 - 1);
     let mut passages = history.passages_after(sent.point);
-    while room > 0 && reached < *heights.end() {
+    while room > 0 && reached < *heights.end() && replies.len() < commits_max {
         let Passage { step, end } =
             match passages.next().unwrap_or(Err(ReadError::Behind { newest: reached })) {
                 Ok(passage) => passage,
@@ -77,7 +147,7 @@ fn pieces(history: &History, heights: RangeInclusive<Height>, sent: &mut Sent) -
             break;
         }
         let epoch = sent.point.epoch;
-        *sent = Sent { point: Point { epoch, sequence: step.proposal.sequence }, step_bytes: 0 };
+        *sent = Sent::up_to(Point { epoch, sequence: step.proposal.sequence });
         if let Some((certificate, tip)) = end {
             let commit = encode(&Commit { epoch, steps: Vec::new(), certificate });
             (reached, room) = (reached.max(tip.height), room.saturating_sub(commit.len()));

@@ -9,7 +9,7 @@ use switchyard_api::{BlockReply, Cause, Refusal, Span};
 use switchyard_types::*;
 
 use super::chain::block_reply;
-pub use super::commits::commits;
+pub use super::commits::{commits_in_pieces, whole_commits};
 use super::resumption::await_first_block;
 use super::turns::Source;
 use crate::context::Context;

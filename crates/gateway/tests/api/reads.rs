@@ -306,19 +306,18 @@ async fn reads_of_old_balances_that_would_wait_long_are_busy_and_other_reads_are
     api.get_block(BlockRequest { height: 1 }).await.unwrap();
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "the connection was closed")]
 async fn a_commit_that_is_larger_than_the_room_of_connections_can_be_followed_whole() {
     let mut validator = Validator::new();
     let many = vec![transfer(1, 2, 1); 2_000];
     let mut step = || (0..20).map(|_| batch(&[validator.chain.pay_all(None, many.clone())])).collect();
     let steps = (0..16).map(|_| step()).collect();
-    assert!(encode(&validator.commit(steps).await).len() > CONNECTIONS_BYTES);
+    let commit = encode(&validator.commit(steps).await);
+    assert!(commit.len() > CONNECTIONS_BYTES);
 
     let mut api = validator.api().max_decoding_message_size(usize::MAX);
     let first = async { api.follow_commits(span(1, 1)).await?.into_inner().message().await };
-    assert!(first.await.is_ok(), "the connection was closed");
+    assert!(first.await.expect("the connection was closed").unwrap().commit == commit);
 }
 
 #[tokio::test]

@@ -31,3 +31,17 @@ fn a_path_that_has_healed_is_used_again() {
     pair.run(ms(20_000));
     assert_eq!(pair.ends[0].diverted_since(), None);
 }
+
+#[test]
+fn a_sample_shows_a_narrow_line_and_not_a_busy_receiver() {
+    let longest = |weather| {
+        let mut pair = Pair::new(weather, 1);
+        let sample = |_| {
+            pair.stream((Lane::Batches, 6_000, 1), ms(20), 5);
+            pair.ends[0].sample().0
+        };
+        (0..20).map(sample).max().unwrap() - 2 * OCEAN.one_way
+    };
+    assert!(longest(Weather { bottleneck: Some((100e3, ms(20))), ..OCEAN }) > ms(200));
+    assert!(longest(Weather { backlog: ms(60), ..OCEAN }) < ms(20));
+}
