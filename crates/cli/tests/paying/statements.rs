@@ -110,3 +110,14 @@ fn a_statement_until_now_is_closed_by_a_later_block_although_block_time_is_ahead
     assert_eq!(statement["closing_balance"], calendar.balance(2));
     assert!(number(&calendar.run("balance 2").done()["height"]) > number(&paid["height"]));
 }
+
+#[test]
+fn a_statement_until_now_closes_on_a_machine_whose_clock_is_fast() {
+    let mut calendar = Calendar::start(None);
+    calendar.run("transfer --from 1 --to 2 --amount 5").done();
+    let balance = calendar.balance(2);
+    // The validators keep the clocks that they started with.
+    calendar.ahead += std::time::Duration::from_secs(3600);
+    let statement = "statement --account 2 --since 2020-01-01 --until now --out rows.csv --timeout 10";
+    assert_eq!(calendar.run(statement).done()["closing_balance"], balance);
+}

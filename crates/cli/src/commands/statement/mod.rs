@@ -50,15 +50,16 @@ fn require_period(since: Timestamp, until: Timestamp) -> Result<(), Failure> {
 }
 
 /// The period's end, and a header after which no block can fall within the period.
-async fn close(client: &Client, until: Until) -> Result<(Timestamp, Header), Failure> {
-    let is_now = matches!(until, Until::Now);
-    let until = match until {
-        Until::Time(time) => time,
-        // Block time may be ahead of this machine's clock.
-        Until::Now => now().max(Timestamp(client.latest_header().await?.time.0 + 1)),
+async fn close(client: &Client, since: Timestamp, until: Until) -> Result<(Timestamp, Header), Failure> {
+    let Until::Time(until) = until else {
+        // This machine's clock may be wrong either way, so the next block says when now is.
+        let latest = client.latest_header().await?.time;
+        require_period(since, now().max(Timestamp(latest.0 + 1)))?;
+        let next = client.close_period(Timestamp(since.max(latest).0 + 1)).await?;
+        return Ok((next.time, next));
     };
     match client.close_period(until).await {
-        Err(Error::Behind { .. }) if !is_now && until > now() => Err(Failure::not_now(
+        Err(Error::Behind { .. }) if until > now() => Err(Failure::not_now(
             "behind",
             "--until is still to come: for a statement so far, give --until now",
         )),
@@ -73,8 +74,7 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
     let client = args.net.connect()?;
     let holder = args.holder.holder(&client.network().genesis)?;
     let mut sink = Sink::new(args.out.as_deref(), json)?;
-    let (until, newest) = close(&client, args.until).await?;
-    require_period(args.since, until)?;
+    let (until, newest) = close(&client, args.since, args.until).await?;
     let recovery = client.epochs().newest_recovery();
     let (first, last) =
         (client.height_before(args.since, &newest).await?, client.height_before(until, &newest).await?);
