@@ -6,21 +6,23 @@
 //! 1. **Vote once.** Vote in a round only if you have neither voted nor timed out in it or in a later one.
 //! 2. **Extend a quorum.** Vote only for the child of a proposal that has a quorum, and raise your lock to
 //!    that quorum first. A certificate proves such a quorum. It must be of the round just before, or no lower
-//!    than every claim in a quorum of timeouts that end the round just before.
+//!    than every claim in a quorum of timeouts that end the round just before. If that proposal fills the pipeline,
+//!    the leader *repeats* it instead: the vote is for the proposal itself, on the same terms. So rounds that certify
+//!    nothing cannot lengthen the chain without bound.
 //! 3. **Claim.** A timeout ends its round and all before it, and claims the round of your lock.
-//! 4. **Seal on a quorum.** On a proposal's quorum, raise your lock, and seal the proposal in its own round
+//! 4. **Seal on a quorum.** On a proposal's quorum, raise your lock, and seal the proposal in that quorum's round
 //!    unless you have timed out in that round or a later one.
 //! 5. **Seal on a two-chain.** A proposal whose child has a quorum in the very next round is final. Seal it
 //!    in its own round even if you have timed out.
 //!
 //! # Safety
 //!
-//! A round has at most one quorum (1). Let a quorum seal P, of round r. If an honest member sealed by rule 5,
+//! A round has at most one quorum (1). Let a quorum seal P in round r. If an honest member sealed by rule 5,
 //! a quorum voted for P's child in round r + 1 with locks of r or more, before timing out there (1, 2).
 //! Otherwise its honest members all held locks of r or more before timing out in r or later (4). Either
 //! way, any quorum of timeouts that could open a round to a rival holds an honest claim of r or more (3).
-//! So every later proposal with a quorum has a parent of round r or later (2), and by induction on rounds
-//! descends from P.
+//! So every later quorum is for the subject of a quorum of round r or later, or for its child (2). By induction
+//! on rounds, that is P or descends from P. A proposal's first quorum is of its own round, so a repeat's proves that one.
 //!
 //! The rounds voted and timed out in, and the lock, are in the checkpoint. Who leads matters only to
 //! liveness: validators that disagree on it lose a round.
@@ -36,7 +38,8 @@
 //!   claim, and those timeouts are a quorum. A lock's voters hold its proposal until they have to make room, and an old
 //!   quorum becomes a lock only where its proposal is held. So the holder can fetch what it must extend.
 //! - *Each of its proposals is certified.* It goes to each validator directly, with the quorum or the timeouts that
-//!   rule 2 asks for. The first is empty if an honest validator lacks room, and an empty proposal always finds room.
+//!   rule 2 asks for. The first is a repeat if the pipeline is full, which takes two delays more. The first new one is
+//!   empty if an honest validator lacks room, and an empty proposal always finds room.
 //!   Every honest validator votes (1, 2) and seals (4). The first certificate frees the room of all rival forks.
 //! - *The work is certified.* The core gives the holder every owed batch, and orders batches by fair turns. The next
 //!   proposals hold them.

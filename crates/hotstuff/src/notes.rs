@@ -16,6 +16,8 @@ pub enum Body {
     Nudge { round: Round },
     /// The sender's timeout and its lock.
     Timeout,
+    /// The leader of `round` asks for votes for its lock's proposal again. With that lock, and timeouts as for a proposal.
+    Repeat { round: Round },
 }
 
 /// The checkpoint's body. Its quorum is the lock. Its votes are the backstop's summons and the newest timeout.

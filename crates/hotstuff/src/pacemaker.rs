@@ -138,7 +138,7 @@ impl Replica {
         if !self.may_hurry() {
             return None;
         }
-        let (rota, unfit) = (self.rota_after(parent.id, host)?, self.unfit(host));
+        let (rota, unfit) = (self.rota_after(parent, host)?, self.unfit(host));
         let rounds = (self.round.0..).map(Round).take(unfit.len());
         rounds.take_while(|round| unfit.contains(rota.leader(*round))).last()
     }

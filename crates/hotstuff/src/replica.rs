@@ -22,7 +22,7 @@ pub struct Replica {
 
     pub round: Round,
     pub current: CurrentRound,
-    /// Each validator's newest proposal. Whose turn it is may not be known until the parent arrives.
+    /// Each validator's newest offer. Whose turn it is may not be known until the parent arrives.
     pub offers: Vec<Option<Offer>>,
     pub timeouts: Timeouts,
     pub pace: Pace,
@@ -101,19 +101,21 @@ impl Replica {
         self.timeout.as_ref().map_or(Round(0), |vote| vote.statement.slot.round)
     }
 
-    pub fn rota_after(&self, parent: ProposalId, host: &dyn Host) -> Option<Rota<'_>> {
-        let rota = |parent: &Anchor| Rota::after(self.committee, self.schedule.succession(), parent);
-        if parent == self.anchor.id {
-            Some(rota(&self.anchor))
+    /// Rounds count as failed from that of the `parent`'s quorum, which is later than its own after a repeat.
+    pub fn rota_after(&self, parent: Place, host: &dyn Host) -> Option<Rota<'_>> {
+        let proposed = if parent.id == self.anchor.id {
+            self.anchor.clone()
         } else {
-            Some(rota(&host.proposal(parent)?.anchor()))
-        }
+            host.proposal(parent.id)?.anchor()
+        };
+        let backed = Anchor { round: parent.round, ..proposed };
+        Some(Rota::after(self.committee, self.schedule.succession(), &backed))
     }
 
     /// Whether the current round's leader has proposed.
     pub fn is_offered(&self) -> bool {
         let offer = self.current.leader.and_then(|leader| self.offers[leader.index()].as_ref());
-        offer.is_some_and(|offer| offer.proposal.round == self.round)
+        offer.is_some_and(|offer| offer.place.round == self.round)
     }
 
     /// Moves up to `round` if it is later.
@@ -146,6 +148,10 @@ impl Replica {
         let wanted = match note.read()? {
             Body::Propose => {
                 self.on_proposal(sender, note, host)?;
+                None
+            }
+            Body::Repeat { round } => {
+                self.on_repeat(sender, round, note)?;
                 None
             }
             Body::Nudge { round } => {
@@ -213,7 +219,7 @@ impl Module for Replica {
             self.leave_all_before(turn, host);
         }
         self.follow_timeouts(host);
-        self.current.leader = self.rota_after(self.highest().id, host).map(|rota| rota.leader(self.round));
+        self.current.leader = self.rota_after(self.highest(), host).map(|rota| rota.leader(self.round));
         self.propose(now, host);
         self.vote(host);
         self.time_leader(now, host);

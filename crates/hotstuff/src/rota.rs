@@ -2,7 +2,7 @@
 //!
 //! Leaders take turns in the epoch's succession, except in the rounds of the backstop's holders.
 //! Each proposal's memo says whose turn is next and who sits out. It follows from the parent's memo and the
-//! rounds that failed in between, and voters check it. So the leader of a round depends only on the proposal
+//! rounds that failed in between, and voters check it. So the leader of a round depends only on the quorum
 //! that it extends, never on how much a validator has seen certified. Nobody can bench another at will,
 //! but a leader far from the others benches itself, because its rounds are the slow ones.
 //!

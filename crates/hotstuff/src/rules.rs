@@ -31,6 +31,11 @@ pub fn extends(proposal: &Proposal, parent: Place, floor: Round) -> bool {
         && (floor..proposal.round).contains(&parent.round)
 }
 
+/// Rule 2, for a proposal that is put to the vote again in `round`.
+pub fn repeats(round: Round, backed: Place, floor: Round) -> bool {
+    (floor..round).contains(&backed.round)
+}
+
 /// Rule 3.
 pub fn timeout(round: Round, lock: Place, unfit: Digest) -> Statement {
     Statement {

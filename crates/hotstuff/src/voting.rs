@@ -11,10 +11,12 @@ use crate::timeouts::found_unfit;
 /// lock only once its proposal is held.
 const FRESH_ROUNDS: u64 = 64;
 
-/// A proposal, with what its note proved.
+/// What a leader asks votes for, with what its note proved.
 #[derive(Clone)]
 pub struct Offer {
-    pub proposal: Proposal,
+    pub place: Place,
+    /// None in a repeat.
+    proposal: Option<Proposal>,
     /// The quorum that came with it.
     backed: Option<Verified<Quorum>>,
     floor: Round,
@@ -30,17 +32,21 @@ impl Replica {
         }
         let parent = self.highest();
         let Some(timeouts) = self.reason_to_extend(parent, host) else { return };
-        let Some(rota) = self.rota_after(parent.id, host) else { return };
-        let remote = self.schedule.remoteness(now, self.me, host);
-        let memo = rota.memo(self.round, found_unfit(self.committee, &timeouts), remote);
-        let Some(proposal) = host.propose(parent.id, self.round, memo) else { return };
-        let note = Note {
-            votes: timeouts,
-            quorums: self.lock.iter().filter(|lock| lock.statement.subject == parent.id).cloned().collect(),
-            proposals: vec![proposal],
-            ..Note::of(&Body::Propose)
+        let Some(rota) = self.rota_after(parent, host) else { return };
+        let quorums = self.lock.iter().filter(|lock| lock.statement.subject == parent.id).cloned().collect();
+        let note = if parent.fills_pipeline(self.anchor.sequence) {
+            let note = Note { votes: timeouts, quorums, ..Note::of(&Body::Repeat { round: self.round }) };
+            self.on_repeat(self.me, self.round, &note).expect("a validator's own repeat keeps the rules");
+            note
+        } else {
+            let remote = self.schedule.remoteness(now, self.me, host);
+            let memo = rota.memo(self.round, found_unfit(self.committee, &timeouts), remote);
+            let Some(proposal) = host.propose(parent.id, self.round, memo) else { return };
+            let note =
+                Note { votes: timeouts, quorums, proposals: vec![proposal], ..Note::of(&Body::Propose) };
+            self.on_proposal(self.me, &note, host).expect("a validator's own proposal keeps the rules");
+            note
         };
-        self.on_proposal(self.me, &note, host).expect("a validator's own proposal keeps the rules");
         backstop::send_proposal(self.committee, self.me, note.clone(), host);
         self.current.proposed = Some(note);
     }
@@ -62,65 +68,99 @@ impl Replica {
     ) -> Result<(), Misbehaviour> {
         let [proposal] = &note.proposals[..] else { return Err(Misbehaviour::Malformed) };
         require(proposal.proposer == sender, "a leader offers only its own proposals")?;
-        let floor = rules::parent_floor(self.committee, proposal.round, &note.votes)
-            .ok_or(Misbehaviour::BrokenRule { rule: "a quorum of timeouts ends the round before" })?;
-        let backed = note.quorum_of(VOTE)?.cloned();
-        let is_sound =
-            backed.as_ref().is_none_or(|parent| rules::extends(proposal, Place::of_quorum(parent), floor));
-        require(is_sound, "a proposal extends a high enough quorum")?;
-        if !note.votes.is_empty() {
-            self.enter_after_timeouts(proposal.round);
-        }
+        let offer = self.read_offer(Place::of(proposal), Some(proposal.clone()), note)?;
+        let extends =
+            |parent: &Verified<Quorum>| rules::extends(proposal, Place::of_quorum(parent), offer.floor);
+        require(offer.backed.as_ref().is_none_or(extends), "a proposal extends a high enough quorum")?;
         if proposal.id() == self.locked().id && proposal.sequence > self.anchor.sequence {
             host.accept(proposal.clone());
+        }
+        self.take_offer(sender, offer, note);
+        Ok(())
+    }
+
+    pub fn on_repeat(&mut self, sender: ValidatorId, round: Round, note: &Note) -> Result<(), Misbehaviour> {
+        let backed = Place::of_quorum(note.quorum_of(VOTE)?.ok_or(Misbehaviour::Malformed)?);
+        let offer = self.read_offer(Place { round, ..backed }, None, note)?;
+        require(rules::repeats(round, backed, offer.floor), "a repeat is of a high enough quorum")?;
+        self.take_offer(sender, offer, note);
+        Ok(())
+    }
+
+    fn read_offer(
+        &self,
+        place: Place,
+        proposal: Option<Proposal>,
+        note: &Note,
+    ) -> Result<Offer, Misbehaviour> {
+        let floor = rules::parent_floor(self.committee, place.round, &note.votes)
+            .ok_or(Misbehaviour::BrokenRule { rule: "a quorum of timeouts ends the round before" })?;
+        let (backed, unfit) = (note.quorum_of(VOTE)?.cloned(), found_unfit(self.committee, &note.votes));
+        Ok(Offer { place, proposal, backed, floor, unfit, is_accepted: false })
+    }
+
+    fn take_offer(&mut self, sender: ValidatorId, offer: Offer, note: &Note) {
+        if !note.votes.is_empty() {
+            self.enter_after_timeouts(offer.place.round);
         }
         // A second offer is no proof of a lie: a leader sends before it writes, and may have restarted.
         let newest = &mut self.offers[sender.index()];
         if newest
             .as_ref()
-            .is_none_or(|known| known.proposal.round < proposal.round || known.proposal == *proposal)
+            .is_none_or(|known| known.place.round < offer.place.round || known.place == offer.place)
         {
-            let unfit = found_unfit(self.committee, &note.votes);
-            *newest = Some(Offer { proposal: proposal.clone(), backed, floor, unfit, is_accepted: false });
+            *newest = Some(offer);
         }
-        Ok(())
     }
 
     pub fn vote(&mut self, host: &mut dyn Host) {
-        for sender in 0..self.offers.len() {
-            let Some(offer) = self.offers[sender].as_ref().filter(|offer| self.is_valid(offer, host)) else {
-                continue;
-            };
-            let proposal = offer.proposal.clone();
-            if self.offers[sender]
+        for sender in self.committee.validators() {
+            let is_valid = |offer: &&Offer| self.is_valid(sender, offer, host);
+            let Some(offer) = self.offers[sender.index()].as_ref().filter(is_valid) else { continue };
+            let (place, proposal) = (offer.place, offer.proposal.clone());
+            let is_new = self.offers[sender.index()]
                 .as_mut()
-                .is_some_and(|offer| !std::mem::replace(&mut offer.is_accepted, true))
-            {
-                host.accept(proposal.clone());
-            }
-            if rules::may_vote_in(proposal.round, self.voted, self.timed_out())
-                && host.is_ready_and_timely(proposal.id())
-            {
-                if let Some(parent) = self.offers[sender].as_ref().and_then(|offer| offer.backed.clone()) {
-                    self.raise_lock(parent);
+                .is_some_and(|offer| !std::mem::replace(&mut offer.is_accepted, true));
+            // A repeated proposal's time was checked by those that gave it its first quorum.
+            let is_fit = match proposal {
+                None => host.is_ready(place.id),
+                Some(proposal) => {
+                    if is_new {
+                        host.accept(proposal);
+                    }
+                    host.is_ready_and_timely(place.id)
                 }
-                self.voted = proposal.round;
-                host.vote(Place::of(&proposal).vote(VOTE));
+            };
+            if is_fit && rules::may_vote_in(place.round, self.voted, self.timed_out()) {
+                if let Some(backed) = self.offers[sender.index()].as_ref().and_then(|its| its.backed.clone())
+                {
+                    self.raise_lock(backed);
+                }
+                self.voted = place.round;
+                host.vote(place.vote(VOTE));
             }
         }
     }
 
-    /// Whether this is the current round's proposal, by its rightful leader, and still lacks a vote.
-    fn is_valid(&self, Offer { proposal, backed, floor, unfit, .. }: &Offer, host: &dyn Host) -> bool {
-        if proposal.round != self.round || self.voted >= self.round {
+    /// Whether this is the current round's offer, by its rightful leader, and still lacks a vote.
+    fn is_valid(&self, sender: ValidatorId, offer: &Offer, host: &dyn Host) -> bool {
+        let Offer { place, proposal, backed, floor, unfit, .. } = offer;
+        if place.round != self.round || self.voted >= self.round {
             return false;
         }
-        let mut parents = backed
-            .iter()
-            .map(|quorum| Place::of_quorum(quorum))
-            .chain([self.locked(), Place::of_anchor(&self.anchor)]);
-        parents.any(|parent| rules::extends(proposal, parent, *floor))
-            && self.rota_after(proposal.parent, host).is_some_and(|rota| rota.allows(proposal, *unfit))
+        let backed = backed.as_ref().map(|quorum| Place::of_quorum(quorum));
+        let Some(proposal) = proposal else {
+            // A repeat does not move the rota on, so a leader that could repeat at will could lead for ever.
+            let rota = backed.and_then(|backed| self.rota_after(backed, host));
+            return place.fills_pipeline(self.anchor.sequence)
+                && rota.is_some_and(|rota| rota.leader(place.round) == sender);
+        };
+        let allows = |parent| {
+            rules::extends(proposal, parent, *floor)
+                && self.rota_after(parent, host).is_some_and(|rota| rota.allows(proposal, *unfit))
+        };
+        place.sequence.0 <= self.anchor.sequence.0 + CHAIN_DEPTH_MAX
+            && backed.into_iter().chain([self.locked(), Place::of_anchor(&self.anchor)]).any(allows)
     }
 
     fn raise_lock(&mut self, quorum: Verified<Quorum>) {
@@ -132,7 +172,8 @@ impl Replica {
     pub fn on_quorum(&mut self, now: Time, quorum: Verified<Quorum>, host: &mut dyn Host) {
         let backed = Place::of_quorum(&quorum);
         let is_fresh = backed.round.0 + FRESH_ROUNDS >= self.round.0;
-        if is_fresh || backed.round <= self.anchor.round || host.is_ready(backed.id) {
+        let is_held = backed.id == self.anchor.id || host.is_ready(backed.id);
+        if is_fresh || backed.round <= self.anchor.round || is_held {
             self.raise_lock(quorum);
         }
         if let Some(wait) = self.current.wait.filter(|_| backed.round == self.round) {
@@ -142,8 +183,9 @@ impl Replica {
         if backed.round <= self.anchor.round {
             return;
         }
-        if let Some(offer) = self.offers.iter().flatten().find(|offer| offer.proposal.id() == backed.id) {
-            host.accept(offer.proposal.clone());
+        let mut offered = self.offers.iter().flatten().filter_map(|offer| offer.proposal.as_ref());
+        if let Some(proposal) = offered.find(|proposal| proposal.id() == backed.id) {
+            host.accept(proposal.clone());
         }
         host.fetch(backed.id, backed.sequence);
         if rules::may_seal(backed, self.locked(), self.timed_out()) {

@@ -4,7 +4,8 @@
 //! # Rules
 //!
 //! 1. **Prepare in order.** Prepare only the child of your *tip*, proposed in your view by its leader. That
-//!    child becomes your tip.
+//!    child becomes your tip. Before any child, prepare the view's first tip (6) *again* if it fills the pipeline.
+//!    The leader then waits for its certificate, so failed views cannot lengthen the chain without bound.
 //! 2. **Follow quorums.** A proposal with a prepare quorum in your view may replace a tip that is not beyond
 //!    it. One from a later view takes you into that view. A certificate proves such a quorum.
 //!    You may prepare the new tip too, which adds a signer to a quorum and makes no new one.
@@ -25,7 +26,8 @@
 //! *Later views keep what was committed.* Let a quorum commit P in view v. Any quorum of claims for a later
 //! view includes an honest validator that committed P, and so claims P or higher (3, 5). The first tip is
 //! then a prepare quorum no lower than P's (6), which descends from P: by the above if it is of view v, and
-//! by induction on views otherwise. All that honest validators prepare in the view descends from such a tip.
+//! by induction on views otherwise. All that honest validators prepare in the view is such a tip, or
+//! descends from one.
 //!
 //! The view, tip and lock are in the checkpoint, so a restart changes none of this. Rule 4 is for liveness:
 //! whoever leaves a view holds the complaints that make everyone else leave it too.
@@ -38,13 +40,16 @@
 //! - *The view starts.* Each honest validator sends its claim (5). It holds its lock's proposal (3), and the core keeps that. The
 //!   holder asks more claimants at once than can lie, or all of them, so it gets every honest lock. It starts from the
 //!   highest that it has got, and leaves out any higher claim. The honest claims alone are a quorum.
+//! - *A full pipeline is certified,* if there is one. Every honest validator prepares the first tip again and seals it
+//!   (1, 3), unless one of them holds a certificate that shortens the pipeline, which the others then fetch.
 //! - *Its first proposal is certified.* The holder sends it to each validator directly, and serves its ancestors. It
 //!   is empty if an honest validator lacks room, and an empty proposal always finds room. Every honest validator
 //!   prepares and seals it (1, 3), and they are a quorum. That certificate frees the room of all rival forks.
 //! - *The work is certified.* The core gives the holder every owed batch, and orders batches by fair turns. The next
 //!   proposals hold them, and are certified in the same way.
 //!
-//! That takes eight message delays and two fetches, which the wait covers. Nothing here depends on merits, the schedule,
+//! That takes eight message delays and two fetches, which the wait covers, and two delays more with a full pipeline.
+//! Nothing here depends on merits, the schedule,
 //! suspicions or this module's own timeouts. At 49 validators the holder's turn begins within 17 waits and delays.
 //!
 //! [`backstop`]: switchyard_protocol::backstop
@@ -52,7 +57,7 @@
 //! # Departures from the paper
 //!
 //! - Proposals are chained by hash, so one lock stands for every open slot. A new view carries one quorum
-//!   and prepares nothing again: its first proposal, empty if need be, settles all its ancestors.
+//!   and seldom prepares anything again: its first proposal, empty if need be, settles all its ancestors.
 //! - The commit vote is the seal, so a commit quorum is already a certificate.
 //! - Pre-prepares are not votes, so two rivals are no evidence. The core signs one only so that relays can
 //!   pass it on.

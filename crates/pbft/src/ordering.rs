@@ -6,14 +6,11 @@ use crate::notes::{Body, PREPARE};
 use crate::replica::Replica;
 use crate::rules;
 
-/// How far a follower runs ahead. It may hear of a certificate later than its leader does.
-pub const WINDOW: u64 = 2 * PIPELINE_DEPTH_MAX;
-
 impl Replica {
     pub fn propose(&mut self, host: &mut dyn Host) {
         let Some(tip) = self.tip.filter(|_| self.offers.is_empty()) else { return };
         let Some((memo, is_called_for)) = self.next_memo(tip, host) else { return };
-        let opens_view = tip.round < self.view;
+        let opens_view = self.is_inherited(tip, host) && !tip.fills_pipeline(self.anchor.sequence);
         if (opens_view || is_called_for || host.is_due(tip.id))
             && let Some(proposal) = host.propose(tip.id, self.view, memo)
         {
@@ -24,9 +21,19 @@ impl Replica {
         }
     }
 
+    /// Whether it is known to have been proposed in an earlier view, though it may have been prepared again in this one.
+    pub fn is_inherited(&self, place: Place, host: &dyn Host) -> bool {
+        let proposed = if place.id == self.anchor.id {
+            self.anchor.round
+        } else {
+            host.proposal(place.id).map_or(place.round, |proposal| proposal.round)
+        };
+        proposed < self.view
+    }
+
     /// Sends all that a follower needs to join in, whatever it has missed.
     pub fn resend_lead(&self, tip: Place, host: &mut dyn Host) {
-        let mut lock = self.lock.clone().filter(|lock| lock.statement.slot.round == self.view);
+        let mut lock = self.lock.clone().filter(|_| !self.is_inherited(self.locked(), host));
         if let (None, Some(new_view)) = (&lock, &self.new_view) {
             host.send(Recipient::Others, new_view.clone(), Release::Now);
         }
@@ -58,7 +65,7 @@ impl Replica {
             self.on_prepared(now, lock.clone(), host);
         }
         let reached = self.tip.unwrap_or(self.anchor).sequence;
-        let is_near = proposal.sequence > reached && proposal.sequence.0 - reached.0 <= WINDOW;
+        let is_near = proposal.sequence > reached && proposal.sequence.0 - reached.0 <= CHAIN_DEPTH_MAX;
         // A second offer is no proof of a lie: a leader sends before it writes, and may have restarted.
         if proposal.round == self.view && is_near {
             self.offers.entry(proposal.sequence).or_insert_with(|| proposal.clone());
@@ -67,6 +74,12 @@ impl Replica {
     }
 
     pub fn prepare(&mut self, host: &mut dyn Host) {
+        if let Some(again) = self.tip.and_then(|tip| rules::prepare_again(self.view, tip, self.anchor))
+            && host.is_ready(again.id)
+        {
+            self.tip = Some(again);
+            self.cast_prepare(again, None, host);
+        }
         while let Some(tip) = self.tip {
             self.offers.retain(|sequence, _| *sequence > tip.sequence);
             self.accept_offers(tip, host);
@@ -101,7 +114,7 @@ impl Replica {
     }
 
     fn next_offered(&self, tip: Place, host: &dyn Host) -> Option<(Place, Panel)> {
-        if tip.round == self.view && tip.sequence.0 >= self.anchor.sequence.0 + WINDOW {
+        if tip.sequence.0 >= self.anchor.sequence.0 + CHAIN_DEPTH_MAX {
             return None;
         }
         let child = self.offers.get(&tip.sequence.next())?;

@@ -12,6 +12,11 @@ pub fn may_prepare(view: Round, leader: ValidatorId, tip: Place, proposal: &Prop
         && proposal.sequence == tip.sequence.next()
 }
 
+/// Rule 1, for a view's first tip: the only one of an earlier view.
+pub fn prepare_again(view: Round, tip: Place, anchor: Place) -> Option<Place> {
+    (tip.round < view && tip.fills_pipeline(anchor.sequence)).then_some(Place { round: view, ..tip })
+}
+
 /// Rule 2.
 pub fn may_follow(view: Round, tip: Option<Place>, prepared: Place) -> bool {
     prepared.round > view

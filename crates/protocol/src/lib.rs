@@ -29,6 +29,8 @@ pub use toolkit::*;
 
 /// The most uncertified proposals that a leader should have in a row.
 pub const PIPELINE_DEPTH_MAX: u64 = 64;
+/// How far beyond its anchor a voter lets a chain grow. It may hear of a certificate later than its leader does.
+pub const CHAIN_DEPTH_MAX: u64 = 2 * PIPELINE_DEPTH_MAX;
 pub const NOTE_BODY_BYTES_MAX: usize = 1 << 10;
 pub const NOTE_QUORUMS_MAX: usize = 2;
 pub const NOTE_PROPOSALS_MAX: usize = 1;

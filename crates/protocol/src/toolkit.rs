@@ -41,7 +41,7 @@ impl dyn Host + '_ {
     }
 }
 
-/// A proposal, with the round that it was made in: a view of PBFT, or a term of Raft.
+/// A proposal, with the round that it was made or voted for in: a view of PBFT, or a term of Raft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Place {
     pub round: Round,
@@ -71,6 +71,12 @@ impl Place {
 
     pub fn rank(self) -> (Round, Sequence) {
         (self.round, self.sequence)
+    }
+
+    /// Whether it is a whole pipeline beyond the `anchor`. A round that starts from it must get it certified, and add
+    /// nothing. Otherwise failed rounds would take the chain beyond what the core keeps.
+    pub fn fills_pipeline(self, anchor: Sequence) -> bool {
+        self.sequence.0 >= anchor.0 + PIPELINE_DEPTH_MAX
     }
 
     /// The statement that backs it, in a vote of this kind.

@@ -101,7 +101,7 @@ impl Server {
     /// If each new leader added an entry to that, a long wait would take the log beyond what the core will fetch.
     fn awaits_only_seals(&self) -> bool {
         let log = self.state.log;
-        log.sequence.0 >= self.anchor.sequence.0 + PIPELINE_DEPTH_MAX
+        log.fills_pipeline(self.anchor.sequence)
             && self.commit.as_ref().is_some_and(|commit| Place::of_quorum(commit) == log)
     }
 

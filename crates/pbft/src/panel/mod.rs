@@ -9,7 +9,8 @@
 //! PBFT's six rules stay. A proposal's memo names its panel and, if it is a *handover*, the next panel. A panel
 //! of everyone is *wide*, and any other is *narrow*.
 //!
-//! 7. **Open wide.** The panel of a view's first proposal, and of an epoch's, is everyone.
+//! 7. **Open wide.** The panel of a view's first proposal, and of an epoch's, is everyone. So is that of a first tip
+//!    that is prepared again (1).
 //! 8. **Inherit.** Any other proposal has its parent's panel or, if the parent is a handover, the next one that
 //!    the parent names. Take a child as your tip (1) only if its memo says so.
 //! 9. **Wait for the handover.** The old panel prepares a handover. Take its child only while you hold that
@@ -25,8 +26,8 @@
 //! The argument holds even if all f liars sit on the panel.
 //!
 //! *A quorum names the true panel.* A panel's quorum has more than f signers, so the first quorum for a proposal
-//! has an honest signer that took the proposal as a child, under rules 7 to 10. That signer's tip was itself a
-//! child taken so, or had a quorum. By induction, all of the proposal's ancestors in the view have true memos,
+//! has an honest signer that prepared it again, which is wide, or took it as a child, under rules 7 to 10. That
+//! signer's tip was itself a child taken so, or had a quorum. By induction, all of the proposal's ancestors in the view have true memos,
 //! and each handover among them has a quorum of its old panel (9).
 //!
 //! *One view's prepare quorums lie on one chain.* Take the lowest quorum B that does not descend from some

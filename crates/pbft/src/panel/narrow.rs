@@ -6,7 +6,6 @@ use std::time::Duration;
 use switchyard_protocol::*;
 
 use super::rules::{self, Seating};
-use crate::ordering::WINDOW;
 use crate::replica::Replica;
 
 /// How long a narrow quorum may take beside a round trip. It outlasts a disk's usual stall.
@@ -37,9 +36,9 @@ impl Replica {
         if self.has_panels { Seating::read(memo, self.committee) } else { Some(Seating::default()) }
     }
 
-    /// None if the proposal is not held.
+    /// None if the proposal is not held. An earlier view's memo counts for nothing in this one (rule 7).
     fn seating_of(&self, proposal: Place, host: &dyn Host) -> Option<Seating> {
-        if !self.has_panels || proposal.round < self.view {
+        if !self.has_panels || self.is_inherited(proposal, host) {
             Some(Seating::default())
         } else if proposal.id == self.anchor.id {
             self.seating_in(&self.anchor_memo)
@@ -87,7 +86,7 @@ impl Replica {
             return self.commit(quorum, host);
         }
         self.narrow.unchecked.insert(quorum.statement.slot.sequence, quorum);
-        if self.narrow.unchecked.len() > WINDOW as usize {
+        if self.narrow.unchecked.len() > CHAIN_DEPTH_MAX as usize {
             self.narrow.unchecked.pop_first();
         }
     }

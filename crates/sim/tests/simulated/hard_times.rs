@@ -114,9 +114,12 @@ fn overload_with_slow_checks_does_not_reach_the_backstop() {
 /// One of four is down, and a liar prepares every view's proposal but seals none. The core keeps only 4,096 proposals
 /// beyond the anchor, and a run that goes so far takes many minutes.
 #[test]
-#[should_panic(expected = "the locked chain grows with every view")]
-fn known_bug_an_outage_beside_a_liar_lengthens_the_locked_chain_without_bound() {
-    let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..lean("pbft", 4) });
+fn an_outage_beside_a_liar_does_not_lengthen_the_locked_chain_without_bound() {
+    ["pbft", "panel", "hotstuff"].into_iter().for_each(outlast_an_outage_beside_a_liar);
+}
+
+fn outlast_an_outage_beside_a_liar(protocol: &'static str) {
+    let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..lean(protocol, 4) });
     cluster.settle(1, &cluster.everyone(), SOON);
     cluster.kill(3);
     cluster.impose(Rule::between(&[2], &[0, 1, 3], Effect::Lose).only(&[Topic::Seal]));
@@ -126,4 +129,8 @@ fn known_bug_an_outage_beside_a_liar_lengthens_the_locked_chain_without_bound() 
         last_seal(&cluster).slot.sequence
     });
     assert!(lengths[0] == lengths[1], "the locked chain grows with every view: {lengths:?}");
+    cluster.restart(3);
+    cluster.expect_voting(&[3], SOON);
+    all_settle(&mut cluster, &[0, 1, 3]);
+    cluster.audit();
 }
