@@ -37,13 +37,27 @@ pub struct Chain {
     executing: Vec<ProposalId>,
     /// The proposal of a decision that has yet to be judged, and what it builds on.
     decision: Option<(ProposalId, Frontier)>,
+    /// The commit that leaves a crash epoch for a Byzantine one, and its ticket, until it is on disk. Members may lie
+    /// as soon as anybody acts on it, and its certificate could not be made again without their seals.
+    exit: Option<(Arc<Commit>, u64)>,
 }
 
 impl Chain {
     pub fn new(now: Time, epochs: EpochChain, tip: Tip) -> Self {
-        let (certificates, seals, executing, decision) = Default::default();
+        let (certificates, seals, executing, decision, exit) = Default::default();
         let (tip, tree) = (tip.header, Tree::new(tip.anchor, epochs.current().config.model));
-        Self { epochs, tip, tree, last_commit: now, stirred: false, certificates, seals, executing, decision }
+        Self {
+            epochs,
+            tip,
+            tree,
+            last_commit: now,
+            stirred: false,
+            certificates,
+            seals,
+            executing,
+            decision,
+            exit,
+        }
     }
 
     pub fn position(&self) -> Position {
@@ -128,6 +142,10 @@ impl Chain {
     /// Logs and executes the proposals that have become ready, and returns them, parents first. Also says
     /// whether any other waits for a signature check.
     pub fn advance(&mut self, now: Time, pool: &mut Pool, outbox: &mut Outbox) -> (Vec<Proposal>, bool) {
+        // The log has left the epoch already.
+        if self.exit.is_some() {
+            return (Vec::new(), false);
+        }
         self.shed_forks(pool);
         let (ready, awaits_check) = self.tree.advance(now, pool, false);
         self.log_abandoned(outbox);
@@ -216,6 +234,10 @@ impl Chain {
         pool: &mut Pool,
         outbox: &mut Outbox,
     ) -> Result<Option<Arc<Commit>>, Halt> {
+        if self.exit.is_some() {
+            let synced = self.exit.take_if(|(_, ticket)| outbox.has_synced(*ticket));
+            return Ok(synced.map(|(commit, _)| self.apply(now, commit, pool, outbox)));
+        }
         if let Some(rival) = self.tree.final_rival_of_anchor() {
             let certifies = |its: &&Certificate| self.tree.descends(its.statement.subject, rival);
             let newest = self.certificates.waiting().filter(certifies).last();
@@ -232,21 +254,33 @@ impl Chain {
             return Err(Halt::Diverged { first, height: newest.height, computed: newest.hash(), certified });
         }
         self.steer(subject, pool, outbox);
-        let (epoch, steps) = (self.position().epoch, self.take_steps(subject, pool));
-        let anchor = steps.last().expect("the subject is beyond the anchor").proposal.anchor();
+        let (epoch, steps) = (self.position().epoch, self.steps_to(subject, pool));
         let commit = Arc::new(Commit { epoch, steps, certificate: self.certificates.commit_lowest() });
-        outbox.push(Output::Ledger(LedgerJob::Commit(commit.clone())));
         outbox.log(Record::Commit(commit.clone()));
+        if self.is_exit(claim) {
+            self.exit = Some((commit, outbox.want_sync()));
+            return Ok(None);
+        }
+        Ok(Some(self.apply(now, commit, pool, outbox)))
+    }
+
+    /// Whether a seal with this claim ends a crash epoch before a Byzantine one.
+    pub fn is_exit(&self, claim: Claim) -> bool {
+        matches!(claim, Claim::Block { needs, .. } if needs > self.epochs.current().config.model)
+    }
+
+    /// Acts on a commit that has been logged.
+    fn apply(&mut self, now: Time, commit: Arc<Commit>, pool: &mut Pool, outbox: &mut Outbox) -> Arc<Commit> {
+        let anchor = commit.steps.last().expect("the subject is beyond the anchor").proposal.anchor();
+        let newest = self.newest_after(anchor.id).expect("a commit follows an execution").clone();
+        self.executing.drain(..commit.steps.len());
+        commit.steps.iter().for_each(|step| drop(self.tree.take(step.proposal.id())));
+        outbox.push(Output::Ledger(LedgerJob::Commit(commit.clone())));
         outbox.write_unsynced();
         outbox.push(Output::Committed(commit.clone()));
         (self.tip, self.last_commit, self.decision) = (newest, now, None);
         if let Some(handoff) = commit.handoff() {
-            let was_trusting = self.epochs.current().config.model == FaultModel::Crash;
             self.epochs.extend(&handoff).expect("its certificate and its claim were checked");
-            // Making this certificate again would take the seals of members that may lie from now on.
-            if was_trusting && self.epochs.current().config.model == FaultModel::Byzantine {
-                outbox.want_sync();
-            }
             self.tree.discard_all(pool);
             self.tree = Tree::new(self.epochs.current().origin(), self.epochs.current().config.model);
             (self.certificates, self.seals, self.executing) = Default::default();
@@ -255,11 +289,11 @@ impl Chain {
             self.log_abandoned(outbox);
             self.seals.forget_settled(&self.tree);
         }
-        Ok(Some(commit))
+        commit
     }
 
-    /// Takes `subject` and its ancestors out of the tree.
-    fn take_steps(&mut self, subject: ProposalId, pool: &Pool) -> Vec<Step> {
+    /// `subject` and its ancestors, oldest first.
+    fn steps_to(&self, subject: ProposalId, pool: &Pool) -> Vec<Step> {
         let step = |node: &Node| Step {
             proposal: node.proposal.clone(),
             batches: batches_of(&node.proposal, pool),
@@ -267,8 +301,6 @@ impl Chain {
         };
         let mut steps: Vec<_> = self.tree.ancestry(subject).map(step).collect();
         steps.reverse();
-        self.executing.drain(..steps.len());
-        steps.iter().for_each(|step| drop(self.tree.take(step.proposal.id())));
         steps
     }
 }

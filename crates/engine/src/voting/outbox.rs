@@ -113,9 +113,14 @@ impl Outbox {
         std::mem::take(&mut self.held)
     }
 
-    /// Has all that is written synced at once, though no vote waits for it.
-    pub fn want_sync(&mut self) {
+    /// Has all that is written synced at once, though no vote waits for it. Returns that write's ticket.
+    pub fn want_sync(&mut self) -> u64 {
         self.unsynced_bytes += UNSYNCED_BYTES_MAX + 1;
+        self.last_ticket + 1
+    }
+
+    pub fn has_synced(&self, ticket: u64) -> bool {
+        ticket < self.writes.front().map_or(self.last_ticket + 1, |oldest| oldest.ticket)
     }
 
     pub fn is_sync_overdue(&self) -> bool {

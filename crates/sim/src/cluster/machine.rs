@@ -45,6 +45,8 @@ pub struct Machine {
     /// Counts its starts, so that a dead process's jobs die with it.
     pub(super) life: u64,
     pub(super) saved: Saved,
+    /// The last handoff that it has logged. A start may find one that the process before it had yet to act on.
+    pub(super) logged_handoff: Option<std::sync::Arc<Commit>>,
     /// Its disk has been wiped or rolled back, and it has not been readmitted since.
     pub(super) forgetful: bool,
     /// A byte on its disk is wrong, which it may find out at any later time.
@@ -144,6 +146,7 @@ impl Machine {
             process: None,
             life: 0,
             saved: Saved::default(),
+            logged_handoff: None,
             forgetful: false,
             damaged: false,
             failing: false,

@@ -355,8 +355,53 @@ fn the_last_certificate_of_a_pilot_outlasts_a_power_cut() {
 }
 
 #[test]
-#[should_panic(expected = "the switch is made again")]
-fn known_bug_liars_stall_a_switch_whose_certificate_was_lost_before_its_first_sync() {
+fn liars_cannot_stall_a_switch_by_a_power_cut_just_as_it_is_final() {
     let slow_disks = |seed| Setup { seed, job_max: millis(100), ..lean("raft", 7) };
     (0..20).for_each(|seed| power_fails_after_the_pilot(slow_disks(seed), Duration::ZERO));
+}
+
+/// One member's log forks before the pilot's last block, and reaches beyond it in a far term.
+#[test]
+fn a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final() {
+    for seed in 0..5 {
+        let mut cluster = quiet(Setup { seed, job_max: millis(100), ..lean("raft", 7) });
+        let (everyone, honest) = (cluster.everyone(), cluster.others(&[6]));
+        cluster.settle(1, &everyone, SOON);
+        let (before, order) = (last_seal(&cluster), cluster.switch_order("pbft", 4));
+        cluster.submit(0, &order);
+        cluster.expect("the switch is final", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+        let seals = cluster.overheard.about(Topic::Seal).filter_map(|message| match message {
+            Message::Vote { statement, .. } => Some(*statement),
+            _ => None,
+        });
+        let is_ordinary =
+            |seal: &Statement| matches!(seal.claim, Claim::Block { needs: FaultModel::Crash, .. });
+        let base = seals.filter(is_ordinary).max_by_key(|seal| seal.slot.sequence).unwrap_or(before);
+        for &machine in &everyone {
+            cluster.kill(machine);
+            cluster.machines[machine].data_disk.crash(None);
+        }
+        let slow_votes = cluster
+            .impose(Rule::between(&everyone, &everyone, Effect::Lose).only(&[Topic::Vote, Topic::Seal]));
+        everyone.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.expect_voting(&honest, SOON);
+        let batch = batch_of(&cluster.payment(1));
+        let after = |last: &Proposal| Some(entry(acknowledgement(last), 6, last.time, &batch));
+        let first = entry(base, 6, cluster.true_wall_clock(), &batch);
+        cluster.pause(6);
+        for &to in &honest {
+            cluster.inject(6, id(to), &Message::Batch(batch.clone(), Rank::default()));
+            for entry in std::iter::successors(Some(first.clone()), after).take(20) {
+                cluster.inject(6, id(to), &offer(PILOT, &entry));
+            }
+        }
+        cluster.run_for(seconds(1));
+        // They would go on repeating their acknowledgements of the true log until they restart.
+        honest.iter().for_each(|&machine| cluster.kill(machine));
+        cluster.lift(slow_votes);
+        honest.iter().for_each(|&machine| cluster.restart(machine));
+        let has_switched =
+            |cluster: &Cluster| honest.iter().all(|&its| cluster.status(its).unwrap().epoch > PILOT);
+        cluster.expect("the switch is made again", seconds(30), has_switched);
+    }
 }
