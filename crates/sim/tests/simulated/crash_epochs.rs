@@ -363,7 +363,7 @@ fn liars_cannot_stall_a_switch_by_a_power_cut_just_as_it_is_final() {
 /// One member's log forks before the pilot's last block, and reaches beyond it in a far term.
 #[test]
 fn a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final() {
-    for seed in 0..5 {
+    for seed in 0..20 {
         let mut cluster = quiet(Setup { seed, job_max: millis(100), ..lean("raft", 7) });
         let (everyone, honest) = (cluster.everyone(), cluster.others(&[6]));
         cluster.settle(1, &everyone, SOON);
@@ -384,7 +384,7 @@ fn a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final() {
         let slow_votes = cluster
             .impose(Rule::between(&everyone, &everyone, Effect::Lose).only(&[Topic::Vote, Topic::Seal]));
         everyone.iter().for_each(|&machine| cluster.restart(machine));
-        cluster.expect_voting(&honest, SOON);
+        cluster.expect("they vote", SOON, |cluster| honest.iter().all(|&its| cluster.is_voting(its)));
         let batch = batch_of(&cluster.payment(1));
         let after = |last: &Proposal| Some(entry(acknowledgement(last), 6, last.time, &batch));
         let first = entry(base, 6, cluster.true_wall_clock(), &batch);
