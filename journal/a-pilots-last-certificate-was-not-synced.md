@@ -9,9 +9,15 @@ members, who may lie from then on, withheld the seals that it takes to make it a
 
 **Fix.** That one commit is synced at once. It takes no checkpoint, since a validator that is still asking for reports would be taken for forgetful if its mark rose.
 
-**Test.** `the_last_certificate_of_a_pilot_outlasts_a_power_cut`.
+That first fix left the time of the sync itself, in which validators had already given receipts and entered the next epoch. So a validator now logs the commit, holds its
+chain still, and acts on it only when the sync has ended. Whenever an honest validator shows the switch to anybody, its disk holds the certificate.
 
-**What is left.** The time of that one sync, which `known_bug_liars_stall_a_switch_whose_certificate_was_lost_before_its_first_sync` shows. No honest disk then holds
-the certificate, so it is as if the members had lied before the switch. A false log can stall it in the same moment.
+**Tests.** `the_last_certificate_of_a_pilot_outlasts_a_power_cut`, `liars_cannot_stall_a_switch_by_a_power_cut_just_as_it_is_final` and
+`a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final`. A start can now find a handoff that its last process never acted on, so the simulator's witness learns of it then.
 
-**Cost.** One sync for each switch out of `raft`.
+**Wrong guess.** A false log stalls nothing while validators still repeat their acknowledgements of the true one. Its test needs a second restart.
+
+**What is left.** If every honest validator that holds the certificate then goes down, liars can keep the rest waiting until one returns. Before any holds it the switch is
+not final, and members that withhold their seals then are down as far as `raft` can tell.
+
+**Cost.** A switch out of `raft` waits for one sync more.

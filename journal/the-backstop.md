@@ -117,7 +117,7 @@ for each resend. Smaller networks are unchanged. This was tested on 97 modules w
 
 - The bound grows with f. Past about 110 validators, liars that hold all their turns in a row outlast a payment. The rotation is public, so they can choose those seats.
 - Beyond 128 validators there are no manifests, so a long queue adds to the bound there.
-- During an outage, a liar that prepares but never seals adds one proposal to the locked chain with each view. After 4,096 of those, which takes hours, the core fetches no further.
+- During an outage, a liar that prepares but never seals adds one proposal to the locked chain with each view. After 4,096 of those, which takes hours, the core fetches no further. [Mended since](an-outage-lengthened-the-locked-chain.md).
 - The wait allows for this validator's own disk, and not for its peers'.
 - The deadline's excuses stay, since they keep honest leaders in place. PBFT's timeout for certificates that drip is gone. Its rule that ranks stop
   counting after 49 failed views stays, since it also serves a network in which nothing is owed.

@@ -8,5 +8,5 @@ all 4,000 pass. In each, the epoch's last certificate had formed and was then lo
 | 99001291, found by [the ninth check](the-ninth-check.md) | A liar had given two validators a log of a high term. The certified chain passed it, but they kept it, since it ranked higher | A log that reaches no further than the certified chain is dropped. Without a liar no such log ranks higher, so nothing else changes |
 | 99002987 | Making the certificate again needed a liar's seal. The suite lets liars rest for that, but this kind went on dropping the votes that it heard | It rests too |
 
-**Not mended.** Nine liars that withhold their seals can keep a lost certificate from being made again. A second reader found that, and the simulator's mend sound. By reading, a false log that reaches beyond the certified chain could still stall such a switch. It needs a liar while no validator holds the last
-certificate, and `raft` promises nothing against that. Syncing that certificate before acting on it would narrow the case, and was not tried.
+**Mended later.** Nine liars that withheld their seals could keep a lost certificate from being made again, and so could one with a false log that reached beyond the certified chain.
+A second reader found that, and the simulator's mend sound. Now [nobody acts on that certificate before it is on disk](a-pilots-last-certificate-was-not-synced.md).

@@ -103,3 +103,20 @@ fn a_note_that_cannot_be_read_is_blamed() {
         }
     }
 }
+
+#[test]
+fn a_full_pipeline_is_voted_for_again_and_grows_no_longer() {
+    for protocol in all().into_iter().filter(|protocol| protocol.model == FaultModel::Byzantine) {
+        let mut network = Network::new(protocol, 4);
+        network.lose(Packet::is_seal);
+        network.submit(PIPELINE_DEPTH_MAX);
+        network.run(10_000);
+        (0..4).for_each(|index| network.restart(index));
+        network.run(10_000);
+        assert_eq!(network.world.proposals.len() as u64, PIPELINE_DEPTH_MAX, "{}", protocol.name);
+        network.heal();
+        network.run(10_000);
+        assert_eq!(network.certified(), [PIPELINE_DEPTH_MAX + 1; 4], "{}", protocol.name);
+        assert!((0..4).all(|index| network.status(index).timer.is_none()), "{}", protocol.name);
+    }
+}

@@ -273,3 +273,20 @@ fn a_proposal_after_a_failed_round_must_prove_its_parent() {
     network.step(3, Event::Note(leader, below_the_claims)).unwrap();
     assert!(!network.world.cores[3].ready.contains(&rival.id()));
 }
+
+#[test]
+fn a_repeat_gets_no_vote_while_the_pipeline_has_room() {
+    for (depth, votes) in [(PIPELINE_DEPTH_MAX - 1, false), (PIPELINE_DEPTH_MAX, true)] {
+        let mut network = Network::new(PROTOCOL, 4);
+        network.lose(Packet::is_seal);
+        network.submit(depth);
+        let Status { lock, round, leader, .. } = network.status(1);
+        let quorum = network.world.quorum_for(Place::of(&network.world.proposals[&lock]).vote(1));
+        let repeat = Note { quorums: vec![quorum], ..Note::of(&(3u8, round)) };
+        for sender in (0..4).map(ValidatorId) {
+            network.step(1, Event::Note(sender, repeat.clone())).unwrap();
+            let has_voted = network.world.in_flight.drain(..).any(|packet| packet.is_vote());
+            assert_eq!(has_voted, votes && Some(sender) == leader, "{depth} {sender}");
+        }
+    }
+}

@@ -328,3 +328,17 @@ fn a_late_leader_cannot_hide_behind_stalls_that_it_shows_to_a_few() {
         assert!(waited.is_some_and(|waited| waited <= 500), "after {stalls} stalls: {waited:?} ms");
     }
 }
+
+#[test]
+fn a_panel_does_not_outlive_its_view_by_being_prepared_again() {
+    let mut network = narrow();
+    let full = network.certified()[0] + PIPELINE_DEPTH_MAX;
+    network.lose(Packet::is_seal);
+    network.submit(PIPELINE_DEPTH_MAX);
+    network.heal();
+    network.suspect(0, 0..SIZE);
+    let chain = network.chain();
+    let (last, next) = (&chain[full as usize - 1], &chain[full as usize]);
+    assert!(last.round == Round(0) && seating(last).panel.is_some());
+    assert!(next.round > Round(0) && seating(next).panel.is_none());
+}
