@@ -9,11 +9,13 @@ use switchyard_types::*;
 use crate::Set;
 use crate::peers::debt::Debt;
 
-/// An honest door lets junk through only by a race.
+/// An honest door lets junk through only by a rare race.
 const BURST_BYTES: usize = 2 << 20;
 const BYTES_PER_SECOND: f64 = 32e3;
 /// Longer than a validator keeps a batch of its own.
 const BATCH_AGE_MAX: Duration = ID_LATE_MAX.saturating_mul(2);
+/// Accounts share so many records of when their keys changed. That can only excuse junk, and never charge for more.
+const KEY_RECORDS: usize = 1024;
 
 pub struct Rations {
     /// For each validator's junk.
@@ -22,6 +24,18 @@ pub struct Rations {
     known_to_doors: Timestamp,
     /// The next such time, and since when it has been certified.
     next_known: (Timestamp, Time),
+    /// Until when an honest validator may keep a batch that passed its door under an account's old key,
+    stale_account_keys: Vec<Time>,
+    /// or under a validator's or an operator's.
+    stale_member_keys: Time,
+}
+
+fn key_record(account: AccountId) -> usize {
+    account.0 as usize % KEY_RECORDS
+}
+
+fn may_be_junk(fate: &Fate) -> bool {
+    matches!(fate, Fate::UnknownPayer | Fate::Unauthorised | Fate::Late)
 }
 
 fn price(bytes: usize) -> Duration {
@@ -31,7 +45,51 @@ fn price(bytes: usize) -> Duration {
 impl Rations {
     pub fn new(committee: Committee) -> Self {
         let debts = vec![Debt::default(); committee.size()];
-        Self { debts, known_to_doors: Timestamp(0), next_known: (Timestamp(0), Time(0)) }
+        Self {
+            debts,
+            known_to_doors: Timestamp(0),
+            next_known: (Timestamp(0), Time(0)),
+            stale_account_keys: vec![Time(0); KEY_RECORDS],
+            stale_member_keys: Time(0),
+        }
+    }
+
+    fn note_new_keys(&mut self, now: Time, step: &Step) {
+        let until = now + BATCH_AGE_MAX;
+        let submissions = step.batches.iter().flat_map(Batch::submissions).zip(&step.execution.fates);
+        for ((submission, _), _) in submissions.filter(|(_, fate)| **fate == Fate::Included) {
+            match submission.content.action {
+                Action::Member { order: MemberOrder::RekeyAccount { account, .. }, .. } => {
+                    self.stale_account_keys[key_record(account)] = until;
+                }
+                Action::Member { order: MemberOrder::ChangeOperator(_), .. } => {
+                    self.stale_member_keys = until
+                }
+                _ => {}
+            }
+        }
+        if step.execution.headers.iter().any(|header| header.next_epoch.is_some()) {
+            self.stale_member_keys = until;
+        }
+    }
+
+    /// Whoever can change a key can make a submission lose the race from the door to the ledger, as often as it likes.
+    fn may_have_lost_its_key(&self, now: Time, submission: &Submission) -> bool {
+        match &submission.content.action {
+            Action::Transfers(transfers) => {
+                transfers.iter().any(|transfer| now < self.stale_account_keys[key_record(transfer.from)])
+            }
+            _ => now < self.stale_member_keys,
+        }
+    }
+
+    /// What became late or lost its key while it waited is not its validator's fault.
+    fn is_junk(&self, now: Time, submission: &Submission, fate: &Fate) -> bool {
+        match fate {
+            Fate::Late => submission.content.id.time() + ID_LATE_MAX < self.known_to_doors,
+            Fate::Unauthorised => !self.may_have_lost_its_key(now, submission),
+            fate => may_be_junk(fate),
+        }
     }
 
     /// Charges the junk in `step` to its origins. The proposer's word on an origin counts only if it `is_true`.
@@ -42,21 +100,16 @@ impl Rations {
         {
             (self.known_to_doors, self.next_known) = (self.next_known.0, (header.time, now));
         }
-        let may_be_junk = |fate: &Fate| matches!(fate, Fate::UnknownPayer | Fate::Unauthorised | Fate::Late);
+        self.note_new_keys(now, step);
         if !step.execution.fates.iter().any(may_be_junk) {
             return;
         }
-        // What became late while it waited, as in a stall, is nobody's fault.
-        let is_junk = |submission: &Submission, fate: &Fate| match fate {
-            Fate::Late => submission.content.id.time() + ID_LATE_MAX < self.known_to_doors,
-            fate => may_be_junk(fate),
-        };
         let (mut fates, mut charged) = (step.execution.fates.iter(), Set::default());
         for (batch, &named) in step.batches.iter().zip(&step.proposal.batches) {
             let junk = batch
                 .submissions()
                 .zip(&mut fates)
-                .filter(|((submission, _), fate)| is_junk(submission, fate));
+                .filter(|((submission, _), fate)| self.is_junk(now, submission, fate));
             let bytes = junk.map(|((_, encoding), _)| encoding.len()).sum();
             if is_true(named) && charged.insert(named.id) {
                 self.debts[named.source.index()].charge(now, price(bytes));

@@ -149,14 +149,8 @@ impl Clock {
             || model == FaultModel::Crash && now - *self.refusing_since.get_or_insert(now) > FUTURE_STALL_MAX
     }
 
-    /// The time of a proposal that holds submissions with these `ids`. It is later than its `parent`'s if voters will
-    /// take that, so that payments which follow each other have different times although the estimate steps back.
-    pub fn date(
-        &mut self,
-        now: Time,
-        parent: Timestamp,
-        mut ids: impl Iterator<Item = SubmissionId>,
-    ) -> Timestamp {
+    /// Ends a hold if one of these `ids` sides with the median.
+    fn hear_payers(&mut self, now: Time, mut ids: impl Iterator<Item = SubmissionId>) {
         let (held, wall) = (self.time(now), self.wall_time(now));
         let sides_with_median = |id: SubmissionId| {
             id.time() > held + ID_EARLY_MAX
@@ -167,6 +161,23 @@ impl Clock {
             tracing::warn!("a payer's clock agrees with the wall clocks, so block time follows them");
             (self.trusted, self.stage) = (self.median, Stage::Running);
         }
+    }
+
+    /// Takes the `ids` in a proposal of this `time`. If its leader has held on against a payer, this validator does
+    /// not, and then finds the proposal too old for a vote. If the leader has followed, so will it with that block.
+    pub fn review(&mut self, now: Time, time: Timestamp, ids: impl Iterator<Item = SubmissionId>) {
+        self.hear_payers(now, ids.filter(|id| id.time() > time + ID_EARLY_MAX));
+    }
+
+    /// The time of a proposal that holds submissions with these `ids`. It is later than its `parent`'s if voters will
+    /// take that, so that payments which follow each other have different times although the estimate steps back.
+    pub fn date(
+        &mut self,
+        now: Time,
+        parent: Timestamp,
+        ids: impl Iterator<Item = SubmissionId>,
+    ) -> Timestamp {
+        self.hear_payers(now, ids);
         let next = parent.max(self.newest_block) + Duration::from_micros(1);
         if self.is_ahead(now, next) { self.block_time(now) } else { self.block_time(now).max(next) }
     }

@@ -138,3 +138,28 @@ fn what_was_late_long_before_it_came_is_rationed() {
     }
     assert!(!cluster.takes_submissions(3));
 }
+
+/// The payments have passed an honest door, and their payer's member has a new key ordered just before them.
+#[test]
+fn payments_that_lose_a_race_with_a_new_key_use_up_no_ration() {
+    let mut cluster = quiet(lean("pbft", 4));
+    let first = cluster.largest_payment();
+    let Action::Transfers(transfers) = &first.content.action else { unreachable!() };
+    let key = SecretKey::from_seed(&[67; 32]).public_key();
+    let order = MemberOrder::RekeyAccount { account: transfers[0].from, key };
+    for member in 0..4 {
+        let order = cluster.order(member, order.clone());
+        cluster.submit(member, &order);
+    }
+    let payments: Vec<_> = std::iter::repeat_with(|| cluster.largest_payment())
+        .filter(|its| its.key == first.key)
+        .take(40)
+        .collect();
+    cluster.run_for(millis(100));
+    for payment in &payments {
+        cluster.submit(3, payment);
+        cluster.run_for(millis(25));
+    }
+    assert!(!payments.iter().any(|payment| cluster.is_final(payment)));
+    assert!(cluster.takes_submissions(3));
+}

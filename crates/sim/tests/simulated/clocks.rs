@@ -1,5 +1,7 @@
 //! Wrong clocks, and right ones that are heard late.
 
+use switchyard_engine::wire::Message;
+
 use crate::fixture::*;
 
 /// Block time never goes back, so one block from the future would expire every later submission.
@@ -265,4 +267,31 @@ fn a_proposal_that_half_took_while_the_clocks_were_fast_does_not_stall_the_chain
         submit_dated(cluster, 0);
         cluster.expect("a block is made", SOON, |cluster| cluster.newest().height > before);
     });
+}
+
+/// The leader says that it trusts the time of the newest block, and dates its proposals by that.
+#[test]
+fn a_lying_leader_cannot_hold_block_time_back_after_an_outage() {
+    for protocol in ["panel", "pbft"] {
+        let mut cluster = quiet(lean(protocol, 4));
+        cluster.settle(1, &cluster.everyone(), SOON);
+        let liar = cluster.leader().unwrap();
+        let honest = cluster.others(&[liar]);
+        (0..4).for_each(|machine| cluster.kill(machine));
+        cluster.run_for(seconds(50));
+        let date_back = |rival: &mut ProposalContent| rival.time = Timestamp(rival.time.0 - 50_000_000);
+        let mut rewrite = liars::equivocator(honest.iter().map(|&its| id(its)).collect(), date_back);
+        let lie = move |pen: &mut liars::Pen, to, mut message: Message| {
+            if let Message::Heartbeat(heartbeat) = &mut message {
+                heartbeat.trusted_time = Some(Timestamp(heartbeat.wall_clock.0 - 50_000_000));
+            }
+            rewrite(pen, to, message)
+        };
+        cluster.corrupt(liar, Box::new(lie));
+        restart(&mut cluster, &[0, 1, 2, 3]);
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.leader(), Some(liar));
+        assert!(cluster.true_wall_clock() - cluster.status(honest[0]).unwrap().network_time > seconds(45));
+        cluster.settle(honest[0], &honest, SOON);
+    }
 }
