@@ -12,6 +12,6 @@ doubles each time that this recurs. That also covers a firewall that rations dat
 
 **Cost.** Each new try at datagrams on a path that is still bad delays that link by a second or two. A path that has healed is used again up to eight minutes later.
 
-**What it did not mend.** Lines that are too narrow for TCP as well. Seven validators behind 4 Mbit/s still committed nothing for 20 s, with 40 changes of view.
+**What it did not mend.** Lines that are too narrow for TCP as well. Seven validators behind 4 Mbit/s still committed nothing for 20 s, with 40 changes of view. [That is mended too](narrow-lines.md).
 
 **Tests.** `a_link_whose_datagrams_are_often_lost_or_are_rationed_carries_its_load` and `a_path_that_has_healed_is_used_again`.

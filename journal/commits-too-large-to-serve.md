@@ -12,4 +12,10 @@ hears too few peers, since `FollowCommits` had served a chain that was given up.
 
 **Test.** `a_large_commit_comes_in_small_pieces`.
 
-**Cost.** Two fields in the API. A step of 2 MiB is read from disk eight times. A client that does not ask for pieces can still be closed.
+**Cost.** Two fields in the API. A step of 2 MiB is read from disk eight times.
+
+## Without pieces
+
+A client that did not ask for pieces was still closed, since the gRPC library sends only a message that it holds whole. The gateway now frames that message itself.
+It reads the commit once for its length, and then sends the same pieces as parts of the one message. The test is
+`a_commit_that_is_larger_than_the_room_of_connections_can_be_followed_whole`. The cost is that each such commit is read at least twice.

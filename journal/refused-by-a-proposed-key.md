@@ -3,7 +3,7 @@
 **Found by** a model's checker of clients' records, three times in [the tenth check](the-tenth-check.md), each just after a recovery or a pause of all validators.
 
 **How it showed.** A bare gRPC call got `unauthorised` at a height where the chain shows its key as the owner. With round trips of 200 ms, and payments under the old key
-while five accounts got new keys, 129 of 160 refusals named such a height.
+while five accounts got new keys, 5 of 175 refusals named such a height, and now none of 174 does.
 
 **Cause.** The door waited for a fresh certified height, and then tested the key against the newest *executed* state. A new key that had only been proposed thus refused
 the old one. If a change of leader or a recovery dropped that proposal, the refusal was never true. The three first cases were not kept, so that this is their cause is inferred.
