@@ -35,7 +35,7 @@ list() {
         echo "small/$protocol-mix $small --faults mix --mix-seconds 40"
         echo "small/$protocol-loss --protocol $protocol $lossy --faults kill-leader,pause-most,kill-all,wipe"
         echo "small/$protocol-overload --protocol $protocol --validators 10 --cpus 0 --faults overload"
-        echo "small/$protocol-busy --protocol $protocol --cpus 0 --faults overload --overload-ratio-min 2"
+        echo "small/$protocol-busy --protocol $protocol --cpus 0 --faults overload"
     done
     echo "small/switches --validators 7 --wan wan5.toml --faults switches,switches-with-most-down,switches-with-kills"
     for lie in "${neighbourly_lies[@]}"; do

@@ -79,6 +79,14 @@ impl Line {
         self.recent_delay = self.recent_delay.mul_f64(fading).max(self.delay);
         let calm = now - self.last_full;
         if !self.delay.is_zero() {
+            if self.rate.is_none() {
+                let (delay_ms, bytes_per_second) = (delay.as_millis() as u64, self.delivered as u64);
+                tracing::info!(
+                    delay_ms,
+                    bytes_per_second,
+                    "the line is full, so this validator takes less load"
+                );
+            }
             // What gets through shows the line's rate only before the draining has begun.
             let is_new = self.rate.is_none() || calm > 2 * CUT_INTERVAL;
             if is_new || now - self.last_cut.0 >= CUT_INTERVAL {

@@ -38,7 +38,7 @@ impl Sent {
 }
 
 /// Replies, and the last block whose commit they end.
-type Read<T> = Result<(Vec<T>, Height), ReadError>;
+type Read<T, E = Refusal> = Result<(Vec<T>, Height), E>;
 
 pub fn commits_in_pieces(
     context: &Arc<Context>,
@@ -63,7 +63,7 @@ fn commits<T: Message + 'static>(
     context: &Arc<Context>,
     caller: Arc<Caller>,
     span: Span,
-    read: fn(&History, RangeInclusive<Height>, &mut Sent) -> Result<(Vec<T>, Height), Refusal>,
+    read: fn(&History, RangeInclusive<Height>, &mut Sent) -> Read<T>,
 ) -> Result<Replies<T>, Refusal> {
     let (sent, in_pieces) = (Mutex::new(None), span.in_pieces);
     follow(context, caller, span, move |context, heights| {
@@ -75,11 +75,7 @@ fn commits<T: Message + 'static>(
     })
 }
 
-fn part_of_message(
-    history: &History,
-    heights: RangeInclusive<Height>,
-    sent: &mut Sent,
-) -> Result<(Vec<Bytes>, Height), Refusal> {
+fn part_of_message(history: &History, heights: RangeInclusive<Height>, sent: &mut Sent) -> Read<Bytes> {
     let (mut bytes, first) = (Vec::new(), *heights.start());
     let owed_bytes = match sent.owed_bytes {
         0 => begin_message(history, sent.point, first, &mut bytes).map_err(stored::refusal)?,
@@ -127,7 +123,7 @@ fn pieces(
     heights: RangeInclusive<Height>,
     sent: &mut Sent,
     commits_max: usize,
-) -> Read<CommitReply> {
+) -> Read<CommitReply, ReadError> {
     let (mut replies, mut steps, mut room) = (Vec::new(), Vec::new(), PIECE_BYTES);
     let mut reached = Height(heights.start().0 - 1);
     let mut passages = history.passages_after(sent.point);
