@@ -33,3 +33,15 @@ commit is now sent in parts.
 **The log.** Records that wait for the disk hold the same batches as the proposals, but keep them after a commit by
 others, so they could add 48 MiB. A term of their own would have taken another third from the peers' shares. They now
 share the proposals' 48 MiB: the validator stops hearing its peers when the two together pass it.
+
+**Still open: the allocator's slack.** Resident memory passes the room mostly because memory that closed connections have freed stays resident for a while, and comes in huge pages.
+These are the MiB by which a release build grew, with 30 of room, in one run each.
+
+| | 1,000 idle | No requests | Unfinished | Unread | Streams, which also use the 24 MiB for submissions |
+|---|---|---|---|---|---|
+| As it is | 8 | 42 | 42 | 42 | 52 |
+| The allocator gives freed memory back at once | 8 | 23 | 31 | 32 | 38 |
+| And takes no huge pages | 4 | 22 | 20 | 31 | 38 |
+
+Neither setting is enough, and both apply to the whole process. Counting each byte two or three times would leave no room for a large block's reply under a small cap.
+What is left to try is a term of the cap for that slack, which needs a higher default cap.

@@ -91,3 +91,15 @@ given 4,956 and 35,851, so no gain is shown there. The flood's sender and the re
 
 **Left.** The other load still waits for seconds during a flood, since the door serves a flood's stream as readily as any other that is
 as far behind. The window has not run on separate machines.
+
+## Tenfold of four again
+
+`small/*-busy` now demands 10 as well, with its load unchanged. Four validators on one core now take in the whole flood, so only the limit had to change.
+A model ran each once, on a machine whose other work shared that core. An idle core would commit more, and so give a lower ratio.
+
+| | Seed | Offered; committed, a second | Unanswered |
+|---|---|---|---|
+| `pbft` | 1 | 399,964; 12,284 | 0 |
+| `panel` | 3902383410 | 398,255; 10,605 | 0 |
+| `raft` | 583447887 | 399,781; 9,053 | 0 |
+| `hotstuff` | 1962305647 | 399,980; 12,901 | 0 |
