@@ -121,6 +121,9 @@ impl Net {
         spec.test.opening_balance = opening_balance;
         let mut net = Self::write(&spec);
         net.start_all();
+        // These are written in the background, and a recovery asks for them.
+        let has_noted = |validator| net.folder.path(format!("validator-{validator}/epochs")).exists();
+        net.folder.await_status(|_| (0..validators).all(has_noted));
         net
     }
 

@@ -40,8 +40,8 @@ fn await_noted_recovery(doomed: &Doomed, validators: &[u16]) {
     await_noted(doomed, validators, |handoffs, _| handoffs.recoveries().next().is_some());
 }
 
-fn decide(doomed: &Doomed, file: &str) -> Value {
-    let proposed = doomed.run(&format!("recover propose {file} --accept-loss")).done();
+fn decide(doomed: &Doomed, file: &str, flags: &str) -> Value {
+    let proposed = doomed.run(&format!("recover propose {file} --accept-loss {flags}")).done();
     approve(&doomed.net.folder, &format!("recover approve {file}"));
     doomed.run(&format!("recover submit {file}")).done();
     proposed
@@ -65,6 +65,14 @@ fn forget(doomed: &Doomed, validators: &[u16]) {
     for validator in validators {
         fs::remove_file(doomed.net.folder.path(format!("validator-{validator}/epochs"))).unwrap();
     }
+}
+
+fn lose_all_but_the_backups(doomed: &mut Doomed) {
+    await_noted(doomed, &ALL, |_, _| true);
+    doomed.net.processes.kill_all();
+    forget(doomed, &ALL);
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
 }
 
 fn await_halt_of_validator_0(doomed: &Doomed) {
@@ -107,7 +115,7 @@ fn keeps_the_first_recovery(are_new_machines: bool) {
         assert!(Instant::now() < deadline, "{rows}");
     }
     await_stall_from(&doomed.net.folder, &[1, 2, 3], &height);
-    decide(&doomed, "second.json");
+    decide(&doomed, "second.json", "--next-account 100");
     assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
 }
 
@@ -152,7 +160,7 @@ fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
     forget(&doomed, &[1, 2]);
     start(&mut doomed, &[0, 1, 2]);
     await_answers(&doomed, &[0, 1, 2]);
-    doomed.run("recover propose decision.json --accept-loss").done();
+    doomed.run("recover propose decision.json --accept-loss --next-account 100").done();
     for signer in ["--member 0", "--key new.key", "--member 2"] {
         doomed.run(&format!("recover approve decision.json {signer}")).done();
     }
@@ -186,7 +194,7 @@ fn a_given_up_chain_comes_back_only_by_an_accepted_loss_and_is_not_served_until_
     assert_eq!(Refusal::from_status(&status).unwrap().cause(), Cause::Behind);
 
     doomed.run("recover propose second.json").fails(3, "that no validator holds any more");
-    decide(&doomed, "second.json");
+    decide(&doomed, "second.json", "");
     assert_eq!(doomed.run("balance 1").done()["balance"], 1566);
 }
 
@@ -204,7 +212,7 @@ fn a_decision_is_drafted_on_the_chain_with_the_later_recovery_although_another_i
                 .all(|row| row["height"].as_u64() >= height.as_u64() && row["height"] == rows[1]["height"])
     };
     doomed.net.folder.await_status(is_level);
-    assert_eq!(decide(&doomed, "second.json")["given_up"], json!([0]));
+    assert_eq!(decide(&doomed, "second.json", "")["given_up"], json!([0]));
     assert_eq!(doomed.run("balance 1").done()["balance"], 1701);
 }
 
@@ -254,13 +262,13 @@ fn no_account_number_is_given_out_twice_in_three_recoveries_from_one_backup() {
     let mut doomed = Doomed::start();
     let mut given = Vec::new();
     for (round, holder) in ["alice", "bob", "carol", "dave"].into_iter().enumerate() {
-        // The last time no validator remembers anything, and only the drafter's checkpoint is left.
+        // The last time no validator remembers anything, the members name too low a number, and only the drafter's
+        // checkpoint is left.
         if round == 3 {
-            doomed.net.processes.kill_all();
-            forget(&doomed, &ALL);
+            lose_all_but_the_backups(&mut doomed);
             doomed.net.folder.write("checkpoint.json", &doomed.net.folder.read("decision.checkpoint.json"));
-        }
-        if round > 0 {
+            decide(&doomed, "last.json", "--next-account 100");
+        } else if round > 0 {
             doomed.recover(&ALL);
         }
         let key = doomed.run(&format!("keygen --out {holder}.key")).done()["public_key"].clone();
@@ -320,25 +328,28 @@ fn replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_t
     }
     start(&mut doomed, &[0, 1, 2]);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
-    assert_eq!(decide(&doomed, "decision.json")["undone"]["validator_keys"], json!([0, 1, 2]));
+    assert_eq!(decide(&doomed, "decision.json", "")["undone"]["validator_keys"], json!([0, 1, 2]));
     assert_eq!(balance(), 1001);
 }
 
-/// A known issue. With no trace of the first recovery, the second cannot know of the numbers that its chain gave out.
+/// With no trace of the first recovery, only the members know of the numbers that its chain gave out.
 #[test]
-#[should_panic(expected = "a number was given out twice")]
 fn no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_recovery() {
     let mut doomed = Doomed::start();
     doomed.await_height(&doomed.pay(2)["height"]);
-    let [first, second] = ["alice", "bob"].map(|holder| {
-        await_noted(&doomed, &ALL, |_, _| true);
-        doomed.net.processes.kill_all();
-        forget(&doomed, &ALL);
-        doomed.recover(&ALL);
+    let mut highest = 99;
+    for holder in ["alice", "bob"] {
+        lose_all_but_the_backups(&mut doomed);
+        doomed.run("recover propose guess.json --accept-loss").fails(3, "--next-account");
+        assert!(!doomed.net.folder.path("guess.json").exists());
+        let proposed = decide(&doomed, &format!("{holder}.json"), &format!("--next-account {}", highest + 1));
+        assert_eq!(proposed["may_reuse_accounts"], true);
         let key = doomed.run(&format!("keygen --out {holder}.key")).done()["public_key"].clone();
-        doomed.run(&format!("account open --member 1 --public-key {}", key.as_str().unwrap())).done()["account"].clone()
-    });
-    assert!(first != second, "a number was given out twice");
+        let opened =
+            doomed.run(&format!("account open --member 1 --public-key {}", key.as_str().unwrap())).done();
+        assert!(number(&opened["account"]) > highest, "a number was given out twice");
+        highest = number(&opened["account"]);
+    }
 }
 
 /// A known issue. Under release 0.4.0 this network switched, paid, went back to backups from before the switch, paid
@@ -357,7 +368,7 @@ fn a_network_that_went_back_an_epoch_under_0_4_0_votes_after_the_upgrade() {
     );
     if has_stalled {
         await_stall_from(folder, &ALL, &json!(1));
-        folder.run("recover propose decision.json --accept-loss").done();
+        folder.run("recover propose decision.json --accept-loss --next-account 100").done();
         approve(folder, "recover approve decision.json");
         folder.run("recover submit decision.json").done();
     }

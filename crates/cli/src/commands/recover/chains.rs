@@ -155,6 +155,17 @@ pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place>
     answers.iter().map(place).collect()
 }
 
+/// Whether an honest validator that remembers its chains is in every quorum that there can have been. With fewer, the
+/// answers are the same whether or not another recovery came before this one.
+pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>) -> bool {
+    let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]).chain(checkpoint);
+    let Some(weakest) = known.min_by_key(|chain| chain.least_quorum()) else { return false };
+    // One that remembers a recovery which its data lacks attests no chain.
+    let remembers = |answer: &&Answer| answer.view.engine.attests || !answer.remembered.handoffs().is_empty();
+    let committee = weakest.current().committee();
+    answers.iter().filter(remembers).count() > committee.size() - weakest.least_quorum() + committee.liars_max()
+}
+
 /// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or into a later epoch.
 pub fn lost<'a>(kept: &EpochChain, known: impl Iterator<Item = &'a EpochChain>) -> Option<EpochChain> {
     let leads_on = |its: &EpochChain| {
@@ -200,6 +211,16 @@ mod tests {
         let engine = EngineStatus { height: Height(height), ..sample_status() };
         let view = View { validator: ValidatorId(0), node: Default::default(), engine };
         Answer { view, chain, remembered, accounts: 0, decision: None }
+    }
+
+    #[test]
+    fn the_past_is_remembered_only_if_no_liar_and_no_absentee_could_be_all_who_remember() {
+        let with_attesters = |count| {
+            let mut answers = [(); 4].map(|()| answer(5, 0, 0));
+            (0..).zip(&mut answers).for_each(|(place, answer)| answer.view.engine.attests = place < count);
+            is_past_remembered(&answers, None)
+        };
+        assert_eq!([0, 2, 3].map(with_attesters), [false, false, true]);
     }
 
     #[test]

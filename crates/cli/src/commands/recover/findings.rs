@@ -12,7 +12,7 @@ use super::chains::{self, Answer, Place};
 use crate::failure::Failure;
 use crate::report::Report;
 
-/// So many account numbers are retired beyond the highest that a validator remembers, for those that none does.
+/// So many account numbers are retired beyond the highest that a validator remembers, for those of its last moments.
 const ACCOUNTS_UNSEEN: u32 = 1 << 16;
 /// The word of fewer validators than can lie retires no more than this.
 const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
@@ -43,6 +43,8 @@ pub struct Findings {
     lost: Option<EpochChain>,
     /// The most accounts that each validator has known of, the highest first.
     accounts: Vec<u32>,
+    /// So many remember their chains that an honest one of them was in every quorum, also on a chain that was given up.
+    is_past_remembered: bool,
     /// The blocks of the user's receipts that are not known to lie at or before `certified`.
     receipted: Vec<Header>,
 }
@@ -97,6 +99,7 @@ impl Findings {
                 strays: strays.into_iter().collect(),
                 lost: chains::lost(chain, known.chain(checkpoint)),
                 accounts,
+                is_past_remembered: chains::is_past_remembered(&answers, checkpoint),
                 receipted: Vec::new(),
             });
         }
@@ -173,12 +176,40 @@ impl Findings {
         times[times.len() / 2].clamp(above, u64::MAX >> 1).next_multiple_of(RANK_STEP)
     }
 
+    /// The most accounts that a validator has known of, as far as it is believed.
+    fn accounts_believed(&self) -> u32 {
+        let liars_max = self.signers.committee().liars_max();
+        let sure = self.accounts.get(liars_max).or(self.accounts.last()).copied().unwrap_or_default();
+        self.accounts.first().map_or(0, |most| sure.saturating_add(ACCOUNTS_ON_HEARSAY_MAX).min(*most))
+    }
+
+    /// Why only the members can know which account numbers the lost blocks have given out, if that is so.
+    fn doubt_of_numbers(&self, decision: &Decision) -> Option<String> {
+        let most = self.accounts.first().copied().unwrap_or_default();
+        let doubt = if !self.is_past_remembered {
+            "too few validators have their own disks or their files `epochs` to know which account numbers were given out"
+                .into()
+        } else if most > self.accounts_believed() {
+            format!("a validator says that there were {most} accounts, and too few bear that out")
+        } else {
+            return None;
+        };
+        decision.accepts_loss.then_some(doubt)
+    }
+
+    /// For a decision for which the members have named no next account.
+    pub fn require_numbers_known(&self, decision: &Decision) -> Result<(), Failure> {
+        let Some(doubt) = self.doubt_of_numbers(decision) else { return Ok(()) };
+        let message = format!(
+            "{doubt}, so a new account could get an undone one's number, and its payments. Bring back more validators. If \
+             none can come back, ask every member for the highest account number that it has ever been given, on any chain, \
+             and propose with --next-account above all of those"
+        );
+        Err(Failure::not_now("may_reuse_accounts", message).with("no_answer", self.silent()))
+    }
+
     fn undone(&self) -> Undone {
-        let committee = self.signers.committee();
-        let sure =
-            self.accounts.get(committee.liars_max()).or(self.accounts.last()).copied().unwrap_or_default();
-        let known =
-            self.accounts.first().map_or(0, |most| sure.saturating_add(ACCOUNTS_ON_HEARSAY_MAX).min(*most));
+        let (committee, known) = (self.signers.committee(), self.accounts_believed());
         let given_up = self.lost.iter().flat_map(|lost| self.epochs.later_recoveries(lost));
         let begun = given_up
             .filter_map(|its| Some((its.recovery()?.rank()? % RANK_STEP) as u32 * ACCOUNTS_UNSEEN))
@@ -476,12 +507,16 @@ impl Findings {
         frontiers.iter().rev().filter(|frontier| frontier.height > self.certified.height).map(line).collect()
     }
 
-    pub fn report(&self, &Decision { base, .. }: &Decision) -> Report {
+    pub fn report(&self, decision: &Decision) -> Report {
+        let (base, doubt) = (decision.base, self.doubt_of_numbers(decision));
         let json = json!({
             "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(), "given_up": self.strays,
             "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
+            "may_reuse_accounts": doubt.is_some(),
         });
-        Report::new(self.describe(base), json)
+        let next = decision.undone.next_account;
+        let check = |doubt| format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}");
+        Report::new(self.describe(base) + &doubt.map(check).unwrap_or_default(), json)
     }
 
     /// What is known, and what cannot be.
@@ -569,6 +604,7 @@ mod tests {
             disputed: Vec::new(),
             lost: None,
             accounts: vec![1],
+            is_past_remembered: true,
             receipted: Vec::new(),
         }
     }
@@ -695,6 +731,17 @@ mod tests {
         };
         let claims = [[500, 100, 100], [u32::MAX, 100, 100], [9_000_000, 9_000_000, 100]];
         assert_eq!(claims.map(next_with), [500, 100 + ACCOUNTS_ON_HEARSAY_MAX, 9_000_000]);
+    }
+
+    #[test]
+    fn a_count_of_accounts_that_is_not_believed_is_left_to_the_members() {
+        let is_known = |accounts: [u32; 3]| {
+            let mut findings = findings(4, FaultModel::Byzantine, vec![view(0, 9, 0, 9)]);
+            findings.accounts = accounts.into();
+            findings.require_numbers_known(&findings.draft(true, 0)).is_ok()
+        };
+        let claims = [[500, 100, 100], [9_000_000, 100, 100], [9_000_000, 9_000_000, 100]];
+        assert_eq!(claims.map(is_known), [true, false, true]);
     }
 
     #[test]

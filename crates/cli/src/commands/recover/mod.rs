@@ -41,7 +41,8 @@ enum Step {
         /// they accept it
         #[arg(long)]
         accept_loss: bool,
-        /// Retire the free account numbers below this, if a member has seen higher ones than the decision would retire
+        /// A number above every account number that any member has ever been given. It is needed if too few validators
+        /// remember those
         #[arg(long, value_name = "N", requires = "accept_loss")]
         next_account: Option<u32>,
         #[command(flatten)]
@@ -188,6 +189,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
             findings.require_risk_taken(&decision)?;
+            if next_account.is_none() {
+                findings.require_numbers_known(&decision)?;
+            }
             let found = findings.report(&decision);
             let client = asking.on_chain(&client, &findings.epochs)?;
             let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
