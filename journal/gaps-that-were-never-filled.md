@@ -20,8 +20,7 @@ its first half, which is gone.
 only peer that held anything was always asked the wrong question. Now the same peer is asked at once. Another model then found that a gap's first commit was skipped if the block before it was
 too old to keep, as after a quiet spell. So every gap is now first tried from its start: `a_young_block_is_fetched_although_the_one_before_it_is_too_old_to_keep`.
 
-**Not mended.** A new disk that prunes gets its retention's blocks, but no snapshot from before them. It serves those blocks and their receipts, and no balance or statement
-from before its first snapshot. That would take a download of an older snapshot, for which there was no time.
+A new disk then still read [no balance from before its snapshot](no-state-before-a-new-disks-blocks.md).
 
 **Costs.** One more request on the wire. A validator that prunes fetches up to its retention's worth after an outage, at 8 MiB/s. The oldest commit that a
 peer holds is not fetched, since it only shows where to begin. Nothing can stop an operator who replaces a disk in spite of the warning.

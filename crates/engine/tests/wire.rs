@@ -76,6 +76,7 @@ fn samples() -> Vec<Message> {
         Message::FetchedManifest { origin: signer, batches: vec![batch.id()] },
         Message::Request(Request::Recovery { era }),
         Message::Recovery(Vec::new()),
+        Message::Request(Request::Anchor { since: Timestamp(15) }),
     ]
 }
 

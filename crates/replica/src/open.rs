@@ -16,7 +16,7 @@ use switchyard_types::*;
 use crate::archive::{Keeper, OldNames, PAGES_FILE, Repair};
 use crate::bookmark::Bookmark;
 use crate::download::Download;
-use crate::mend::{Mender, Scrub};
+use crate::mend::{Anchorer, Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
 use crate::{Activity, Chores, Executor, FoundingFile, Reader, Settings, Writer};
@@ -145,6 +145,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let mender = Mender::new(history.clone(), recovered.epochs.clone(), &settings, blocked);
     let scrub =
         Scrub::new(history.clone(), Bookmark::open(&disks.data, "scrubbed-history", &origins.network)?);
+    let anchorer = Anchorer::new(settings.me, reader.genesis.clone(), catalog.clone());
     let chores = Chores {
         settings,
         history,
@@ -157,6 +158,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         taker,
         download,
         mender,
+        anchorer,
         scrub,
         mark_due: Time(0),
     };

@@ -76,8 +76,7 @@ impl Reader {
     /// Accounts can be read from the first snapshot that the unbroken history follows.
     fn pruned(&self) -> ReadError {
         let oldest = self.history.oldest();
-        let anchor =
-            self.catalog.listed.lock().iter().map(|listed| listed.height).find(|at| at.next() >= oldest);
+        let anchor = self.catalog.followed_by(oldest).first().map(|listed| listed.height);
         ReadError::Pruned { oldest: anchor.unwrap_or(oldest) }
     }
 }

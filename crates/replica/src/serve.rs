@@ -9,7 +9,7 @@ use switchyard_types::*;
 
 use crate::Reader;
 use crate::download::{Reply, newest_snapshot, snapshot_piece};
-use crate::mend::{Page, PageAsk};
+use crate::mend::{Anchor, Page, PageAsk};
 use crate::snapshot::Catalog;
 
 /// The answer to a request, for `Input::Served`.
@@ -52,6 +52,9 @@ impl Reader {
                 let end = self.history.resumption(Point { epoch, sequence: after }, since);
                 stored(Reply::Resumption(end.ok().flatten().map(Box::new)))
             }
+            Request::Anchor { since } => stored(Reply::Anchor(
+                Anchor::read(&self.catalog, &self.history, since).unwrap_or(Anchor::None),
+            )),
             Request::OldNames { upgrade, page } => {
                 stored(Reply::OldNames(self.old_names.serve(upgrade, page, meter)))
             }

@@ -53,7 +53,11 @@ impl Survey {
     ) {
         if matches!(
             reply,
-            Reply::Piece { .. } | Reply::Missing { .. } | Reply::Names { .. } | Reply::History(_)
+            Reply::Piece { .. }
+                | Reply::Missing { .. }
+                | Reply::Names { .. }
+                | Reply::History(_)
+                | Reply::Anchor(_)
         ) {
             return;
         }

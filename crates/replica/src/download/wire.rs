@@ -5,7 +5,7 @@ use switchyard_engine::wire::Offer;
 use switchyard_types::*;
 
 use crate::archive::OldNamesReply;
-use crate::mend::Page;
+use crate::mend::{Anchor, Page};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -33,4 +33,5 @@ pub(crate) enum Reply {
     },
     OldNames(OldNamesReply),
     Resumption(Option<Box<(Certificate, Header)>>),
+    Anchor(Anchor),
 }

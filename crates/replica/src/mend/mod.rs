@@ -3,6 +3,7 @@
 //! One peer at a time is asked for the page of history that follows the patch. Nothing of a commit is kept
 //! until its certificate has proved all of it.
 
+mod anchor;
 mod page;
 mod proof;
 mod scrub;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+pub(crate) use anchor::{Anchor, Anchorer};
 pub(crate) use page::{Page, PageAsk};
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
@@ -44,6 +46,8 @@ pub(crate) struct Mender {
     epochs: EpochChain,
     /// A validator that prunes fills no gap that it would have pruned.
     retain: Option<Duration>,
+    /// It fills gaps from here on all the same, since accounts are to be read from here.
+    floor: Option<Reach>,
     sources: Sources,
     /// When the pages so far are paid for. It may ask for one step's worth ahead.
     paid_until: Time,
@@ -102,6 +106,7 @@ impl Mender {
             history,
             epochs,
             retain: settings.retain,
+            floor: None,
             sources,
             paid_until,
             rests_until: Time(0),
@@ -184,9 +189,19 @@ impl Mender {
         Timestamp(self.history.tip().time.0.saturating_sub(kept))
     }
 
+    fn fetched_since(&self) -> Timestamp {
+        self.floor.map_or(self.since(), |floor| floor.time.min(self.since()))
+    }
+
     fn gaps(&self) -> Vec<Range<Reach>> {
         let since = self.since();
-        self.history.gaps().into_iter().filter(|gap| self.retain.is_none() || gap.end.time > since).collect()
+        let wanted = |Range { start, end }: Range<Reach>| match self.floor {
+            Some(floor) if floor.time <= since && floor.point < end.point => {
+                Some(if start.point < floor.point { floor } else { start }..end)
+            }
+            _ => (self.retain.is_none() || end.time > since).then_some(start..end),
+        };
+        self.history.gaps().into_iter().filter_map(wanted).collect()
     }
 
     fn is_hole_after(&self, point: Point) -> bool {
@@ -212,7 +227,7 @@ impl Mender {
 
     /// Only the gap's first commit can show whether that is too old to keep. If it is, a [`Seek`] follows.
     fn begin_gap(&mut self, now: Time, peer: ValidatorId, gap: &Range<Reach>) -> Result<(), StoreError> {
-        self.begin_patch(now, peer, gap.start, self.since())
+        self.begin_patch(now, peer, gap.start, self.fetched_since())
     }
 
     fn begin_patch(
@@ -272,7 +287,8 @@ impl Mender {
                 match self.gaps().into_iter().find(|gap| gap.start.point == job.patch.reach().point) {
                     // The peer may hold a later part of the gap.
                     Some(gap) if job.from.point == gap.start.point => {
-                        self.seek = Some(Seek { gap, since: self.since(), peer: job.turn.peer, asked: None });
+                        self.seek =
+                            Some(Seek { gap, since: self.fetched_since(), peer: job.turn.peer, asked: None });
                         self.finish(job)?;
                     }
                     _ => self.fail(now, job)?,

@@ -127,6 +127,7 @@ fn garbage_from_a_peer_gets_at_most_one_bounded_reply() {
             Request::History { epoch, after: sequence, offset: piece / 2 },
             Request::Names { number },
             Request::Resumption { epoch, after: sequence, since: Timestamp(number) },
+            Request::Anchor { since: Timestamp(number) },
             Request::OldNames { upgrade: Digest::ZERO, page: Some((Digest::ZERO, number)) },
             Request::Stretch { epoch, after: sequence },
             Request::Batches { epoch, sequence, batches },

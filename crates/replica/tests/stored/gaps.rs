@@ -30,6 +30,29 @@ fn jumper(turns: usize, settings: Settings) -> Machine<'static> {
     machine
 }
 
+/// The archive's, or else the genesis.
+fn last_snapshot_before(height: Height) -> Height {
+    static FILES: LazyLock<Vec<String>> =
+        LazyLock::new(|| Machine::at_tip(&CHAIN, SETTINGS).0.files(".snapshot"));
+    FILES.iter().map(|name| height_of(name)).filter(|its| *its < height).max().unwrap_or_default()
+}
+
+fn height_of(snapshot: &str) -> Height {
+    Height(snapshot.trim_end_matches(".snapshot").parse().unwrap())
+}
+
+fn first_within(seconds: f64) -> Height {
+    let is_young = |block: &&Block| (CHAIN.tip.header.time - block.header.time).as_secs_f64() < seconds;
+    CHAIN.blocks().iter().find(is_young).unwrap().header.height
+}
+
+/// From the opening balances of a statement of the last `seconds`.
+fn assert_reads_the_last(seconds: u64, process: &Process) {
+    for height in first_within(seconds as f64).0 - 1..=CHAIN.tip.header.height.0 {
+        process.check_accounts(Height(height)).expect("no state precedes the fetched blocks");
+    }
+}
+
 fn holds_all_from(process: &Process, height: Height) -> bool {
     let held = process.history().commits_from(height).map(|commit| commit.map(Into::into));
     held.collect::<Result<Vec<_>, _>>().is_ok_and(|held| CHAIN.commits.ends_with(&held))
@@ -39,15 +62,17 @@ fn holds_all_from(process: &Process, height: Height) -> bool {
 fn a_validator_that_prunes_fills_a_gap_as_far_back_as_it_keeps_history_and_no_further() {
     for (turns, seconds) in [(0, 1), (0, 40), (60, 40), (60, 70), (0, 86_400), (60, 86_400)] {
         let machine = jumper(turns, keeping(seconds));
-        let age = |block: &Block| (CHAIN.tip.header.time - block.header.time).as_secs_f64();
-        let first_within =
-            |seconds| CHAIN.blocks().iter().find(|block| age(block) < seconds).unwrap().header.height;
         let (skipped_to, mut process) =
             (machine.start().unwrap().history().oldest(), machine.start().unwrap());
         process.ask(&[&ARCHIVE], 20).unwrap();
         for process in [process, machine.start().unwrap()] {
             assert!(holds_all_from(&process, first_within(seconds as f64)), "{turns} turns, {seconds} s");
-            assert!(process.history().oldest() >= first_within(seconds as f64 + 5.0).min(skipped_to));
+            assert_reads_the_last(seconds, &process);
+            let anchor = last_snapshot_before(first_within(seconds as f64));
+            assert!(
+                process.history().oldest() >= anchor.next().min(skipped_to),
+                "{turns} turns, {seconds} s"
+            );
         }
     }
 }
@@ -62,13 +87,46 @@ fn a_young_block_is_fetched_although_the_one_before_it_is_too_old_to_keep() {
 }
 
 #[test]
-#[should_panic(expected = "no state precedes the fetched blocks")]
-fn known_bug_a_new_disk_that_prunes_reads_no_balance_from_before_its_snapshot() {
+fn a_new_disk_that_prunes_reads_balances_from_before_its_snapshot() {
     let mut process = jumper(0, keeping(40)).start().unwrap();
     let skipped = Height(process.history().oldest().0 - 2);
     process.ask(&[&ARCHIVE], 20).unwrap();
     assert!(holds_all_from(&process, skipped));
     process.check_accounts(skipped).expect("no state precedes the fetched blocks");
+}
+
+#[test]
+fn every_balance_of_the_retention_outlasts_disks_that_are_replaced_one_from_another() {
+    let mut source = Machine::at_tip(&CHAIN, keeping(40)).1.replica.reader;
+    for _ in 0..3 {
+        let machine = jumper(0, keeping(40));
+        let mut process = machine.start().unwrap();
+        process.ask(&[&source], 1).unwrap();
+        while process.replica.chores.blocks_owed() > 0 {
+            process.ask(&[&source], 1).unwrap();
+            assert!(process.now < Time(0) + Duration::from_secs(60));
+        }
+        assert_reads_the_last(40, &process);
+        machine.crash(None);
+        process = machine.start().unwrap();
+        assert_reads_the_last(40, &process);
+        source = process.replica.reader;
+    }
+}
+
+#[test]
+fn one_peer_neither_withholds_the_older_snapshot_nor_has_the_whole_chain_fetched() {
+    let whole = Machine::at_tip(&CHAIN, NO_SNAPSHOTS).1.replica.reader;
+    let anchor = last_snapshot_before(first_within(40.0));
+    assert!(anchor > Height(0));
+    let (spoilt, process) = Machine::at_tip(&CHAIN, SETTINGS);
+    spoilt.spoil(spoilt.files(".snapshot").iter().find(|name| height_of(name) == anchor).unwrap(), 60);
+    for first in [&whole, &process.replica.reader] {
+        let mut process = jumper(0, keeping(40)).start().unwrap();
+        process.ask(&[first, &ARCHIVE, &ARCHIVE], 120).unwrap();
+        assert_reads_the_last(40, &process);
+        assert_eq!(process.history().oldest(), anchor.next());
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use switchyard_engine::wire::Message;
+use switchyard_engine::wire::{Message, Request};
 use switchyard_replica::*;
 use switchyard_store::{Disk, Passage, Point};
 use switchyard_types::*;
@@ -286,6 +286,9 @@ fn a_liar_that_invents_blocks_fills_only_so_much_disk_and_then_waits_as_long_for
     while times.windows(2).all(|pair: &[Time]| pair[1] - pair[0] < Duration::from_secs(70)) {
         process.do_chores().unwrap();
         for (peer, frame) in process.replica.chores.take_frames() {
+            if matches!(Message::decode(&frame), Ok(Message::Request(Request::Anchor { .. }))) {
+                continue;
+            }
             let page = if peer == liar {
                 invented_page(&frame, &mut last)
             } else {
