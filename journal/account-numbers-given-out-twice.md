@@ -22,6 +22,13 @@ tells the next drafter.
 
 **Tests.** `no_account_number_is_given_out_twice_in_three_recoveries_from_one_backup`, `an_accepted_loss_retires_account_numbers_but_not_one_of_an_older_release`.
 
-**Cost.** About 3 MB of state, and 0.2% of all numbers, for each accepted loss. If every mark is lost too, only the members know of more than 65,536 undone accounts, or of an earlier recovery
-whose checkpoint the drafter lacks. They must then give `--next-account`. No rule can do it for them, since the validators' answers are the same whether or not that recovery happened.
-`no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_recovery` shows it, and is expected to fail.
+**With no memory.** If every file `epochs` was lost too, the second drafter still guessed, and gave the first recovery's numbers out again. The validators' answers are the same
+whether or not that recovery happened, so no rule can find the number. A number from the clock would not fit: the table is dense, and has room for 512 such stretches.
+
+So `propose` now refuses with `may_reuse_accounts` unless it knows, or the members give `--next-account`. It knows if so many validators remember their chains that an honest one was in every quorum:
+33 of 49, or 41 if any known chain has run `raft`. A checkpoint is not enough, since nothing shows that it is the last. Cutting one validator's high count down to 1,048,576 was a guess too, and
+now also leaves the number to the members. `show` tells each member to check it.
+`no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_recovery` is the test. It used to ask for two different numbers from a drafter that knew nothing, and now asks for the refusal first.
+
+**Cost.** About 3 MB of state, and 0.2% of all numbers, for each accepted loss. Where 17 machines are new or away, the members must look up their highest numbers before they can accept a loss, and one liar can
+make them do so. If they name too low a number, it is given out twice.
