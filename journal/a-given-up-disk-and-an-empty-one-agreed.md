@@ -7,17 +7,20 @@ an undone payment settled, and both halted once the others returned. `FollowComm
 
 **Cause.** A validator served once it heard so many peers that one must have sealed any recovery. But that one may have lost the disk that said so.
 
-**Fix.** Only a validator that would remember a recovery counts: one with its own disk, or with its file `epochs`. One that remembers nothing also waits
-up to 10 s to hear enough of those before it copies a chain. `FollowCommits` is guarded as the other reads are.
+**Fix.** Only a validator that would remember a recovery counts: one with its own disk, or with its file `epochs`. One that remembers nothing also copies
+no chain until it has heard enough of those, or all its peers, or a decision of the members names it. `FollowCommits` is guarded as the other reads are.
 
-**A wrong guess.** At first such a newcomer waited for good, or until it was given a decision. A model testing the fix stalled two recoveries with that. A validator at the genesis cannot check approvals
-by later operator keys, and one that loads a snapshot after the draft is no longer the start that the decision names. Now `propose` waits for laggards instead. A newcomer that hears only a given-up
-chain for 10 s copies it, serves none of it, and must be wiped again: `new_machines_never_copy_a_given_up_chain` is expected to fail.
-`new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced` is the test.
+**Wrong guesses.** At first the wait for a decision stalled two recoveries, as a model testing the fix showed. A validator at the genesis cannot check approvals by later operator keys, and one that loaded a
+snapshot after the draft was no longer the start that the decision named. The wait was then cut to 10 s, after which a newcomer copied a given-up chain and had to be wiped again.
+
+Both causes are now mended, and the timeout is gone. A decision of a later epoch that names this start lets it catch up unchecked, and is checked once it has. A process that has not voted keeps its name when it
+starts again from a snapshot. So `propose` no longer waits for laggards. Tests: `new_machines_never_copy_a_given_up_chain`, `new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced`, and the second
+half of `the_members_recover_from_a_backup_that_holds_a_snapshot_and_none_of_its_blocks`.
 
 **Tests.** `empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first`,
 `a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer`.
 
-**Cost.** A lone validator can no longer be audited. If most machines are new, nothing is served until the members have recovered.
+**Cost.** A lone validator can no longer be audited. If most machines are new, nothing is served until the members have recovered, and those machines may begin to catch up only at `submit`.
 
 **What is left.** A liar that sealed the recovery can still attest the old chain. A validator that missed the recovery may then serve that chain, so one validator's word is not enough for a client.
+Such a liar, or an admitted client with a false decision, can also still have a newcomer copy that chain.

@@ -49,6 +49,7 @@ impl Engine {
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
             Input::Downloading => core.on_downloading(),
             Input::Decision(decision) => core.on_decision(*decision),
+            Input::Summoned(start) => core.on_summons(start),
             Input::Remembered(epochs) => core.on_remembered(*epochs),
         }
         self.deliver_events();
@@ -94,6 +95,11 @@ impl Engine {
     /// The same, for [`Input::Remembered`] at later starts. None while it may have forgotten a recovery.
     pub fn epochs_to_remember(&self) -> Option<&EpochChain> {
         self.core.remembers().then(|| self.epochs())
+    }
+
+    /// The name by which a decision readmits this engine, unless it has voted. The process's next engine may then keep it.
+    pub fn unused_start(&self) -> Option<StartId> {
+        self.core.unused_start()
     }
 
     /// How much more [`Input::Submit`] should be given now.

@@ -21,6 +21,8 @@ pub struct Config {
     pub verifiers: usize,
     /// Unpredictable, and new at each start.
     pub nonce: u128,
+    /// What [`Engine::unused_start`](crate::Engine::unused_start) gave, if this process has had an engine before.
+    pub earlier_start: Option<StartId>,
     /// Unpredictable too, and never shown to a peer.
     pub secret: u128,
     /// The operator's word that this disk is current, in place of the last peer's answer in a crash epoch.
@@ -54,6 +56,9 @@ pub enum Input {
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.
     Decision(Box<Verified<Decision>>),
+    /// A decision names this start, in an epoch whose operator keys this validator has yet to learn. That only lets it
+    /// catch up, so that it can check the decision.
+    Summoned(StartId),
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
 }

@@ -35,7 +35,7 @@ pub struct Sources {
     pub key: SecretKey,
     pub reader: Reader,
     pub memory: Arc<Memory>,
-    /// Gives the engine [`Input::Submit`], [`Input::Read`] and [`Input::Decision`], in the order of the calls.
+    /// Gives the engine [`Input::Submit`], [`Input::Read`], [`Input::Decision`] and [`Input::Summoned`], in the order of the calls.
     pub engine: Box<dyn Fn(Input) + Send + Sync>,
     /// None until the engine has first run.
     pub status: Box<dyn Fn() -> Option<NodeStatus> + Send + Sync>,

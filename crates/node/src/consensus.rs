@@ -22,7 +22,7 @@ const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 /// Why the engine ended, if not for a failure.
 pub enum Ending {
     Signalled,
-    SnapshotInstalled { was_voting: bool },
+    SnapshotInstalled { was_voting: bool, unused_start: Option<StartId> },
 }
 
 pub struct Consensus<'a, R> {
@@ -54,7 +54,10 @@ impl<R: Interposer> Consensus<'_, R> {
                     }
                     Letter::SnapshotInstalled => {
                         let was_voting = self.engine.status(now).phase == Phase::Voting;
-                        return Ok(Ending::SnapshotInstalled { was_voting });
+                        return Ok(Ending::SnapshotInstalled {
+                            was_voting,
+                            unused_start: self.engine.unused_start(),
+                        });
                     }
                     Letter::Failed(error) => return Err(error),
                 }

@@ -1,7 +1,7 @@
 //! What must outlast an accepted loss: the order of recoveries, account numbers, and the knowledge of replaced keys.
 
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use switchyard_api::{Cause, Refusal, Span};
@@ -100,12 +100,7 @@ fn keeps_the_first_recovery(are_new_machines: bool) {
                 "{exit}"
             );
             halted.push(validator);
-            // On a slow machine a newcomer's wait may have run out.
-            if validator != 0 {
-                assert!(are_new_machines, "{exit}");
-                wipe(&doomed, validator);
-                start(&mut doomed, &[validator]);
-            }
+            assert_eq!(validator, 0, "{exit}");
         }
         let rows = &doomed.run("status").json["validators"];
         let is_level = |row: &Value| row["answered"] == true && row["height"] == rows[1]["height"];
@@ -129,18 +124,21 @@ fn new_machines_do_not_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the
     keeps_the_first_recovery(true);
 }
 
-/// A known issue. They serve none of it, but halt later, and must be wiped again.
+/// The engine's own test lets a day pass.
 #[test]
-#[should_panic(expected = "a new machine has copied it")]
 fn new_machines_never_copy_a_given_up_chain() {
     let (mut doomed, _) = after_a_second_disaster();
     forget(&doomed, &[2, 3]);
     start(&mut doomed, &[0, 2, 3]);
-    let deadline = Instant::now() + PATIENCE;
-    let status = doomed.net.folder.await_status(|status| {
-        status["validators"][2]["height"].as_u64() > Some(0) || Instant::now() + PATIENCE / 4 > deadline
-    });
-    assert!(status["validators"][2]["height"] == 0, "a new machine has copied it");
+    await_answers(&doomed, &[0, 2, 3]);
+    // Not even a draft of a decision moves them.
+    doomed.run("recover propose draft.json --accept-loss --next-account 100").done();
+    std::thread::sleep(Duration::from_secs(13));
+    let is_shown = |status: &Value, validator: usize| status["validators"][validator]["answered"] == true;
+    let status = doomed.net.folder.await_status(|status| is_shown(status, 2) && is_shown(status, 3));
+    for validator in [2, 3] {
+        assert!(status["validators"][validator]["height"] == 0, "a new machine has copied it");
+    }
 }
 
 /// Validator 3 stays away, so the new machines never hear enough to be sure of the chain.

@@ -242,6 +242,23 @@ fn the_members_recover_from_a_backup_that_holds_a_snapshot_and_none_of_its_block
     folder.run("recover submit decision.json").done();
     assert_eq!(folder.run("transfer --from 0 --to 1 --amount 4").done()["epoch"], 2);
     assert!(number(&folder.run("balance 1").done()["balance"]) >= 1_250_004);
+
+    // Two new machines hear too few to copy a chain unasked. The decision still names them after they have loaded a snapshot.
+    let paid = folder.run("transfer --from 4 --to 5 --amount 4 --validator 0").done();
+    // The second payment's seal takes the first one's certificate to the disk.
+    folder.run("transfer --from 2 --to 3 --amount 1 --validator 0").done();
+    net.processes.kill_all();
+    files("patch").iter().for_each(|patch| std::fs::remove_file(patch).unwrap());
+    (1..3).for_each(|n| _ = std::fs::remove_file(net.folder.path(format!("validator-{n}/epochs"))));
+    net.processes.start(ValidatorId(0)).unwrap();
+    wipe(net, &[1, 2]);
+    let folder = &net.folder;
+    folder.await_status(|status| (0..3).all(|n| status["validators"][n]["answered"] == true));
+    let proposed = folder.run("recover propose second.json --accept-loss --next-account 100").done();
+    assert!(number(&proposed["height"]) >= number(&paid["height"]));
+    approve(folder, "recover approve second.json");
+    folder.run("recover submit second.json --timeout 100").done();
+    assert_eq!(folder.run("balance 5").done()["balance"], 1_000_004);
 }
 
 /// Validator 0 is down with the only copy of a block, whose height is returned, when the members approve `stale.json`.

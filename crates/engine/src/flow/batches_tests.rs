@@ -24,6 +24,7 @@ pub(super) fn laggard(height: Height) -> Core {
         proposal_interval_min: ms(0),
         verifiers: 1,
         nonce: 1,
+        earlier_start: None,
         secret: 2,
         vouched: false,
         wall_clock: Timestamp(0),

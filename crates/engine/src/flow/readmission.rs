@@ -146,10 +146,17 @@ impl Core {
         }
     }
 
+    pub fn on_summons(&mut self, start: StartId) {
+        self.recovery.take_summons(start);
+    }
+
+    pub fn unused_start(&self) -> Option<StartId> {
+        self.recovery.unused_start()
+    }
+
     pub fn on_decision(&mut self, decision: Verified<Decision>) {
         // The others may have certified it before it reached this validator.
-        let is_named = decision.starts.contains(&(self.me(), start_id(self.config.nonce)));
-        if is_named && self.epoch.opened_by == Some(decision.proposal().id()) {
+        if self.recovery.is_named_by(&decision) && self.epoch.opened_by == Some(decision.proposal().id()) {
             return self.readmit();
         }
         let decision = self.chain.follow_up(decision);
@@ -188,6 +195,11 @@ impl Core {
             Phase::Voting if !self.may_sign() => {
                 Phase::Following { reason: "this epoch does not list its key".into() }
             }
+            Phase::Following { reason } if self.is_lost() => Phase::Following {
+                reason: format!(
+                    "{reason}. It copies no chain until more peers or the members' decision say which stands"
+                ),
+            },
             phase => phase,
         }
     }

@@ -62,7 +62,10 @@ impl Core {
             recovery: Recovery::new(
                 now,
                 committee,
-                Rejoin { validator: me, nonce: config.nonce },
+                (
+                    Rejoin { validator: me, nonce: config.nonce },
+                    config.earlier_start.unwrap_or(start_id(config.nonce)),
+                ),
                 mark,
                 config.vouched,
             ),

@@ -9,9 +9,6 @@ use crate::wire::{Heartbeat, Position, Request};
 
 /// Members need longer than this to restore their disks and to decide on a recovery.
 const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
-/// How long a validator that remembers nothing waits to hear of a recovery. It must then copy what there is, or the members
-/// could not recover with it. If that chain was given up, it serves none of it, and halts once it learns so.
-const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(10);
 
 impl Core {
     pub fn on_remembered(&mut self, epochs: EpochChain) {
@@ -71,19 +68,25 @@ impl Core {
     }
 
     /// The only peers to catch up from, if not all will do. Just after a start there are none, until so many have
-    /// been heard that one of them took part in any recovery, and that is proved. One that remembers nothing waits
-    /// for that a while longer.
+    /// been heard that one of them took part in any recovery, and that is proved.
     pub(super) fn guides(&self) -> Option<ValidatorSet> {
         let (epoch, wary) = (self.chain.epochs.current(), self.recovery.is_young(self.now));
         let has_heard_enough = || self.heard().count() > epoch.committee().size() - epoch.quorum();
-        let is_lost = self.recovery.age(self.now) < NEWCOMER_WAIT_MAX
-            && self.is_following()
-            && !self.lineages.remembers
-            && !self.lineages.is_informed(&self.chain.epochs);
-        if is_lost || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs)) {
+        if self.is_lost()
+            || wary && (!has_heard_enough() || self.lineages.lacks_any_proof(&self.chain.epochs))
+        {
             return Some(ValidatorSet::default());
         }
         self.lineages.guides(epoch.committee(), wary)
+    }
+
+    /// It remembers nothing, and those that it hears may all have missed a recovery. They are then too few to go on without
+    /// the members' decision, so it loses nothing by waiting for that.
+    pub(super) fn is_lost(&self) -> bool {
+        self.is_following()
+            && !self.lineages.remembers
+            && !self.lineages.is_informed(&self.chain.epochs)
+            && !self.recovery.is_summoned
     }
 
     /// Whether a certificate that `from` passes on may lead this validator anywhere.

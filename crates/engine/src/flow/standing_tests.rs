@@ -149,12 +149,25 @@ fn a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_pee
 }
 
 #[test]
-fn a_validator_that_remembers_nothing_copies_a_lone_peer_in_the_end_and_still_serves_nothing() {
+fn a_validator_that_remembers_nothing_copies_a_lone_peer_only_for_a_decision_that_names_it_and_still_serves_nothing()
+ {
     let mut core = survivor();
     core.follow("its disk is empty".into());
-    core.now = LATER + ms(5_000);
+    core.now = LATER + ms(86_400_000);
     hear_attestation(&mut core, PEERS[0], true);
+    core.on_summons(Digest::ZERO);
+    assert!(!core.is_guided_by(PEERS[0]));
+    core.on_summons(core.recovery.id);
     assert!(core.is_guided_by(PEERS[0]) && !core.is_chain_confirmed());
+}
+
+#[test]
+fn a_start_that_has_voted_is_not_handed_on() {
+    let mut core = survivor();
+    assert_eq!(core.unused_start(), Some(core.recovery.id));
+    core.recovery.start_voting(core.now);
+    core.follow("it has sealed the members' decision".into());
+    assert_eq!(core.unused_start(), None);
 }
 
 #[test]

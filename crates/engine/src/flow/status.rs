@@ -49,7 +49,7 @@ impl Core {
             evidence: self.evidence.clone(),
             frontier: self.frontier(),
             turn: self.chain.turn_at(self.frontier()),
-            start: start_id(self.config.nonce),
+            start: self.recovery.id,
             attests: self.attests(),
             key: Some(self.guard.public_key),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },

@@ -33,12 +33,23 @@ pub struct Recovery {
     next_rejoin: Time,
     /// This start, as a rejoin names it.
     start: Rejoin,
+    /// As a decision names it. It outlasts a start from a snapshot within the process, until the validator votes.
+    pub id: StartId,
+    has_voted: bool,
+    /// The members want it to take part in a recovery.
+    pub is_summoned: bool,
     /// The proposals of the decisions that name this start.
     readmitting: Vec<ProposalId>,
 }
 
 impl Recovery {
-    pub fn new(now: Time, committee: Committee, start: Rejoin, logged: Mark, vouched: bool) -> Self {
+    pub fn new(
+        now: Time,
+        committee: Committee,
+        (start, id): (Rejoin, StartId),
+        logged: Mark,
+        vouched: bool,
+    ) -> Self {
         let (has_suggested_vouching, next_rejoin, readmitting) = Default::default();
         let (state, reports) = (State::Asking, vec![None; committee.size()]);
         Self {
@@ -51,6 +62,9 @@ impl Recovery {
             reported: vec![None; committee.size()],
             next_rejoin,
             start,
+            id,
+            has_voted: false,
+            is_summoned: false,
             readmitting,
         }
     }
@@ -59,13 +73,9 @@ impl Recovery {
         matches!(self.state, State::Asking)
     }
 
-    pub fn age(&self, now: Time) -> std::time::Duration {
-        now - self.started
-    }
-
     /// Whether peers that are up may have yet to be heard.
     pub fn is_young(&self, now: Time) -> bool {
-        self.age(now) < FULL_QUORUM_WAIT
+        now - self.started < FULL_QUORUM_WAIT
     }
 
     pub fn voting_since(&self) -> Option<Time> {
@@ -115,7 +125,19 @@ impl Recovery {
     }
 
     pub fn start_voting(&mut self, now: Time) {
-        self.state = State::Voting { since: now };
+        (self.state, self.has_voted) = (State::Voting { since: now }, true);
+    }
+
+    pub fn unused_start(&self) -> Option<StartId> {
+        (!self.has_voted).then_some(self.id)
+    }
+
+    pub fn take_summons(&mut self, start: StartId) {
+        self.is_summoned |= start == self.id;
+    }
+
+    pub fn is_named_by(&self, decision: &Decision) -> bool {
+        decision.starts.contains(&(self.start.validator, self.id))
     }
 
     /// Whether a validator that is `Following` should ask for a new epoch now. It asks again until it has one.
@@ -132,8 +154,9 @@ impl Recovery {
     }
 
     pub fn take_decision(&mut self, decision: &Decision) {
-        let (Rejoin { validator, nonce }, proposal) = (self.start, decision.proposal().id());
-        if decision.starts.contains(&(validator, start_id(nonce))) && !self.readmitting.contains(&proposal) {
+        let proposal = decision.proposal().id();
+        if self.is_named_by(decision) && !self.readmitting.contains(&proposal) {
+            self.is_summoned = true;
             self.readmitting.push(proposal);
         }
     }

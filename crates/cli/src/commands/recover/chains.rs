@@ -163,7 +163,8 @@ pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>) -
     // One that remembers a recovery which its data lacks attests no chain.
     let remembers = |answer: &&Answer| answer.view.engine.attests || !answer.remembered.handoffs().is_empty();
     let committee = weakest.current().committee();
-    answers.iter().filter(remembers).count() > committee.size() - weakest.least_quorum() + committee.liars_max()
+    answers.iter().filter(remembers).count()
+        > committee.size() - weakest.least_quorum() + committee.liars_max()
 }
 
 /// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or into a later epoch.

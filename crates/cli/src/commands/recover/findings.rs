@@ -253,12 +253,6 @@ impl Findings {
         if matters { cut_off } else { Vec::new() }
     }
 
-    /// Whether a validator that may yet catch up has not. One that does so from a snapshot counts as restarted.
-    pub fn has_laggards(&self) -> bool {
-        let lags = |view: &View| view.engine.height < self.certified.height;
-        !self.has_quorum() && self.lost.is_none() && self.views.iter().any(lags)
-    }
-
     /// The validators that cannot seal, since they run with other keys than those of the epoch.
     fn unlisted(&self) -> Vec<ValidatorId> {
         self.those(|view| view.engine.key.is_some_and(|key| key != self.signers.keys[view.validator.index()]))
@@ -515,7 +509,9 @@ impl Findings {
             "may_reuse_accounts": doubt.is_some(),
         });
         let next = decision.undone.next_account;
-        let check = |doubt| format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}");
+        let check = |doubt| {
+            format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
+        };
         Report::new(self.describe(base) + &doubt.map(check).unwrap_or_default(), json)
     }
 

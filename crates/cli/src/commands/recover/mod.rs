@@ -21,8 +21,6 @@ use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 
 /// Validators may first have to catch up, so the decision is given to them again this often.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
-/// A validator on a new machine may wait half as long before it begins to catch up.
-const LAGGARD_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// Go on in a new epoch after more disks are lost than the network can spare, by a decision that members approve
 #[derive(clap::Args)]
@@ -75,8 +73,7 @@ struct Asking {
 }
 
 impl Asking {
-    /// It waits up to `patience` for laggards.
-    async fn findings(&self, client: &Client, patience: Duration) -> Result<Findings, Failure> {
+    async fn findings(&self, client: &Client) -> Result<Findings, Failure> {
         let proof_in =
             |path: &PathBuf| Ok(verify::check(path, EpochChain::new(&client.network().genesis))?.0.finality);
         let proofs = self.receipt.iter().map(proof_in).collect::<Result<_, Failure>>()?;
@@ -84,9 +81,7 @@ impl Asking {
         loop {
             let findings = Findings::gather(client, &self.without).await?;
             // The links of a validator that has just started may yet come up.
-            let is_settled =
-                findings.cut_off().is_empty() && (!findings.has_laggards() || began.elapsed() >= patience);
-            if is_settled || began.elapsed() > self.net.timeout {
+            if findings.cut_off().is_empty() || began.elapsed() > self.net.timeout {
                 return Ok(findings.with_receipts(client, proofs).await);
             }
             sleep(DELIVERY_INTERVAL).await;
@@ -185,7 +180,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, accept_loss, next_account, asking } => {
             let client = asking.net.connect()?;
-            let findings = asking.findings(&client, LAGGARD_WAIT_MAX).await?;
+            let findings = asking.findings(&client).await?;
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
             findings.require_risk_taken(&decision)?;
@@ -201,7 +196,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
-            let findings = asking.findings(&client, Duration::ZERO).await?;
+            let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
             findings.require_risk_taken(&file.motion)?;
             let opening = "the validators bear out the motion to".into();
@@ -227,7 +222,7 @@ async fn submit(
     asking: &Asking,
 ) -> Result<Findings, Failure> {
     let (decision, deadline) = (&approved.motion, Instant::now() + asking.net.timeout);
-    let mut findings = asking.findings(client, Duration::ZERO).await?;
+    let mut findings = asking.findings(client).await?;
     if findings.has_carried_out(decision) {
         findings.require_receipts_kept(decision)?;
     } else {
