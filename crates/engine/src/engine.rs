@@ -102,6 +102,13 @@ impl Engine {
         self.core.unused_start()
     }
 
+    /// Whether `decision` gives up every epoch after the current one. It must name this start, so an old one does not.
+    pub fn is_taken_back_by(&self, decision: &Decision) -> bool {
+        decision.accepts_loss
+            && decision.epoch == self.epochs().current().epoch
+            && self.core.is_named_by(decision)
+    }
+
     /// How much more [`Input::Submit`] should be given now.
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.core.intake()

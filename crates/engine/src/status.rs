@@ -107,6 +107,9 @@ pub struct EngineStatus {
     pub key: Option<PublicKey>,
     #[serde(default)]
     pub attests: bool,
+    /// Its ledger falls short of its log, so it seals nothing, not even a decision.
+    #[serde(default)]
+    pub stands_still: bool,
     pub counters: Counters,
 }
 

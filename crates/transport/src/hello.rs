@@ -116,6 +116,8 @@ pub(crate) struct Greeting<'a> {
     pub me: ValidatorId,
     pub process: u64,
     pub epochs: &'a Mutex<EpochChain>,
+    /// Whether the peer may prove later epochs.
+    pub may_learn: bool,
 }
 
 impl Greeting<'_> {
@@ -153,7 +155,8 @@ impl Greeting<'_> {
             return Err(LinkError::Network { theirs: Digest(theirs.network), ours: Digest(ours.network) });
         }
         let mut judged = self.judge(ours, theirs);
-        let needs_proof = matches!(judged, Err(Refusal::WrongKey { .. })) && theirs.epoch > ours.epoch;
+        let needs_proof =
+            matches!(judged, Err(Refusal::WrongKey { .. })) && theirs.epoch > ours.epoch && self.may_learn;
         self.write(&if needs_proof { Verdict::Prove } else { verdict(judged) }).await?;
         let mut answer = self.read(HELLO_BYTES_MAX).await?;
         match answer {

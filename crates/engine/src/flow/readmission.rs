@@ -154,6 +154,10 @@ impl Core {
         self.recovery.unused_start()
     }
 
+    pub fn is_named_by(&self, decision: &Decision) -> bool {
+        self.recovery.is_named_by(decision)
+    }
+
     pub fn on_decision(&mut self, decision: Verified<Decision>) {
         // The others may have certified it before it reached this validator.
         if self.recovery.is_named_by(&decision) && self.epoch.opened_by == Some(decision.proposal().id()) {

@@ -51,6 +51,7 @@ impl Core {
             turn: self.chain.turn_at(self.frontier()),
             start: self.recovery.id,
             attests: self.attests(),
+            stands_still: self.recovery.stands_still(),
             key: Some(self.guard.public_key),
             counters: Counters { parcels_missed: self.router.parcels_missed, ..self.counters.clone() },
         }

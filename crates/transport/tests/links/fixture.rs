@@ -47,6 +47,11 @@ impl Network {
 
     /// A chain in which every validator has a new key in each epoch.
     pub fn epochs(&self, newest: u64) -> EpochChain {
+        self.epochs_ended_in(Round(0), newest)
+    }
+
+    /// A decision's `round` makes another chain, with the same keys.
+    pub fn epochs_ended_in(&self, round: Round, newest: u64) -> EpochChain {
         let mut chain = EpochChain::new(&self.genesis);
         let validators = self.genesis.committee().validators();
         for number in 1..newest {
@@ -59,8 +64,10 @@ impl Network {
             };
             next.begin_era(&self.genesis.header().parent);
             let (height, next_epoch) = (Height(number), Some(Box::new(next)));
-            let header = Header { height, epoch: EpochNumber(number), next_epoch, ..self.genesis.header() };
-            let slot = Slot { kind: SEAL, round: Round(0), sequence: Sequence(0) };
+            let (epoch_number, state_root) = (EpochNumber(number), Digest([round.is_decided().into(); 32]));
+            let header =
+                Header { height, epoch: epoch_number, next_epoch, state_root, ..self.genesis.header() };
+            let slot = Slot { kind: SEAL, round, sequence: Sequence(0) };
             let statement = Statement { slot, subject: Digest::ZERO, claim: epoch.claim_of(&header) };
             let seal = |id| (id, epoch.sign(id, &key(id, number), statement).signature);
             let certificate = Certificate { statement, signatures: validators.clone().map(seal).collect() };

@@ -121,6 +121,18 @@ fn a_replaced_key_loses_its_link() {
 }
 
 #[test]
+fn the_keys_of_a_recovery_displace_those_of_a_longer_chain_that_it_gave_up() {
+    let network = Network::new(2);
+    let options = |me, epochs| Options { key_seed: key_seed(me, 2), epochs, ..network.options(me) };
+    let standing = network.epochs_ended_in(Round(1 << 63), 2);
+    let mut nodes = [options(0, network.epochs(3)), options(1, standing.clone())].map(Node::start);
+    run_until(&mut nodes, |[a, _]| a.fails_with(1, "not its key in epoch 3"));
+    nodes[0].transport.pin(&standing);
+    assert!(nodes[0].transport.connector().check_key(ValidatorId(1), standing.current().keys[1]).is_ok());
+    link(&mut nodes);
+}
+
+#[test]
 fn an_oversized_frame_ends_the_link_after_the_good_ones() {
     let network = Network::new(2);
     let (mut nodes, (_connector, links)) = ([network.start(0)], network.start_raw(1));

@@ -353,7 +353,9 @@ impl Findings {
             (self.certified.height, self.sealers_needed(decision.base), decision.base);
         let unlisted = self.unlisted();
         let is_named = |view: &View| decision.starts.contains(&(view.validator, view.engine.start));
-        let readmitted = self.those(|view| is_named(view) && !unlisted.contains(&view.validator)).len();
+        let standing_still = self.those(|view| view.engine.stands_still);
+        let can_seal = |view: &View| !unlisted.contains(&view.validator) && !view.engine.stands_still;
+        let readmitted = self.those(|view| is_named(view) && can_seal(view)).len();
         // Once the decision is under way, its own proposal is the furthest.
         let closing = decision.proposal().id();
         let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
@@ -412,6 +414,13 @@ impl Findings {
                      {}. Start each with the validator key that it had at block {height}, and replace that again afterwards",
                     self.signers.epoch,
                     list(&unlisted)
+                );
+            }
+            if !standing_still.is_empty() {
+                message += &format!(
+                    "\nThese are in a standstill, and seal nothing: {}. Leave one running until the others have caught up, \
+                     and start the rest with their data moved away",
+                    list(&standing_still)
                 );
             }
             if !self.strays.is_empty() {

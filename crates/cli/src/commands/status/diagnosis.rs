@@ -141,6 +141,7 @@ pub fn sample_status() -> EngineStatus {
         turn: None,
         key: None,
         attests: false,
+        stands_still: false,
         start: Digest::ZERO,
         phase: Phase::Voting,
         chain_confirmed: true,
