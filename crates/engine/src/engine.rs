@@ -52,6 +52,7 @@ impl Engine {
             Input::Served { peer, frames, read_bytes } => core.on_served(peer, frames, read_bytes),
             Input::Downloading => core.on_downloading(),
             Input::Decision(decision) => core.on_decision(*decision),
+            Input::Summoned(start) => core.on_summons(start),
             Input::Remembered(epochs) => core.on_remembered(*epochs),
         }
         self.deliver_events();
@@ -97,6 +98,18 @@ impl Engine {
     /// The same, for [`Input::Remembered`] at later starts. None while it may have forgotten a recovery.
     pub fn epochs_to_remember(&self) -> Option<&EpochChain> {
         self.core.remembers().then(|| self.epochs())
+    }
+
+    /// The name by which a decision readmits this engine, unless it has voted. The process's next engine may then keep it.
+    pub fn unused_start(&self) -> Option<StartId> {
+        self.core.unused_start()
+    }
+
+    /// Whether `decision` gives up every epoch after the current one. It must name this start, so an old one does not.
+    pub fn is_taken_back_by(&self, decision: &Decision) -> bool {
+        decision.accepts_loss
+            && decision.epoch == self.epochs().current().epoch
+            && self.core.is_named_by(decision)
     }
 
     /// How much more [`Input::Submit`] should be given now.
