@@ -48,7 +48,7 @@ fn rot(net: &Net, member: ValidatorId, reference: &str) {
 #[test]
 fn the_members_recover_from_a_standstill_that_lies_before_new_keys() {
     let net = &mut Net::start(100);
-    let kept = net.folder.run("transfer --from 0 --to 1 --amount 1").done()["height"].clone();
+    let kept = net.folder.run("transfer --from 0 --to 1 --amount 1 --validator 0").done()["height"].clone();
     net.folder.run("transfer --from 0 --to 1 --amount 2 --reference rotten --validator 0").done();
     (0..2).for_each(|member| replace_key(net, ValidatorId(member)));
     net.processes.kill_all();
