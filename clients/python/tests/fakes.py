@@ -20,6 +20,7 @@ Stance = bytes | str | None
 """A receipt, the cause of a refusal, or silence."""
 
 FIRST_USE_HEIGHT = 12
+OTHER_USE = "pruned, and it knows each name only with other contents"
 SUBMITTED_TO: list[int] = []
 """The fakes whose streams have had a submission."""
 RUNNING: list["Fake"] = []
@@ -52,7 +53,7 @@ class Fake(rpc.ValidatorServicer):
         reply: api.HandoffsReply | api.NamesReply | api.OldNamesReply | api.ReceiptReply | api.Refusal
         question = api.Question.FromString(request.question)
         if self.stance is not None and question.HasField("get_names"):
-            mark = digest("job memo", question.get_names.job)[:8]
+            mark = bytes(8) if self.stance == OTHER_USE else digest("job memo", question.get_names.job)[:8]
             result = b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
             first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
             upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0
@@ -79,7 +80,7 @@ class Fake(rpc.ValidatorServicer):
         if not isinstance(self.stance, str):
             self._ended.wait()
             return api.Refusal()
-        return api.Refusal(cause=api.Cause.Value(f"CAUSE_{self.stance.upper()}"))
+        return api.Refusal(cause=api.Cause.Value(f"CAUSE_{self.stance.partition(',')[0].upper()}"))
 
 
 @contextmanager

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from fakes import FIRST_USE_HEIGHT, RUNNING, SIFTED, SUBMITTED_TO, Stance, fakes
+from fakes import FIRST_USE_HEIGHT, OTHER_USE, RUNNING, SIFTED, SUBMITTED_TO, Stance, fakes
 from test_vectors import GENESIS, vectors
 
 from switchyard import (
@@ -220,7 +220,6 @@ def test_stored_bytes_need_the_witnesses_on_a_machine_whose_clock_is_slow(
         client.submit(PAID)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="a silent validator gets only a short wait")
 def test_a_conflict_over_a_name_of_version_1_waits_for_one_that_may_hold_its_receipt() -> None:
     genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
     with (
@@ -229,6 +228,32 @@ def test_a_conflict_over_a_name_of_version_1_waits_for_one_that_may_hold_its_rec
         pytest.raises(Unanswered),
     ):
         client.submit(client.sign(genesis.test_account_key(1), [Transfer(1, 2, 3)], "rent"))
+
+
+def test_an_old_name_is_a_conflict_only_once_every_validator_lacks_a_use_with_these_contents() -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    old = check_receipt(genesis, bytes.fromhex(vectors("1/receipts")["good"][2]["receipt"]))
+    with fakes(genesis, [OTHER_USE] * 3 + [None]) as network:
+        with Client(network, 0, timeout_seconds=2) as hasty, pytest.raises(Unanswered):
+            hasty.submit(old.submission)
+        with Client(network, 0) as client:
+            RUNNING[3].stance = OTHER_USE
+            with pytest.raises(Refused, match="conflict"):
+                client.submit(old.submission)
+            RUNNING[3].stance = old.receipt
+            # The fakes serve no handoffs.
+            check_receipt(client._client._proved.epochs, old.receipt)
+            assert client.submit(old.submission) == old
+
+
+def test_a_conflict_over_a_new_name_waits_for_nobody_although_the_network_began_in_version_1() -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    with (
+        fakes(genesis, ["conflict", "conflict", "conflict", None]) as network,
+        Client(network, 0) as client,
+        pytest.raises(Refused, match="conflict"),
+    ):
+        client.submit(client.sign(genesis.test_account_key(1), [Transfer(1, 2, 3)], "new"))
 
 
 def changed(receipt: bytes, part: bytes) -> bytes:

@@ -61,11 +61,23 @@ impl FirstUses {
 impl Client {
     /// The first uses of any number of a name's parts, each the same from more validators than can lie.
     pub async fn first_uses(&self, label: &str, parts: &[(Scope, u32)]) -> Result<FirstUses, Error> {
-        self.uses_by_job(label, &ANY_JOB, parts).await
+        self.witnessed_uses(label, &ANY_JOB, parts).await
     }
 
     /// The same. But where version 1 let the name be used several times, a use by this `job` goes before a newer one.
+    /// An old use by another job then takes every validator's answer, and the error is [`Error::MaybePruned`] without.
     pub async fn uses_by_job(
+        &self,
+        label: &str,
+        job: &[u8; 16],
+        parts: &[(Scope, u32)],
+    ) -> Result<FirstUses, Error> {
+        let mut found = self.witnessed_uses(label, job, parts).await?;
+        self.prefer_own_uses(label, job, parts, &mut found).await?;
+        Ok(found)
+    }
+
+    pub(crate) async fn witnessed_uses(
         &self,
         label: &str,
         job: &[u8; 16],

@@ -3,13 +3,31 @@
 
 use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Confirmation, Error};
+use crate::{Client, Confirmation, Error, FirstUses};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// What is known of a submission's name before it is sent.
+pub(crate) enum Past {
+    /// Version 1 has not used it, or there is no name.
+    New,
+    /// It is safe to send, and the ledger judges it.
+    Unknown,
+    Paid(Confirmation),
+}
+
+pub(crate) fn may_hold_use(validator: ValidatorId) -> String {
+    format!(
+        "release 0.3.0 let this name be used several times. The others know it only with other contents, but validator \
+         {validator} may hold a use with these, and cannot say now. Do not pay them under a new name: ask again"
+    )
+}
 
 impl Client {
     /// A clone for names that release 0.3.0 is known not to have used. It spares each a question to the witnesses.
@@ -18,17 +36,16 @@ impl Client {
         Self { has_new_names: true, ..self.clone() }
     }
 
-    /// None if `content` is safe to send. A later part always is, since the ledger takes it only after the one before.
-    pub(crate) async fn receipt_of_old_name(&self, content: &Content) -> Result<Option<Confirmation>, Error> {
-        match &content.name {
-            Some(name @ Name { part: 0, .. }) if self.may_meet_old_names() => {
-                Box::pin(self.look_up_old_name(content, name)).await
-            }
-            _ => Ok(None),
+    /// A later part is always safe to send, since the ledger takes it only after the one before.
+    pub(crate) async fn past_of(&self, content: &Content) -> Result<Past, Error> {
+        match content.name.as_ref().filter(|_| self.may_meet_old_names()) {
+            Some(name @ Name { part: 0, .. }) => Box::pin(self.look_up_old_name(content, name)).await,
+            Some(_) => Ok(Past::Unknown),
+            None => Ok(Past::New),
         }
     }
 
-    fn may_meet_old_names(&self) -> bool {
+    pub(crate) fn may_meet_old_names(&self) -> bool {
         let genesis = &self.network().genesis;
         genesis.version == 1
             && !self.has_new_names
@@ -36,10 +53,10 @@ impl Client {
             && self.shared.chain.upgrade_time().is_none_or(|time| time > genesis.names_kept_until())
     }
 
-    async fn look_up_old_name(&self, content: &Content, name: &Name) -> Result<Option<Confirmation>, Error> {
+    async fn look_up_old_name(&self, content: &Content, name: &Name) -> Result<Past, Error> {
         let (scope, by_name) = (content.scope(), Lookup::Name { label: name.label.clone(), part: 0 });
         if !self.patiently(|client| client.may_be_old(scope, name)).await? {
-            return Ok(None);
+            return Ok(Past::New);
         }
         let uses =
             |client: Self| async move { client.uses_by_job(&name.label, &name.job, &[(scope, 0)]).await };
@@ -48,13 +65,13 @@ impl Client {
             // Too few have a record, but a receipt needs only one.
             Err(Error::Pruned { detail } | Error::MaybePruned { detail }) => {
                 let receipt = self.receipt(scope, &by_name).await.ok().filter(|first| first.is_for(content));
-                return receipt.map(Some).ok_or(Error::Unknown { last: Some(Cause::Pruned), detail });
+                return receipt.map(Past::Paid).ok_or(Error::Unknown { last: Some(Cause::Pruned), detail });
             }
             Err(error) => return Err(error),
         };
         // An old use without a result is the ledger's own record.
         let old = found.uses[0].as_ref().filter(|first| found.is_old(first));
-        let Some(FirstUse { height, job, result: Some(result), .. }) = old else { return Ok(None) };
+        let Some(FirstUse { height, job, result: Some(result), .. }) = old else { return Ok(Past::Unknown) };
         let refused = |cause, detail| Err(Error::Refused { cause, detail });
         let conflict =
             || refused(Cause::Conflict, format!("block {height} has this name with other contents"));
@@ -62,10 +79,68 @@ impl Client {
             return conflict();
         }
         match self.receipt(scope, &Lookup::Id(result.id)).await {
-            Ok(first) if first.is_for(content) => Ok(Some(first)),
+            Ok(first) if first.is_for(content) => Ok(Past::Paid(first)),
             Ok(_) => conflict(),
             Err(error) => refused(Cause::Used, format!("it is final in block {height}, but {error}")),
         }
+    }
+
+    /// Version 1 let a name be used several times, and all but one validator may have lost the use by this `job`. So
+    /// an old use by another job stands only once every validator has said that it knows none by this one.
+    pub(crate) async fn prefer_own_uses(
+        &self,
+        label: &str,
+        job: &[u8; 16],
+        parts: &[(Scope, u32)],
+        found: &mut FirstUses,
+    ) -> Result<(), Error> {
+        let is_own = |first: &FirstUse| first.job == job_mark(job);
+        let is_doubtful = |found: &FirstUses, place: usize| {
+            found.uses[place].as_ref().is_some_and(|first| found.is_old(first) && !is_own(first))
+        };
+        let places: Vec<_> = (0..parts.len()).filter(|place| is_doubtful(found, *place)).collect();
+        if places.is_empty() || !self.may_meet_old_names() {
+            return Ok(());
+        }
+        let asked: Vec<_> = places.iter().map(|place| parts[*place]).collect();
+        let ask = async |validator| {
+            let client = self.only(validator);
+            let (mut proved, claimed) = (Vec::new(), client.witnessed_uses(label, job, &asked).await?.uses);
+            for (&place, first) in places.iter().zip(claimed) {
+                if let Some(first) = first.filter(is_own) {
+                    let (scope, part) = parts[place];
+                    let name = Name { label: label.into(), part, job: *job };
+                    proved.push((place, self.proved_use(scope, &name, first).await?));
+                }
+            }
+            Ok::<_, Error>(proved)
+        };
+        let mut answers: FuturesUnordered<_> = self
+            .validators()
+            .map(|validator| ask(validator).map(move |answer| (validator, answer)))
+            .collect();
+        let mut unsure = None;
+        while let Some((validator, answer)) = answers.next().await {
+            match answer {
+                Ok(proved) => proved.into_iter().for_each(|(place, first)| found.uses[place] = Some(first)),
+                Err(_) => unsure = Some(validator),
+            }
+            if !places.iter().any(|place| is_doubtful(found, *place)) {
+                return Ok(());
+            }
+        }
+        unsure.map_or(Ok(()), |validator| Err(Error::MaybePruned { detail: may_hold_use(validator) }))
+    }
+
+    /// One validator's word for a use counts only with its receipt.
+    async fn proved_use(&self, scope: Scope, name: &Name, claimed: FirstUse) -> Result<FirstUse, Error> {
+        let unproved = || Error::Unavailable { detail: "no receipt shows that use".into() };
+        let receipt = self.receipt(scope, &Lookup::Id(claimed.result.ok_or_else(unproved)?.id)).await?;
+        if receipt.entry().submission.content.name.as_ref() != Some(name) {
+            return Err(unproved());
+        }
+        let result = Some(FirstResult::new(receipt.id(), receipt.index(), receipt.outcomes()));
+        Ok(FirstUse { height: receipt.height(), time: receipt.header().time, job: claimed.job, result })
     }
 
     /// Unlike a read, a submission waits out an outage.

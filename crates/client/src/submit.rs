@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
+use crate::old_names::Past;
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
 use crate::{Client, Confirmation, Error, now};
@@ -221,16 +222,18 @@ impl Client {
         plan: Plan,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
-        if let Some(first) = self.receipt_of_old_name(&outgoing.content).await? {
-            return Ok(first);
-        }
+        let client = match self.past_of(&outgoing.content).await? {
+            Past::Paid(first) => return Ok(first),
+            Past::New if self.may_meet_old_names() => &self.for_new_names(),
+            Past::New | Past::Unknown => self,
+        };
         loop {
             let ask = |validator| {
                 let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
                 outgoing.clone().answer(self.link(validator).clone(), ticket)
             };
             let asking = self.asking_since(outgoing.began);
-            let answer = self.race(plan, ask, judge_receipts(self.witnesses())).await;
+            let answer = client.race(plan, ask, judge_receipts(self.witnesses())).await;
             if matches!(
                 answer,
                 Err(Error::Refused { cause: Expired, .. } | Error::Unknown { last: Some(Expired), .. })

@@ -144,17 +144,18 @@ class AsyncClient:
 
     async def _first_receipt(self, submission: Submission) -> Confirmation:
         self._enter_loop()
-        payer = submission.content.payer()
-        if (
-            self._cross_check
-            and submission.content.name
-            and may_have_forgotten_names(self._genesis, self._proved.epochs)
-        ):
-            self._sieve = self._sieve or Sieve(self._reader(payer))
-            if (first := await receipt_of_old_name(self._sieve, submission.content)) is not None:
-                return first
+        name, payer = submission.content.name, submission.content.payer()
+        may_be_old = name is not None and may_have_forgotten_names(self._genesis, self._proved.epochs)
+        # A later part is safe to send, since the ledger takes it only after the one before.
+        if may_be_old and self._cross_check and name and name.part == 0 and payer is not None:
+            sieve = self._sieve = self._sieve or Sieve(self._reader(payer))
+            may_be_old = await sieve.may_be_old(payer, name.label)
+            if may_be_old:
+                first = await receipt_of_old_name(sieve.reads, payer, name, submission.content)
+                if first is not None:
+                    return first
         self._submitter = self._submitter or Submitter(self._connect(payer))
-        return await self._submitter.submit(submission)
+        return await self._submitter.submit(submission, may_be_old)
 
     async def _standing_receipt(self, submission: Submission) -> Confirmation:
         own_id, began = submission.content.id, time.monotonic()

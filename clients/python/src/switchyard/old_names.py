@@ -6,24 +6,28 @@ could have it ordered. It is therefore not sent.
 
 from contextlib import suppress
 
-from .crypto import digest
 from .epochs import Epochs
 from .errors import MaybePruned, Refused, Unanswered
 from .genesis import Genesis
+from .link import Link
 from .race import Race, in_tasks
 from .receipt import Confirmation
 from .results import (
     ALL_EPOCHS,
     VERSION_1_NAME_LIFETIME_US,
+    Answer,
+    FirstUse,
     confirmation_of,
     name_use,
     rerun_without_receipt,
     signed_receipt,
+    use_known_to,
     witnesses_needed,
 )
-from .sieve import Sieve
-from .submission import Content
+from .setback import Word
+from .submission import Content, Name
 from .v1 import validator_pb2 as api
+from .validators import Validators
 
 
 def may_have_forgotten_names(genesis: Genesis, epochs: Epochs) -> bool:
@@ -33,16 +37,15 @@ def may_have_forgotten_names(genesis: Genesis, epochs: Epochs) -> bool:
     return last is None or last.time_us > genesis.time_us + VERSION_1_NAME_LIFETIME_US
 
 
-async def receipt_of_old_name(sieve: Sieve, content: Content) -> Confirmation | None:
-    """None if it is safe to send. A later part is, since the ledger takes it only after the one before."""
-    name, payer, reads = content.name, content.payer(), sieve.reads
-    if name is None or name.part > 0 or payer is None or not await sieve.may_be_old(payer, name.label):
-        return None
+async def receipt_of_old_name(
+    reads: Validators, payer: int, name: Name, content: Content
+) -> Confirmation | None:
+    """None if it is safe to send."""
 
     async def find(request: api.ReceiptRequest) -> Confirmation:
         request.account, request.known_epoch = payer, ALL_EPOCHS
         ask = in_tasks(lambda validator, _: signed_receipt(validator, "GetReceipt", request, content.repeats))
-        return confirmation_of(await Race(reads, ask, witnesses_needed).run())
+        return confirmation_of(await Race(reads, ask, witnesses_needed, may_be_old=True).run())
 
     try:
         first, is_old = await name_use(reads, payer, name.label, 0, name.job)
@@ -54,7 +57,25 @@ async def receipt_of_old_name(sieve: Sieve, content: Content) -> Confirmation | 
     # An old use without a result is the ledger's own record.
     if first is None or first.id is None or not is_old:
         return None
-    if first.job_mark == digest("job memo", name.job)[:8]:
-        with suppress(Refused, MaybePruned):
-            return await find(api.ReceiptRequest(id=first.id.bytes))
+    if not first.is_by(name.job):
+        return await _receipt_of_lost_use(reads, payer, name, content, first)
+    with suppress(Refused, MaybePruned):
+        return await find(api.ReceiptRequest(id=first.id.bytes))
     raise await rerun_without_receipt(reads, payer, name, content.id)
+
+
+async def _receipt_of_lost_use(
+    reads: Validators, payer: int, name: Name, content: Content, other: FirstUse
+) -> Confirmation:
+    """Version 1 let a name be used several times. All but one validator may know only the `other` use."""
+
+    async def attempt(link: Link, _: bool) -> Answer:
+        first, _ = await use_known_to(link, payer, name.label, 0, name.job)
+        if first is None or not first.is_by(name.job):
+            raise Word("conflict", f"the name is in block {other.height} with other contents", is_signed=True)
+        if first.id is None:
+            raise Word("pruned", "it has no receipt of that use", is_signed=True)
+        request = api.ReceiptRequest(account=payer, id=first.id.bytes, known_epoch=ALL_EPOCHS)
+        return await signed_receipt(link, "GetReceipt", request, content.repeats)
+
+    return confirmation_of(await Race(reads, in_tasks(attempt), witnesses_needed, may_be_old=True).run())

@@ -8,7 +8,7 @@
 5. A validator that a later attempt overtakes by a clear margin becomes a suspect.
 6. A suspected home gets an occasional copy that nobody waits for. A prompt answer clears it.
 7. A refusal stands only when more validators sign it than can lie, and `pruned` only once all have answered.
-   One whose refusal the answer belies becomes a suspect.
+   So does a `conflict` over a name that `may_be_old`. One whose refusal the answer belies becomes a suspect.
 8. While an attempt's bytes keep coming, the request does not time out, unless more validators than can lie
    have said `behind`. Nor is a long message asked of another before half the timeout has passed.
 
@@ -69,9 +69,10 @@ class Race(Generic[T]):
         judge: Judge[T] | None = None,
         unseen_bytes: int = 0,
         is_short: bool = False,
+        may_be_old: bool = False,
     ) -> None:
         """Without `judge`, the first good answer ends it. A short answer is cheap to ask for again."""
-        self._is_short = is_short
+        self._is_short, self._may_be_old = is_short, may_be_old
         self._validators, self._ask, self._judge = validators, ask, judge
         self._slack = unseen_bytes / SLOW_LINE_BYTES_PER_SECOND
         self._running: dict[asyncio.Future[T], tuple[Validator, float]] = {}
@@ -207,7 +208,7 @@ class Race(Generic[T]):
     def _tallied(self) -> Tally:
         if self._tally is None:
             validators = self._validators
-            self._tally = Tally(len(validators.all), validators.witnesses, validators.has_old_names)
+            self._tally = Tally(len(validators.all), validators.witnesses, self._may_be_old)
         return self._tally
 
     def _pause(self, now: float) -> None:

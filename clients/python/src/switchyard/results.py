@@ -71,6 +71,9 @@ class FirstUse(NamedTuple):
     id: UUID | None
     outcomes: tuple[str, ...] | None
 
+    def is_by(self, job: bytes) -> bool:
+        return self.job_mark == digest("job memo", job)[:8]
+
     @classmethod
     def read(cls, reader: Reader) -> Self:
         use = reader.uint(8), reader.uint(8), reader.take(8)
@@ -82,20 +85,23 @@ class FirstUse(NamedTuple):
         return cls(*use, first_id, tuple(outcome for outcome, count in runs for _ in range(count)))
 
 
-async def name_use(
-    reads: Validators, payer: int, label: str, part: int, job: bytes
+async def use_known_to(
+    link: Link, payer: int, label: str, part: int, job: bytes
 ) -> tuple[FirstUse | None, bool]:
     """A name's first use, if it has one, and whether that is in a block of version 1."""
     request = api.NamesRequest(name=label, parts=[api.NamePart(account=payer, part=part)], job=job)
+    reply = await link.ask("GetNames", request, api.NamesReply, signed=True)
+    if list(reply.first_uses) == [b""]:
+        return None, False
+    first = decode(b"".join(reply.first_uses), FirstUse.read)
+    return first, first.height < reply.upgrade_height
 
-    async def attempt(link: Link, _: bool) -> tuple[FirstUse | None, bool]:
-        reply = await link.ask("GetNames", request, api.NamesReply, signed=True)
-        if list(reply.first_uses) == [b""]:
-            return None, False
-        first = decode(b"".join(reply.first_uses), FirstUse.read)
-        return first, first.height < reply.upgrade_height
 
-    return await agreed(reads, attempt)
+async def name_use(
+    reads: Validators, payer: int, label: str, part: int, job: bytes
+) -> tuple[FirstUse | None, bool]:
+    """The same from more validators than can lie."""
+    return await agreed(reads, lambda link, _: use_known_to(link, payer, label, part, job))
 
 
 async def first_use(
@@ -111,7 +117,11 @@ async def first_use(
 async def rerun_without_receipt(reads: Validators, payer: int, name: Name, rerun_id: UUID) -> Exception:
     """What a rerun comes to when the witnesses have called its name `used`."""
     first, is_old = await first_use(reads, payer, name.label, name.part, name.job)
-    if first.job_mark != digest("job memo", name.job)[:8]:
+    if not first.is_by(name.job):
+        if is_old:
+            return Unanswered(
+                "the validators differ on whether release 0.3.0 had these contents under the name"
+            )
         return Refused("conflict", f"the name is in block {first.height} with other contents")
     if is_old and has_lapsed(first.time_us) and first.id != rerun_id:
         return UsedBeforeUpgrade(first.height, first.outcomes)

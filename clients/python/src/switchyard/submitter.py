@@ -33,7 +33,7 @@ class Submitter:
         self._oldest_first: deque[tuple[Validator, Ticket, float]] = deque()
         """With the deadline of each."""
 
-    async def submit(self, submission: Submission) -> Confirmation:
+    async def submit(self, submission: Submission, may_be_old: bool) -> Confirmation:
         if len(submission.encode()) > SUBMISSION_BYTES_MAX:
             raise ValueError(f"a submission has up to {SUBMISSION_BYTES_MAX} bytes")
         validators, began = self.validators, monotonic()
@@ -56,15 +56,15 @@ class Submitter:
                 except Unreachable:
                     validators.suspect(validator)
                 except SETBACKS:
-                    return await self._race(submission, began, validator, (ticket.answer, now))
+                    return await self._race(submission, may_be_old, began, validator, (ticket.answer, now))
                 if confirmation is not None:
                     validator.note_reply(now)
                     validators.note_answer(validator, now, monotonic())
                     return confirmation
                 if not validator.is_suspect or validators.favourite.is_suspect:
-                    return await self._race(submission, began, validator, (ticket.answer, now))
+                    return await self._race(submission, may_be_old, began, validator, (ticket.answer, now))
                 ticket.answer.cancel()
-            return await self._race(submission, began)
+            return await self._race(submission, may_be_old, began)
         finally:
             self._places.release()
 
@@ -87,6 +87,7 @@ class Submitter:
     async def _race(
         self,
         submission: Submission,
+        may_be_old: bool,
         began: float,
         first: Validator | None = None,
         begun: Begun[Answer] | None = None,
@@ -101,5 +102,5 @@ class Submitter:
                 signed_receipt(validator, "Submit", request, submission.content.repeats)
             )
 
-        race = Race(self.validators, ask, witnesses_needed, len(encoded))
+        race = Race(self.validators, ask, witnesses_needed, len(encoded), may_be_old=may_be_old)
         return confirmation_of(await race.run(first, begun=begun, began=began))

@@ -10,9 +10,9 @@ RECEIPT_WAIT_SECONDS = 3.0
 
 
 class Tally:
-    def __init__(self, validators: int, witnesses: int, has_old_names: bool) -> None:
+    def __init__(self, validators: int, witnesses: int, may_be_old: bool) -> None:
         # Version 1 let a name be used several times. A validator may have lost the use with these contents.
-        self._outranked = LACKING_CAUSES | {"conflict"} if has_old_names else LACKING_CAUSES
+        self._outranked = LACKING_CAUSES | {"conflict"} if may_be_old else LACKING_CAUSES
         self._validators, self._witnesses = validators, witnesses
         self.last_words: dict[int, Word | None] = {}
         """Signed refusals that asking again would not change. None stands for a good answer."""
@@ -38,11 +38,11 @@ class Tally:
             raise Refused(word.cause, word.detail)
         if lacking := self._lacking():
             # A receipt outranks refusals, and any one validator may still hold what the others have pruned.
-            if len(self.last_words) == self._validators:
+            if self._possible_holder(lacking) is None:
                 raise Refused(lacking.cause, lacking.detail)
-            if lacking.cause != "pruned":
+            if lacking.cause == "used":
                 self.ends_at = min(self.ends_at, now + RECEIPT_WAIT_SECONDS)
-            return self._validators - len(self.last_words)
+            return max(1, self._validators - len(self.last_words))
         # The first refusal may be a lone liar's.
         return 1 if agreeing <= 1 else self._witnesses - agreeing
 
@@ -57,12 +57,23 @@ class Tally:
 
     def give_up(self, timeout_seconds: float, silent: int | None) -> Exception:
         if lacking := self._lacking():
+            other = self._possible_holder(lacking)
             if lacking.cause == "pruned":
-                other = min(set(range(self._validators)) - set(self.last_words))
                 return MaybePruned(f"{lacking}. Validator {other} may still hold it, and cannot say now")
+            if lacking.cause == "conflict":
+                return Unanswered(
+                    "release 0.3.0 let this name be used several times. The others know it only with other "
+                    f"contents, but validator {other} may hold a use with these, and cannot say now"
+                )
             return Refused(lacking.cause, f"{lacking.detail}; no validator that answers has more")
         otherwise = "the validators' answers differ" if silent is None else f"validator {silent} is silent"
         return Unanswered(f"no answer within {timeout_seconds} s; {self._last_setback or otherwise}")
+
+    def _possible_holder(self, lacking: Word) -> int | None:
+        """Whoever does not call an old name a conflict may know it with these contents."""
+        words = self.last_words.items()
+        heard = {v for v, word in words if lacking.cause != "conflict" or (word and word.cause == "conflict")}
+        return min(set(range(self._validators)) - heard, default=None)
 
     def _saying(self, cause: str) -> list[Word]:
         return [word for word in self.last_words.values() if word and word.cause == cause]

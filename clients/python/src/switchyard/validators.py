@@ -143,7 +143,6 @@ class Validators:
         self.favourite = self.home
         """The home, or while that is a suspect, its stand-in."""
         self.witnesses = liars_max(len(self.all)) + 1
-        self.has_old_names = network.genesis.version == 1
         self.timeout_seconds = timeout_seconds
         self.loop = asyncio.get_running_loop()
         self.is_closed = False

@@ -11,7 +11,8 @@
 //!    than can lie answer later ones.
 //! 6. A suspect gets an occasional copy that nobody waits for. A prompt answer clears it.
 //! 7. A refusal stands only when more validators sign it than can lie. A receipt outranks `used`, so
-//!    that stands only once the others have been asked too. `pruned` stands only once all have answered.
+//!    that stands only once the others have been asked too. `pruned` stands only once all have answered, and so
+//!    does a `conflict` over a name that version 1 may have had.
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the

@@ -95,6 +95,10 @@ impl Tally {
         refusals.map(|(validator, _)| *validator)
     }
 
+    pub fn conflicting(&self) -> impl Iterator<Item = ValidatorId> {
+        self.saying(Cause::Conflict).map(|(validator, _)| *validator)
+    }
+
     pub fn laggards(&self) -> impl Iterator<Item = ValidatorId> {
         self.saying(Cause::Behind).map(|(validator, _)| *validator)
     }

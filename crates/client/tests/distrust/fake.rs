@@ -60,6 +60,8 @@ pub enum Conduct {
     Withholds,
     /// Has a submission ordered, and keeps the receipt for six seconds.
     HoldsBack,
+    /// Knows a name of version 1 only from a later use with other contents, and has pruned the first.
+    KnowsOtherUse,
 }
 
 pub struct Fake {
@@ -140,6 +142,7 @@ impl Fake {
             Conduct::Frozen | Conduct::Stalled | Conduct::FallsSilent | Conduct::Murmurs => return None,
             Conduct::Down => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
+            Conduct::KnowsOtherUse => Err(Cause::Conflict),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays | Conduct::ReplaysOnce => Ok(chain.receipt(Height(1))),
@@ -288,7 +291,9 @@ impl Validator for Service {
 
     /// Finds block 1, whatever is asked.
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        self.0.admit_read().await?;
+        if self.0.admit_read().await? == Conduct::KnowsOtherUse {
+            return Err(Refusal::new(Cause::Pruned, 2, "that is long ago").into());
+        }
         let (finality, inclusion) = self.0.chain.lock().receipt(Height(1));
         let receipt = bytes(&Receipt { handoffs: Vec::new(), finality, inclusion });
         Ok(Response::new(ReceiptReply { receipt, height: 1 }))
@@ -331,6 +336,7 @@ impl Validator for Service {
         let (_, Inclusion { height, entry, .. }) = self.0.chain.lock().receipt(Height(1));
         let Content { id, name, .. } = entry.submission.content;
         let (job, result) = (job_mark(&name.unwrap().job), Some(FirstResult::new(id, 0, &entry.outcomes)));
+        let job = if conduct == Conduct::KnowsOtherUse { [9; 8] } else { job };
         let first = bytes(&FirstUse { height, time: id.time(), job, result });
         let first_uses = vec![if conduct == Conduct::Omits { Bytes::new() } else { first }];
         Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2 }))
