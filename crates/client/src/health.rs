@@ -30,6 +30,10 @@ const RETRIES: Allowance = Allowance { burst: 5000.0, per_second: 1000.0, per_an
 /// A request this old may borrow a second's allowance, and none may borrow more.
 const SENIORITY_MAX: Duration = Duration::from_secs(16);
 
+/// Once a second's allowance has been spent without any answer, time brings only this share of it. Copies do not help a
+/// network that answers nothing, and the first answer ends that.
+const UNANSWERED_SHARE: f64 = 0.05;
+
 /// What a request looks for in a validator.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Want {
@@ -215,21 +219,30 @@ struct Bucket {
     tokens: f64,
     filled_at: Instant,
     answers: u64,
+    /// The tokens that time has brought since the last answer.
+    unanswered: f64,
 }
 
 impl Bucket {
     fn new(allowance: Allowance) -> Self {
-        Self { allowance, tokens: allowance.burst, filled_at: Instant::now(), answers: 0 }
+        Self { allowance, tokens: allowance.burst, filled_at: Instant::now(), answers: 0, unanswered: 0.0 }
     }
 
     /// A request may borrow by its age. Young ones, which ask far more often, then find the bucket empty, and
     /// the oldest go first. The debt outlasts the borrower, so it must be soon repaid.
     fn take(&mut self, now: Instant, began: Instant, answers: u64) -> bool {
         let Allowance { burst, per_second, per_answer } = self.allowance;
-        let earned = (now - self.filled_at).as_secs_f64() * per_second
-            + answers.saturating_sub(self.answers) as f64 * per_answer;
+        let new_answers = answers.saturating_sub(self.answers) as f64;
+        if new_answers > 0.0 {
+            self.unanswered = 0.0;
+        }
+        let by_time = (now - self.filled_at).as_secs_f64() * per_second;
+        let earned = by_time.min((per_second - self.unanswered).max(0.0)).max(by_time * UNANSWERED_SHARE);
         (self.filled_at, self.answers) = (now.max(self.filled_at), answers.max(self.answers));
-        self.tokens = burst.min(self.tokens + earned);
+        self.unanswered += earned.min(burst - self.tokens);
+        let per_second =
+            if self.unanswered < per_second { per_second } else { per_second * UNANSWERED_SHARE };
+        self.tokens = (self.tokens + earned + new_answers * per_answer).max(-per_second).min(burst);
         let seniority = (now - began).div_duration_f64(SENIORITY_MAX).min(1.0);
         let granted = self.tokens + seniority * per_second >= 1.0;
         self.tokens -= f64::from(granted);
@@ -273,6 +286,18 @@ mod tests {
         let now = began + Duration::from_secs(30);
         while health.take_retry(now, began) {}
         assert!(health.take_retry(now + Duration::from_secs(1), now));
+    }
+
+    #[test]
+    fn time_alone_brings_few_retries_until_an_answer_comes() {
+        let (health, began) = (Health::new(Committee::new(4), PATIENCE_MIN), Instant::now());
+        let granted = |tenths: std::ops::Range<u32>| -> usize {
+            let at = |now| (0..).take_while(|_| health.take_retry(now, now)).count();
+            tenths.map(|tenth| at(began + Duration::from_millis(100) * tenth)).sum()
+        };
+        assert!((6_000..7_500).contains(&granted(0..300)));
+        health.record_answer(ValidatorId(0), PATIENCE_MIN);
+        assert!(granted(300..310) >= 999);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -181,17 +181,12 @@ async fn assert_all_leave_a_silent_validator(net: &Fakes) {
 #[tokio::test]
 async fn a_network_that_is_stalled_or_busy_everywhere_gets_few_copies() {
     const SUBMISSIONS: usize = 10_000;
-    // Copies are rationed by time, and a slow machine takes seconds just to start all these.
-    const COPIES_AT_ONCE: f64 = 6700.0;
-    const COPIES_PER_SECOND: f64 = 1200.0;
     for conduct in [Frozen, Stalled, Refuses(Cause::Busy)] {
-        let (began, net) = (Instant::now(), Fakes::start(&[conduct; VALIDATORS]));
+        let net = Fakes::start(&[conduct; VALIDATORS]);
         let (client, payment) = (net.hasty(), net.payment(1, None));
         let results = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))).await;
         assert!(results.iter().all(|result| matches!(result, Err(Error::Unknown { .. }))));
-        let (received, took) = (net.received(), began.elapsed());
-        let most = SUBMISSIONS + (COPIES_AT_ONCE + COPIES_PER_SECOND * took.as_secs_f64()) as usize;
-        assert!(received.iter().sum::<usize>() <= most, "{conduct:?}: {received:?} in {took:?}");
+        assert!(net.received().iter().sum::<usize>() < 2 * SUBMISSIONS, "{conduct:?}: {:?}", net.received());
     }
 }
 
