@@ -53,8 +53,6 @@ def test_a_frozen_validator_is_left_without_waiting_for_a_payment_to_be_late(
 ) -> None:
     for limit in ("PATIENCE_MIN_SECONDS", "PATIENCE_MAX_SECONDS", "WAIT_ASSUMED_SECONDS"):
         monkeypatch.setattr(f"switchyard.validators.{limit}", 3600)
-    # Otherwise another validator may take the first payment, and there are no pulses to stop.
-    cluster.await_all_voting()
     with Client(cluster.network, validator=1) as client:
         assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))
         if after_an_outage:
@@ -64,8 +62,21 @@ def test_a_frozen_validator_is_left_without_waiting_for_a_payment_to_be_late(
             validators = submitter.validators
             for validator in validators.all:
                 validator.is_suspect = validator is not validators.home
+            validators.favourite = validators.home
         cluster.nodes[1].send_signal(signal.SIGSTOP)
         os.waitpid(cluster.nodes[1].pid, os.WUNTRACED)
+        assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))
+
+
+def test_so_is_one_that_is_frozen_before_its_first_pulse(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for limit in ("PATIENCE_MIN_SECONDS", "PATIENCE_MAX_SECONDS", "WAIT_ASSUMED_SECONDS"):
+        monkeypatch.setattr(f"switchyard.validators.{limit}", 3600)
+    cluster.await_all_voting()
+    cluster.nodes[1].send_signal(signal.SIGSTOP)
+    os.waitpid(cluster.nodes[1].pid, os.WUNTRACED)
+    with Client(cluster.network, validator=1) as client:
         assert client.submit(pay(client, cluster.network, Transfer(0, 1, 1)))
 
 

@@ -23,6 +23,8 @@ FINALITIES_KEPT = 256
 SWEEP_ENTRIES_MIN = 1024
 # An honest validator sends no more than one message without answers in 25 ms.
 IDLE_MESSAGES_PER_SECOND_MAX = 200
+# It stands for the round trip until a first pulse has come, and leaves time for the handshakes.
+FIRST_PULSE_SECONDS = 1.0
 
 
 class Ticket:
@@ -82,10 +84,11 @@ class Stream:
     async def _run(self) -> None:
         call = Call(self._link.channel, "SubmitStream", api.Answers, with_pulses=True)
         try:
-            await call.open()
             async with asyncio.TaskGroup() as tasks:
+                first_watch = tasks.create_task(self._watch(FIRST_PULSE_SECONDS))
+                await call.open()
                 tasks.create_task(self._write(call))
-                tasks.create_task(self._read(call, tasks))
+                tasks.create_task(self._read(call, tasks, first_watch))
         finally:
             call.close()
 
@@ -115,17 +118,19 @@ class Stream:
             if submissions:
                 await call.send(api.Submissions(submissions=submissions))
 
-    async def _watch(self) -> None:
+    async def _watch(self, round_trip_max: float = inf) -> None:
         while True:
             if not (self._queued or self._sent):
                 self._debt_began.clear()
                 await self._debt_began.wait()
-            await self._lookout.listen(self._quiet_since, self._round_trip)
+            await self._lookout.listen(self._quiet_since, min(self._round_trip, round_trip_max))
 
     def _quiet_since(self) -> float:
         return max(self._debt_since, self._link.channel.heard_at) if self._queued or self._sent else inf
 
-    async def _read(self, call: Call[api.Answers], tasks: asyncio.TaskGroup) -> None:
+    async def _read(
+        self, call: Call[api.Answers], tasks: asyncio.TaskGroup, first_watch: asyncio.Task[None]
+    ) -> None:
         answered, idle_until = 0, 0.0
         while True:
             reply = await call.receive()
@@ -138,6 +143,7 @@ class Stream:
                 require(idle_until < monotonic(), "it floods its stream")
             if reply.pulse:
                 if self._round_trip == inf:
+                    first_watch.cancel()
                     tasks.create_task(self._watch())
                 self._round_trip = min(self._round_trip, monotonic() - self._debt_since)
             self._forget_given_up()
