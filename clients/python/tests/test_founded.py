@@ -16,7 +16,9 @@ STRAY = 100
 
 
 @pytest.mark.parametrize("has_stray", [False, True])
-def test_a_short_genesis_serves_every_call(tmp_path: Path, has_stray: bool) -> None:
+def test_a_short_genesis_serves_every_call(
+    tmp_path: Path, has_stray: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     def run(line: str) -> str:
         return subprocess.check_output(command(*line.split()), cwd=tmp_path, text=True).strip()
 
@@ -54,6 +56,8 @@ def test_a_short_genesis_serves_every_call(tmp_path: Path, has_stray: bool) -> N
             assert client.latest_account(ACCOUNTS_EACH).balance == 12
             for member, transfer in enumerate(transfers):
                 assert [credit.transfer for credit in client.credits(1, height, member=member)] == [transfer]
+                monkeypatch.setattr("switchyard.founding._asking", lambda *_: pytest.fail("fetched again"))
+        monkeypatch.undo()
 
         fields = json.loads((folder / "genesis.json").read_text())
         fields["omitted"]["by_member"] = (

@@ -4,6 +4,8 @@ import asyncio
 import time
 from contextlib import aclosing
 from itertools import repeat
+from types import SimpleNamespace
+from typing import Any
 
 import grpc
 import pytest
@@ -11,6 +13,7 @@ from fronts import Hooks, Messages, fronted, refusing
 from networks import OPENING_BALANCE, pay
 
 from switchyard import AsyncClient, Client, Network, Transfer, Unanswered
+from switchyard.founding import Founders
 from switchyard.v1 import validator_pb2 as api
 
 LIAR, HONEST = 0, (1, 2, 3)
@@ -159,3 +162,47 @@ def test_a_short_read_does_not_wait_for_a_reply_that_keeps_coming(
 
     with fronted(network, {LIAR: {"Witness": never_end}}) as misled:
         assert asyncio.run(read(misled)) == OPENING_BALANCE
+
+
+@pytest.mark.parametrize("cause", [api.CAUSE_BUSY, None])
+def test_junk_at_the_rate_of_a_slow_line_prolongs_no_wait(
+    network: Network, monkeypatch: pytest.MonkeyPatch, cause: api.Cause.ValueType | None
+) -> None:
+    def never_end(_: Messages, context: grpc.ServicerContext) -> Messages:
+        while context.is_active():
+            time.sleep(0.05)
+        return iter(())
+
+    async def read(misled: Network) -> None:
+        async with asyncio.timeout(PATIENCE_SECONDS), AsyncClient(misled, LIAR, timeout_seconds=1) as reader:
+            # gRPC's server sends only whole messages, so this stands for the liar's bytes.
+            monkeypatch.setattr(reader._reader().home, "delivering_until", lambda *_: time.monotonic() + 1)
+            await reader.block_hash(1)
+
+    failing: Hooks = dict.fromkeys(["GetBlock", "Witness"], refusing(cause) if cause else never_end)
+    hooks: dict[int, Hooks] = {**dict.fromkeys(HONEST, failing), LIAR: {"GetBlock": never_end}}
+    with fronted(network, hooks) as misled, pytest.raises(Unanswered):
+        asyncio.run(read(misled))
+
+
+def test_a_liar_that_drips_the_founding_accounts_is_left(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    dripped: list[bool] = []
+
+    def drip(page: Messages, _: grpc.ServicerContext) -> Messages:
+        dripped.append(True)
+        time.sleep(0.5)
+        return page
+
+    async def fetch(misled: Network) -> None:
+        async with AsyncClient(misled, LIAR, timeout_seconds=4) as reader:
+            monkeypatch.setattr(reader._reader().home, "delivering_until", lambda *_: time.monotonic() + 1)
+            # A test network has no short genesis.
+            short: Any = SimpleNamespace(omitted_count=100, has_accounts=lambda _: True)
+            await Founders(short).confirm(reader._reader(), 4, range(0))
+
+    monkeypatch.setattr("switchyard.founding.READ_ACCOUNTS_MAX", 1)
+    with fronted(network, {LIAR: {"GetAccounts": drip}}) as misled:
+        asyncio.run(fetch(misled))
+    assert len(dripped) < 90

@@ -1,6 +1,7 @@
 //! The client itself. Its calls are in the files beside this one, by subject.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -9,13 +10,15 @@ use rand::seq::IteratorRandom;
 use switchyard_api::Cause;
 use switchyard_types::*;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use crate::backlog::Backlog;
 use crate::chain::Chain;
 use crate::health::Health;
-use crate::line::{TRANSFER_MAX, TRICKLE_MAX};
+use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
+use crate::roll::{ROLL_INTERVAL, Roll};
 use crate::setback::Setback;
 use crate::sieve::Sieve;
 use crate::silence::Lookout;
@@ -32,7 +35,7 @@ const READ_WAIT_ASSUMED: Duration = Duration::from_millis(125);
 pub struct Options {
     /// Ask this validator and no other.
     pub only: Option<ValidatorId>,
-    /// For each request, retries included. An answer that is still arriving gets longer.
+    /// For each request, retries included. An answer that is still arriving gets longer, if it can be an honest one.
     pub timeout: Duration,
 }
 
@@ -49,6 +52,8 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) only: Option<ValidatorId>,
     pub(crate) timeout: Duration,
+    /// How long the bytes of the `only` validator can keep a call open.
+    pub(crate) overtime_for_one: Duration,
     /// See [`Self::for_bulk`].
     pub(crate) is_bulk: bool,
     /// See [`Self::for_new_names`].
@@ -67,6 +72,9 @@ pub(crate) struct Shared {
     pub backlog: Backlog,
     pub witnessed: Witnessed,
     pub unsent: Unsent,
+    pub roll: Arc<Mutex<Roll>>,
+    /// As it was in the options. A clone's may be a mere patience.
+    timeout: Duration,
     pub sieve: Sieve,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
@@ -111,6 +119,8 @@ impl Client {
             backlog: Backlog::new(),
             witnessed: Witnessed::default(),
             unsent: Unsent::default(),
+            roll: Arc::default(),
+            timeout: options.timeout,
             sieve: Sieve::new(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
@@ -118,7 +128,14 @@ impl Client {
             network,
         };
         let Options { only, timeout } = options;
-        let client = Self { shared: Arc::new(shared), only, timeout, is_bulk: false, has_new_names: false };
+        let client = Self {
+            shared: Arc::new(shared),
+            only,
+            timeout,
+            overtime_for_one: TRANSFER_MAX,
+            is_bulk: false,
+            has_new_names: false,
+        };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
     }
@@ -128,6 +145,14 @@ impl Client {
     pub fn only(&self, validator: ValidatorId) -> Self {
         assert!(validator.index() < self.shared.links.len(), "there is no validator {validator}");
         Self { only: Some(validator), ..self.clone() }
+    }
+
+    /// As [`Self::only`], for a validator that the user has not chosen to trust. No honest one can give its answer for
+    /// it, so its bytes count only within the timeout of the options.
+    #[must_use]
+    pub fn surveying(&self, validator: ValidatorId) -> Self {
+        let overtime_for_one = if self.only.is_some() { self.overtime_for_one } else { self.shared.timeout };
+        Self { overtime_for_one, ..self.only(validator) }
     }
 
     #[must_use]
@@ -148,7 +173,28 @@ impl Client {
         validator: ValidatorId,
         answer: impl Future<Output = T>,
     ) -> Option<T> {
-        self.link(validator).line.wait(self.timeout, self.transfer_max(), answer).await
+        self.await_on(&self.link(validator).line, self.timeout, self.transfer_max(), answer).await
+    }
+
+    /// Waits for `patience`, and then while bytes keep coming and can be honest, up to `longest`.
+    pub(crate) async fn await_on<T>(
+        &self,
+        line: &Line,
+        patience: Duration,
+        longest: Duration,
+        answer: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (began, mut waiting) = (Instant::now(), pin!(line.wait(patience, longest, answer)));
+        let mut look_at = began + patience.max(self.timeout) / 2;
+        loop {
+            if let Ok(answer) = timeout_at(look_at, &mut waiting).await {
+                return answer;
+            }
+            let (now, least) = (Instant::now(), began + patience.max(self.timeout));
+            let end =
+                if line.excuse(began, longest) > now { least.max(self.attended_until(began)) } else { least };
+            look_at = Some(end.min(now + ROLL_INTERVAL)).filter(|_| now < end)?;
+        }
     }
 
     pub(crate) fn transfer_max(&self) -> Duration {

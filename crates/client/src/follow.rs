@@ -62,7 +62,7 @@ impl Source {
     }
 
     /// None if the stream stays quiet.
-    async fn receive(&mut self, height: Height) -> Option<Result<FinalBlock, Setback>> {
+    async fn receive(&mut self, client: &Client, height: Height) -> Option<Result<FinalBlock, Setback>> {
         let (Self { link, blocks, .. }, asked_at) = (&mut *self, Instant::now());
         let next = async {
             let mut message = pin!(blocks.message());
@@ -77,10 +77,11 @@ impl Source {
             let bytes = if is_busy { reply.block.len() + reply.finality.len() } else { 0 };
             Ok((FinalBlock::check(reply, height, link).await?, bytes))
         };
-        let received = link.line.wait(SILENCE_MAX, TRICKLE_MAX, next).await;
+        let received = client.await_on(&link.line, SILENCE_MAX, TRICKLE_MAX, next).await;
         let waited = asked_at.elapsed();
         let cut_off = || Err(Setback::unreachable("its block did not arrive"));
-        let received = received.or_else(|| (waited >= TRICKLE_MAX).then(cut_off))?;
+        let received = received
+            .or_else(|| (waited >= client.timeout.clamp(2 * SILENCE_MAX, TRICKLE_MAX)).then(cut_off))?;
         Some(received.map(|(block, bytes)| {
             let explained = Duration::from_secs_f64(bytes as f64 / SLOW_LINE_BYTES_PER_SECOND);
             let made = block.block.header.time;
@@ -169,7 +170,7 @@ impl Follower {
         let (mut served_at, mut must_exist) = (Instant::now(), self.until.is_some());
         loop {
             if let Some(mut source) = self.source.take()
-                && let Some(Ok(block)) = source.receive(self.next_height).await
+                && let Some(Ok(block)) = source.receive(&self.client, self.next_height).await
             {
                 return Ok((Some(source), block));
             }
@@ -208,7 +209,7 @@ impl Follower {
             Ok(Source { link, blocks: blocks.into_inner(), waited: Duration::ZERO, idled: Duration::ZERO })
         };
         let mut source = self.client.read(Some(first), open).await?;
-        match source.receive(height).await {
+        match source.receive(&self.client, height).await {
             Some(Ok(block)) => Ok(Some((Some(source), block))),
             None if !must_exist => Ok(None),
             // A plain read asks the others, and tells a pruned block from one validator's failure.

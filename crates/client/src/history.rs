@@ -86,7 +86,7 @@ impl Client {
             let reply: BlockReply = link.witness(Call::GetBlock(BlockRequest { height: height.0 })).await?;
             Ok((decode::<Block>(&reply.block)?.header, reply.finality))
         };
-        self.only(validator).for_bulk().read(None, ask).await
+        self.surveying(validator).for_bulk().read(None, ask).await
     }
 
     /// A header from `time` or later, which proves that no further block can precede `time`. An idle network is

@@ -24,6 +24,7 @@ mod names;
 mod network;
 mod old_names;
 mod race;
+mod roll;
 mod setback;
 mod sieve;
 mod silence;

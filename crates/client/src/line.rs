@@ -145,13 +145,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a steady liar passes for a slow line")]
-    async fn junk_at_the_rate_of_a_slow_line_prolongs_no_wait() {
-        let waited = waited(1500, Duration::from_secs(1000)).await;
-        assert!(waited < Duration::from_secs(2), "a steady liar passes for a slow line");
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn a_trickle_prolongs_no_wait() {
         assert!(waited(100, Duration::from_secs(1000)).await < Duration::from_millis(1100));
     }

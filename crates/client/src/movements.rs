@@ -145,7 +145,8 @@ impl Client {
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
         let (line, last, mut is_sound) = (source.link.line.clone(), source.last, true);
         while next <= last && transfers < PAGE_TRANSFERS_MAX && began.elapsed() < PAGE_TIME_MAX {
-            let received = line.wait(SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
+            let received =
+                self.await_on(&line, SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
             let Some(Ok((height, proved))) = received else {
                 is_sound = false;
                 break;

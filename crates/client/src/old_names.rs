@@ -104,7 +104,7 @@ impl Client {
         }
         let asked: Vec<_> = places.iter().map(|place| parts[*place]).collect();
         let ask = async |validator| {
-            let client = self.only(validator);
+            let client = self.surveying(validator);
             let (mut proved, claimed) = (Vec::new(), client.witnessed_uses(label, job, &asked).await?.uses);
             for (&place, first) in places.iter().zip(claimed) {
                 if let Some(first) = first.filter(is_own) {

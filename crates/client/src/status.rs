@@ -80,7 +80,7 @@ async fn overview(link: Arc<Link>, network: NetworkId) -> Result<Overview, Setba
 impl Client {
     pub async fn status(&self, validator: ValidatorId) -> Result<StatusReply, Error> {
         self.checked_link(validator)?;
-        self.only(validator).read(None, |link| status(link, *self.network_id())).await
+        self.surveying(validator).read(None, |link| status(link, *self.network_id())).await
     }
 
     /// Gives one validator the members' decision to recover. It judges it by its own seals, and says no more.
@@ -98,7 +98,7 @@ impl Client {
 
     pub async fn overview(&self, validator: ValidatorId) -> Result<Overview, Error> {
         self.checked_link(validator)?;
-        self.only(validator).read(None, |link| overview(link, *self.network_id())).await
+        self.surveying(validator).read(None, |link| overview(link, *self.network_id())).await
     }
 
     /// Opens the stream to every validator that answers promptly, so that no submission waits for a

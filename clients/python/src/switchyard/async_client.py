@@ -15,6 +15,7 @@ from .crypto import SecretKey
 from .encoding import account_number, whole
 from .errors import AlreadyFinal, MaybePruned, Refused, Unanswered, UsedBeforeUpgrade
 from .follow import block_hash
+from .founding import Founders
 from .genesis import Account
 from .network import Network
 from .old_names import may_have_forgotten_names, receipt_of_old_name
@@ -69,7 +70,7 @@ class AsyncClient:
         self._standing: Standing | None = None
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
-        self._unsent = Unsent()
+        self._unsent, self._founders = Unsent(), Founders(self._genesis)
         self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 
@@ -239,7 +240,7 @@ class AsyncClient:
         last_block: bytes | None,
     ) -> AsyncGenerator[Iterator[Credit], None]:
         """As `credits`, for `Client`, which takes many at once. Each run must be read to its end."""
-        feed = Feed(self._reader(account), self._witnesses(), self._genesis, account, member)
+        feed = Feed(self._reader(account), self._witnesses(), self._genesis, self._founders, account, member)
         async with aclosing(feed.run(from_height, until_height, last_block)) as blocks:
             async for credits in blocks:
                 yield credits
@@ -266,4 +267,4 @@ class AsyncClient:
         home = self._home
         if home is None and account is not None:
             home = self._genesis.likely_member(account_number(account))
-        return Validators(self._network, self._proved, home, self._timeout_seconds)
+        return Validators(self._network, self._proved, home, self._timeout_seconds, not self._cross_check)

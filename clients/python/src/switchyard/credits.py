@@ -12,7 +12,7 @@ from .bookmark import Bookmark
 from .encoding import account_number, whole
 from .errors import Refused
 from .follow import Block, Follower
-from .founding import founding_members
+from .founding import Founders
 from .genesis import Genesis
 from .standing import WORD_AGE_MAX_SECONDS, Standing
 from .submission import Transfer
@@ -39,7 +39,13 @@ def _until(end: float, credits: deque[Credit]) -> Iterator[Credit]:
 
 class Feed:
     def __init__(
-        self, reads: Validators, standing: Standing, genesis: Genesis, account: int | None, member: int | None
+        self,
+        reads: Validators,
+        standing: Standing,
+        genesis: Genesis,
+        founders: Founders,
+        account: int | None,
+        member: int | None,
     ) -> None:
         if (account is None) == (member is None):
             raise ValueError("give either an account or a member")
@@ -48,6 +54,7 @@ class Feed:
         self._reads, self._standing, self._genesis, self._member = reads, standing, genesis, member
         self._account = None if account is None else account_number(account)
         self._claimed = None if member is None else genesis.claimed_accounts(member)
+        self._founders = founders
         self._members: dict[int, int] = {}
 
     async def run(
@@ -102,8 +109,5 @@ class Feed:
 
     async def _check_claim(self) -> None:
         """The network's id covers the accounts and not `by_member`, so that is held against them."""
-        if self._claimed is None:
-            return
-        for number, member in enumerate(await founding_members(self._reads, self._genesis)):
-            if (member == self._member) != (number in self._claimed[0]):
-                raise ValueError(f"the genesis's `by_member` is wrong about account {number}")
+        if self._member is not None and self._claimed is not None:
+            await self._founders.confirm(self._reads, self._member, self._claimed[0])

@@ -9,8 +9,8 @@
 6. A suspected home gets an occasional copy that nobody waits for. A prompt answer clears it.
 7. A refusal stands only when more validators sign it than can lie, and `pruned` only once all have answered.
    So does a `conflict` over a name that `may_be_old`. One whose refusal the answer belies becomes a suspect.
-8. While an attempt's bytes keep coming, the request does not time out, unless more validators than can lie
-   have said `behind`. Nor is a long message asked of another before half the timeout has passed.
+8. While an attempt's bytes keep coming, the request does not time out, unless no honest validator can
+   be their sender. Nor is a long message asked of another before half the timeout has passed.
 
 It runs on callbacks, because an outage puts thousands of submissions into races at once.
 """
@@ -23,6 +23,7 @@ from time import monotonic
 from typing import Any, Generic, TypeVar
 
 from .errors import Refused, Unanswered
+from .roll import ROLL_INTERVAL_SECONDS
 from .setback import PASSING_CAUSES, SETBACKS, Hearsay, Word
 from .tally import Tally
 from .validators import GAP_MAX_SECONDS, Validator, Validators
@@ -99,7 +100,9 @@ class Race(Generic[T]):
             self._watch(first, *begun)
         else:
             self._launch(first or validators.favourite, now)
-        self._timer = validators.loop.call_later(min(self._hedge_at, self._deadline) - now, self._look)
+        self._timer = validators.loop.call_later(
+            min(self._hedge_at, self._deadline - validators.timeout_seconds / 2) - now, self._look
+        )
         if first is None and validators.take_probe(now):
             self._probe(validators.home, now)
         if width > 1:
@@ -226,8 +229,12 @@ class Race(Generic[T]):
             return
         now = monotonic()
         wake_at = min(self._deadline, self._tally.ends_at) if self._tally else self._deadline
-        if now >= wake_at and not self._tallied().is_too_early():
-            wake_at = min(self._delivering_until(GAP_MAX_SECONDS), wake_at + OVERTIME_MAX_SECONDS)
+        # The roll must be answered before the timeout ends.
+        roll_at = self._deadline - self._validators.timeout_seconds / 2
+        if now >= min(roll_at, wake_at) and (excused_until := self._excused_until(now)) > now:
+            roll_at = now + ROLL_INTERVAL_SECONDS
+            if now >= wake_at:
+                wake_at = min(excused_until, wake_at + OVERTIME_MAX_SECONDS)
         if now >= wake_at:
             silent = next((validator.validator for validator, _ in self._running.values()), None)
             self._ended.set_exception(self._tallied().give_up(self._validators.timeout_seconds, silent))
@@ -235,7 +242,7 @@ class Race(Generic[T]):
         # In overtime too, since those that are sending may all be liars.
         self._pay_owed(now)
         self._hedge(now)
-        times = [self._retry_at if self._owed else 0.0, self._hedge_at if self._running else 0.0]
+        times = [roll_at, self._retry_at if self._owed else 0.0, self._hedge_at if self._running else 0.0]
         wake_at = min([wake_at, *(time for time in times if time > now)])
         self._timer.cancel()
         self._timer = self._validators.loop.call_later(wake_at - now, self._look)
@@ -286,6 +293,19 @@ class Race(Generic[T]):
             if not is_free and not validators.hedges.take(validators.answers, self._look):
                 return
             self._launch(validator, now)
+
+    def _excused_until(self, now: float) -> float:
+        """Rule 8."""
+        validators, until = self._validators, 0.0
+        for validator, started in self._running.values():
+            if (its := validator.delivering_until(started, GAP_MAX_SECONDS)) <= now:
+                continue
+            if validator is validators.trusted:
+                until = max(until, its)
+            elif self._tallied().has_hope():
+                began = self._deadline - validators.timeout_seconds
+                until = max(until, min(its, validators.roll.attended_until(began)))
+        return until
 
     def _delivering_until(self, gap: float) -> float:
         times = (validator.delivering_until(started, gap) for validator, started in self._running.values())

@@ -18,10 +18,12 @@ class Tally:
         """Signed refusals that asking again would not change. None stands for a good answer."""
         self.ends_at = inf
         self._laggards: set[int] = set()
+        self._spent: set[int] = set()
         self._last_setback: str | None = None
 
     def record(self, validator: int, setback: Exception | None, now: float) -> int:
         """Raises `Refused` once a refusal stands, and otherwise says how many validators to be asking."""
+        self._spent.add(validator)
         if setback is not None:
             self._last_setback = f"validator {validator}: {str(setback)!r}"
         if isinstance(setback, Word) and setback.cause == "behind":
@@ -46,9 +48,9 @@ class Tally:
         # The first refusal may be a lone liar's.
         return 1 if agreeing <= 1 else self._witnesses - agreeing
 
-    def is_too_early(self) -> bool:
-        """Whether an honest validator has said that it cannot answer yet."""
-        return len(self._laggards) >= self._witnesses
+    def has_hope(self) -> bool:
+        """Whether an honest validator may yet answer: it is not too early, and more are left than can lie."""
+        return len(self._laggards) < self._witnesses <= self._validators - len(self._spent)
 
     def refusers(self) -> list[int]:
         """Those whose refusal no honest validator gives if another has the answer."""

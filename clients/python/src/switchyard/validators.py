@@ -13,6 +13,7 @@ from .genesis import liars_max
 from .link import Link
 from .network import Network
 from .proved import Proved
+from .roll import Roll
 from .silence import Lookout
 from .stream import Stream
 
@@ -136,7 +137,9 @@ class Ration:
 class Validators:
     """Requests start at one validator, since its answers then share messages and certificates."""
 
-    def __init__(self, network: Network, proved: Proved, home: int | None, timeout_seconds: float) -> None:
+    def __init__(
+        self, network: Network, proved: Proved, home: int | None, timeout_seconds: float, trusts_home: bool
+    ) -> None:
         self.all = [Validator(network, number, proved, self) for number in range(len(network.addresses))]
         self.home = random.choice(self.all) if home is None else self.all[home]
         random.shuffle(self.all)
@@ -144,6 +147,8 @@ class Validators:
         """The home, or while that is a suspect, its stand-in."""
         self.witnesses = liars_max(len(self.all)) + 1
         self.timeout_seconds = timeout_seconds
+        self.roll = Roll(network, proved, timeout_seconds)
+        self.trusted = self.home if trusts_home else None
         self.loop = asyncio.get_running_loop()
         self.is_closed = False
         self.answers = 0
@@ -159,6 +164,7 @@ class Validators:
         self.is_closed = True
         if streams := [task for validator in self.all if (task := validator.disconnect())]:
             await asyncio.wait(streams)
+        await self.roll.close()
 
     def note_answer(self, validator: Validator, started: float, now: float) -> None:
         self.answers += 1

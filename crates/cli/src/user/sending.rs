@@ -84,16 +84,17 @@ async fn lack_of_authority(
             operators.get(member.index()) == Some(&submission.key)
         }
         // One validator's word is enough to go ahead, since the ledger judges again.
-        Scope::Account(payer) => match client.only(ready).with_timeout(QUICK_WAIT).account(payer, None).await
-        {
-            Ok((_, account)) if account.key == submission.key => true,
-            _ => match client.account(payer, None).await {
-                Err(error) if error.is_refusal(Cause::NotFound) => {
-                    return Ok(refused(Cause::UnknownPayer, "an account that it debits does not exist"));
-                }
-                read => read?.1.key == submission.key,
-            },
-        },
+        Scope::Account(payer) => {
+            match client.surveying(ready).with_timeout(QUICK_WAIT).account(payer, None).await {
+                Ok((_, account)) if account.key == submission.key => true,
+                _ => match client.account(payer, None).await {
+                    Err(error) if error.is_refusal(Cause::NotFound) => {
+                        return Ok(refused(Cause::UnknownPayer, "an account that it debits does not exist"));
+                    }
+                    read => read?.1.key == submission.key,
+                },
+            }
+        }
     };
     Ok(refused(Cause::Unauthorised, "its key does not own all that it acts on").filter(|_| !is_owner))
 }

@@ -16,7 +16,7 @@
 //! 8. A submission that the network has turned away needs a place in the backlog to try again, and keeps it.
 //!    While none is free, new submissions queue for one too.
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
-//!    timeout unless it is a single payment, or more validators than can lie have said `behind`. A short message is
+//!    timeout unless it is a single payment, or no honest validator [can be](crate::roll) its sender. A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
 
 mod attempt;
@@ -36,6 +36,7 @@ pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::TRICKLE_MAX;
+use crate::roll::ROLL_INTERVAL;
 use crate::setback::Setback;
 use crate::{Client, Error};
 
@@ -160,6 +161,8 @@ struct Race<'a, T, A> {
     hedge_at: Instant,
     /// When to see whether the newest validator has become a suspect since it was asked.
     look_at: Option<Instant>,
+    /// When to see to the roll, which must be answered before the timeout ends.
+    roll_at: Option<Instant>,
     /// The last look found that others had passed the newest attempt.
     is_passed: bool,
     tally: Tally,
@@ -191,6 +194,7 @@ where
             hedges: 0,
             hedge_at: began,
             look_at: None,
+            roll_at: (kind == Kind::Read || client.is_bulk).then(|| began + client.timeout / 2),
             is_passed: false,
             tally: Tally::new(client.network().committee(), client.only.is_some()),
             // One validator's outage must not hold up what can go to others.
@@ -310,13 +314,16 @@ where
     /// In a stall there may be 200,000 requests, so one with nothing running must not wake for a hedge.
     fn wake_at(&self, deadline: Instant) -> Instant {
         let hedge_at = self.look_at.into_iter().chain([self.hedge_at]).filter(|_| !self.running.is_empty());
-        self.retry_at.into_iter().chain(hedge_at).fold(deadline, Instant::min)
+        self.retry_at.into_iter().chain(self.roll_at).chain(hedge_at).fold(deadline, Instant::min)
     }
 
     /// Whether to go on.
     fn on_timer(&mut self, now: Instant) -> bool {
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.retry(now);
+        }
+        if self.roll_at.is_none_or(|roll_at| roll_at <= now) && now >= self.began + self.client.timeout / 2 {
+            self.roll_at = (self.arriving_until() > now).then(|| now + ROLL_INTERVAL);
         }
         let looks = self.look_at.take_if(|look_at| *look_at <= now).is_some();
         if looks && !self.client.is_bulk {
@@ -354,7 +361,11 @@ where
         let in_time = |attempt: &Attempt| may_wait && attempt.started < self.began + self.client.timeout;
         let excuses =
             self.running.iter().filter(in_time).map(|one| self.excuse(one, self.client.transfer_max()));
-        excuses.max().unwrap_or(self.began)
+        match excuses.max().filter(|until| *until > Instant::now()) {
+            Some(until) if self.tally.may_wait_on_liars() => until.min(self.began + self.client.timeout),
+            Some(until) => until.min(self.client.attended_until(self.began)),
+            None => self.began,
+        }
     }
 
     fn excuse(&self, attempt: Attempt, longest: Duration) -> Instant {

@@ -128,6 +128,13 @@ impl Tally {
         self.saying(Cause::Behind).count() >= self.witnesses
     }
 
+    /// Whether those that have neither failed nor answered may all be liars.
+    pub fn may_wait_on_liars(&self) -> bool {
+        let spent: ValidatorSet =
+            self.setbacks.iter().map(|(validator, _)| *validator).chain(self.answered.iter()).collect();
+        !self.sole_source && self.committee.size() - spent.len() < self.witnesses
+    }
+
     fn pruned(&self, detail: String) -> Error {
         let pruners = self.saying(Cause::Pruned).map(|(validator, _)| *validator);
         let heard: ValidatorSet = pruners.chain(self.answered.iter()).collect();

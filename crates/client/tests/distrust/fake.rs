@@ -56,6 +56,8 @@ pub enum Conduct {
     ReplaysOnce,
     /// Fills its streams with messages that answer nothing.
     Murmurs,
+    /// As `Murmurs`, as fast as a slow line, and never ends an answer to a read.
+    Babbles,
     /// Sends nothing on a stream of movements, and junk on one of blocks.
     Withholds,
     /// Has a submission ordered, and keeps the receipt for six seconds.
@@ -139,7 +141,11 @@ impl Fake {
         let (conduct, chain) = (*self.conduct.lock(), &mut *self.chain.lock());
         let submission: Submission = borsh::from_slice(submission).unwrap();
         let proof = match conduct {
-            Conduct::Frozen | Conduct::Stalled | Conduct::FallsSilent | Conduct::Murmurs => return None,
+            Conduct::Frozen
+            | Conduct::Stalled
+            | Conduct::FallsSilent
+            | Conduct::Murmurs
+            | Conduct::Babbles => return None,
             Conduct::Down => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
             Conduct::KnowsOtherUse => Err(Cause::Conflict),
@@ -172,7 +178,7 @@ impl Fake {
         *self.reads.lock() += 1;
         let conduct = *self.conduct.lock();
         match conduct {
-            Conduct::Frozen => std::future::pending().await,
+            Conduct::Frozen | Conduct::Babbles => std::future::pending().await,
             Conduct::Down => Err(Status::unavailable("down")),
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
             Conduct::Slow => tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(conduct)).await,
@@ -228,6 +234,11 @@ impl Validator for Service {
             tokio::time::sleep(Duration::from_millis(25) * u32::from(number > 0)).await;
             Ok(Answers { pulse: true, ..Answers::default() })
         });
+        if *fake.conduct.lock() == Conduct::Babbles {
+            let murmurs = |()| stream::iter(vec![Ok(Answers::default()); 100]);
+            let ticks = stream::repeat(Duration::from_millis(25)).then(tokio::time::sleep);
+            return Ok(Response::new(ticks.flat_map(murmurs).boxed()));
+        }
         let submissions =
             request.into_inner().flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
         let answer =

@@ -2,6 +2,7 @@
 
 mod fake;
 mod ledger;
+mod lines;
 mod reads;
 mod standing;
 mod submissions;

@@ -153,17 +153,31 @@ async fn replay_from_all(
     let mut sources: Vec<_> = client.validators().collect();
     sources
         .sort_by_key(|source| Reverse(node_of(*source).map(|node| (node.oldest_height <= 1, node.height))));
+    let (validators, mut pruners) = (sources.len(), ValidatorSet::default());
     let turn = async |source, is_patient| {
+        let commit_wait_max = match is_patient {
+            false => replay::TURN_MAX,
+            // Those that are left may all be liars.
+            true if validators - pruners.len() < client.witnesses() => patience,
+            true => Duration::MAX,
+        };
         let client =
             client.for_bulk().with_timeout(if is_patient { patience } else { patience.min(PATIENCE_MAX) });
         let claimed = Height(node_of(source).map_or(0, |node| node.height));
         let before = auditor.newest().height;
-        let stop = match replay(&client, source, target.unwrap_or(claimed), is_patient, auditor).await {
+        let stop = match replay(&client, source, target.unwrap_or(claimed), commit_wait_max, auditor).await {
             Ok(()) if target.is_some() => Stop::Done,
             Ok(()) => Stop::Unserved("it has no more".into()),
             Err(stop) => stop,
         };
-        Turn { has_gained: auditor.newest().height > before, stop }
+        let has_gained = auditor.newest().height > before;
+        if has_gained {
+            pruners = ValidatorSet::default();
+        }
+        if matches!(stop, Stop::Pruned) {
+            pruners.insert(source);
+        }
+        Turn { has_gained, stop }
     };
     go_round(sources, client.witnesses(), turn).await
 }

@@ -16,13 +16,13 @@ use super::sources::Stop;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// A liar may serve true commits as slowly as it likes.
-const TURN_MAX: Duration = Duration::from_secs(30);
+pub const TURN_MAX: Duration = Duration::from_secs(30);
 
 pub async fn replay(
     client: &Client,
     source: ValidatorId,
     until: Height,
-    is_patient: bool,
+    commit_wait_max: Duration,
     auditor: &mut Auditor,
 ) -> Result<(), Stop> {
     let from = auditor.newest().height.next();
@@ -36,10 +36,7 @@ pub async fn replay(
     let (mut checks, mut stop, began, mut shown) = (VecDeque::new(), None, Instant::now(), Instant::now());
     while auditor.newest().height < until {
         while stop.is_none() && checks.len() < threads {
-            let next = timeout(
-                if is_patient { Duration::MAX } else { TURN_MAX },
-                served(client, source, next_commit(&mut commits)),
-            );
+            let next = timeout(commit_wait_max, served(client, source, next_commit(&mut commits)));
             match next.await.unwrap_or(Err(Stop::Silent)) {
                 Ok((steps, rest)) => {
                     checks.push_back(spawn_blocking(move || SignedCommit::check(&network, &steps, &rest)));

@@ -174,7 +174,7 @@ fn clipped(text: &str) -> String {
 async fn checked_evidence(client: &Client, views: &[&View]) -> Vec<Equivocation> {
     let mut proofs = BTreeMap::new();
     for view in views {
-        let accuser = client.only(view.validator).with_timeout(SURVEY_PATIENCE_MAX);
+        let accuser = client.surveying(view.validator).with_timeout(SURVEY_PATIENCE_MAX);
         for evidence in &view.engine.evidence {
             if proofs.contains_key(&evidence.first.signer) {
                 continue;

@@ -1,0 +1,70 @@
+//! Whether an honest validator could be serving this client. Bytes prove nothing until their message is whole, so a liar's
+//! look just like those of a slow line. They keep a call open past its timeout only while more validators than can
+//! lie sign, again and again, that they are in touch with a quorum.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use switchyard_api::question::Call;
+use switchyard_api::{AccountsReply, AccountsRequest};
+use tokio::time::{Instant, timeout};
+
+use crate::Client;
+use crate::link::Link;
+
+/// An answered roll call holds for the timeout, and at least this long. On a full line it takes seconds.
+const LEASE_MIN: Duration = Duration::from_secs(5);
+/// How often a call whose bytes are arriving sees to the roll, from half its timeout on.
+pub(crate) const ROLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// All calls share one roll call.
+#[derive(Default)]
+pub(crate) struct Roll {
+    is_open: bool,
+    answered_at: Option<Instant>,
+    failed_at: Option<Instant>,
+}
+
+impl Client {
+    /// The latest end for a wait that `began` then, whatever bytes arrive. It calls the roll if that is due.
+    pub(crate) fn attended_until(&self, began: Instant) -> Instant {
+        if self.only.is_some() {
+            return began + self.overtime_for_one;
+        }
+        let (lease, roll) = (self.timeout.max(LEASE_MIN), &mut *self.shared.roll.lock());
+        let is_past = |time: Option<Instant>, span| time.is_none_or(|time| time.elapsed() >= span);
+        if !roll.is_open
+            && began.elapsed() >= self.timeout / 2
+            && is_past(roll.answered_at, lease / 3)
+            && is_past(roll.failed_at, ROLL_INTERVAL)
+        {
+            roll.is_open = true;
+            let (outcome, call) =
+                (self.shared.roll.clone(), call(self.shared.links.clone(), self.witnesses()));
+            tokio::spawn(async move {
+                let is_answered = timeout(lease, call).await == Ok(true);
+                let roll = &mut *outcome.lock();
+                *if is_answered { &mut roll.answered_at } else { &mut roll.failed_at } = Some(Instant::now());
+                roll.is_open = false;
+            });
+        }
+        match roll.answered_at.max(Some(began)) {
+            heard_at if roll.failed_at > heard_at => began + self.timeout,
+            heard_at => heard_at.unwrap_or(began) + lease,
+        }
+    }
+}
+
+/// A validator gives its latest state only after it has heard from a quorum.
+async fn call(links: Vec<Arc<Link>>, witnesses: usize) -> bool {
+    let latest = || Call::GetAccounts(AccountsRequest { without_proofs: true, ..AccountsRequest::default() });
+    let mut open: FuturesUnordered<_> =
+        links.iter().map(|link| link.witness::<AccountsReply>(latest())).collect();
+    let mut present = 0;
+    while present < witnesses && present + open.len() >= witnesses {
+        present += usize::from(matches!(open.next().await, Some(Ok(_))));
+    }
+    present == witnesses
+}

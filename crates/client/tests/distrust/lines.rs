@@ -1,0 +1,55 @@
+//! A liar's junk comes as fast as a slow line's bytes would. Its stream of submissions keeps the connection busy.
+
+use std::time::Duration;
+
+use switchyard_client::{Cause, Client, Error, Holder, Options};
+use switchyard_types::*;
+use tokio::time::timeout;
+
+use crate::fake::Conduct::{self, *};
+use crate::fake::Fakes;
+use crate::ledger::VALIDATORS;
+use crate::reads::three_blocks;
+
+/// The junk would be good for 30 s at least.
+const HELD: Duration = Duration::from_secs(20);
+
+fn babbling_among(honest: Conduct) -> Fakes {
+    let mut conducts = [honest; VALIDATORS];
+    conducts[0] = Babbles;
+    three_blocks(&conducts)
+}
+
+async fn assert_calls_end(honest: Conduct) {
+    let net = babbling_among(honest);
+    let (client, parts) = (net.hasty(), [net.payment(1, None)]);
+    let calls = async {
+        tokio::join!(
+            client.submit_in_order(&parts, None, drop),
+            client.block(Height(1)),
+            client.movements(Holder::Account(AccountId(0)), Height(1)..=Height(3), |_| {}),
+        )
+    };
+    let ends = timeout(HELD, calls).await.unwrap_or_else(|_| panic!("held among {honest:?}"));
+    assert!(matches!(ends, (Err(Error::Unknown { .. }), Err(_), Err(_))), "{ends:?}");
+}
+
+#[tokio::test]
+async fn junk_at_the_rate_of_a_slow_line_prolongs_no_wait() {
+    let honest = [Down, Frozen, Refuses(Cause::Busy), Refuses(Cause::Behind)];
+    futures_util::future::join_all(honest.map(assert_calls_end)).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_once_the_honest_have_pruned_the_block_or_in_a_survey() {
+    let net = babbling_among(Lacks(1));
+    let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
+    let client = Client::new(net.client.network().clone(), options).unwrap();
+    let (liar, parts) = (client.only(ValidatorId(0)), [net.payment(1, None)]);
+    let reads =
+        async { tokio::join!(client.block(Height(1)), client.header_held_by(ValidatorId(0), Height(1))) };
+    tokio::select! {
+        ends = timeout(HELD, reads) => assert!(matches!(ends, Ok((Err(_), Err(_)))), "{ends:?}"),
+        end = liar.submit_in_order(&parts, None, drop) => panic!("a validator that the user has chosen is waited for: {end:?}"),
+    }
+}
