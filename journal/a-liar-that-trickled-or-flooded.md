@@ -15,6 +15,6 @@ at most, and not once f + 1 have said `behind`.
 `test_empty_messages_do_not_hold_a_submission_past_its_timeout` and `test_a_validator_whose_signed_refusal_a_receipt_belies_is_left`. The older test of a line's wait now
 delivers a full packet each time, where it delivered one byte.
 
-**What is left.** While no honest validator can answer, a liar that sends 2 kB/s looks just like the only holder on a slow line, and gets the five minutes.
+**What was left.** A liar that sends 2 kB/s still got the five minutes. See [the roll call](junk-passed-for-a-slow-line.md).
 
 **Cost.** A line under 2 kB/s a connection gets no extra time.

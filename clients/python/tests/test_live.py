@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from dataclasses import replace
 from pathlib import Path
 from uuid import UUID
@@ -210,3 +211,17 @@ def test_reruns_get_their_first_result_after_a_checkpoint(cluster: Cluster) -> N
         with pytest.raises(Refused, match="pruned"):
             next(client.credits(1, account=1))
         assert client.account(1).balance == 10**9 + 5
+
+
+def test_a_wrong_key_is_refused_for_good_by_the_first_call_after_its_minute(cluster: Cluster) -> None:
+    cluster.await_all_voting()
+    network = cluster.network
+    with Client(network) as client:
+        client.submit(pay(client, network, Transfer(0, 1, 1)))
+        time.sleep(0.01)
+        content = Content(UUID(int=new_id().int - (60_000 << 80)), None, (Transfer(0, 1, 1),))
+        time.sleep(0.01)
+        with pytest.raises(Refused):
+            client.submit(
+                Submission.sign(network.genesis.network_id, network.genesis.test_account_key(1), content)
+            )

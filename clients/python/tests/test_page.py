@@ -64,3 +64,12 @@ def test_the_service_pays_each_invoice_once_across_a_crash_and_a_lost_database(c
                 assert subprocess.run(service, cwd=folder, capture_output=True).returncode == 1
             saved = lines[0] + "\ufeff" + "".join(lines[1:]) + "\n to-nobody ,99,5\n"
             (folder / "invoices.csv").write_text(saved, encoding="utf-8-sig", newline="\r\n")
+
+
+def test_the_service_pays_once_its_wrong_key_is_mended(cluster: Cluster) -> None:
+    (cluster.folder / "invoices.csv").write_text("invoice-17,2,1050\n")
+    for key, status in (("1", 1), ("PAYER", 0)):
+        program = SERVICE.replace("test_account_key(PAYER)", f"test_account_key({key})")
+        ran = subprocess.run([sys.executable, "-c", program, ".", "invoices.csv"], cwd=cluster.folder)
+        assert ran.returncode == status
+    assert cluster.run("balance 2")["balance"] == 10**9 + 1050

@@ -227,6 +227,7 @@ impl Client {
             Past::New if self.may_meet_old_names() => &self.for_new_names(),
             Past::New | Past::Unknown => self,
         };
+        let mut has_closed = false;
         loop {
             let ask = |validator| {
                 let ticket = (!outgoing.is_disputed.load(Ordering::Relaxed)).then(|| send(validator));
@@ -243,9 +244,16 @@ impl Client {
                 self.latest_header().await.ok();
             }
             let expiry = outgoing.content.id.time() + limits::ID_LATE_MAX + Duration::from_micros(1);
-            if answer.as_ref().is_err_and(|error| error.refusal_for_now().is_some()) && expiry < now() {
+            if answer.as_ref().is_err_and(|error| error.refusal_for_now().is_some())
+                && expiry < now()
+                && !has_closed
+            {
                 // Only a later block makes the refusal final, and an idle network makes one only if asked.
-                Box::pin(self.close_period(expiry)).await.ok();
+                has_closed = Box::pin(self.close_period(expiry)).await.is_ok();
+                if has_closed {
+                    answer.map_err(|error| self.with_first_cause(outgoing.content.id, error)).ok();
+                    continue;
+                }
             }
             let receipt = answer.map_err(|error| self.with_first_cause(outgoing.content.id, error))?;
             let is_new = outgoing.is_new && outgoing.began.elapsed() <= RECEIPT_DELAY_MAX;

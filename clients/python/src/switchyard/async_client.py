@@ -40,6 +40,7 @@ from .v1 import validator_pb2 as api
 from .validators import Validators
 
 REFUSAL_PAUSE_SECONDS = 1.0
+CLOSING_TRIES = 5
 ID_LATE_MAX_US = 60_000_000
 # A call that has taken longer asks the witnesses even about a new submission: a recovery may have come.
 RECEIPT_DELAY_MAX_SECONDS = 5.0
@@ -104,11 +105,7 @@ class AsyncClient:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
         content = submission.content
         try:
-            first = await self._standing_receipt(submission)
-        except Unanswered as silence:
-            if silence.cause:
-                await self._note_refusal(content.id, silence.cause)
-            raise
+            first = await self._final_receipt(submission)
         except Refused as refusal:
             if refusal.cause == "expired" and (cause := self._refused_for_now.pop(content.id, None)):
                 raise Refused(cause, "its minute has passed, so it can no longer settle") from None
@@ -127,21 +124,38 @@ class AsyncClient:
             raise UsedBeforeUpgrade(first.height, first.outcomes)
         return first
 
-    async def _note_refusal(self, refused: UUID, cause: str) -> None:
-        """It is final once a block is past the id's minute. An idle network makes one only if asked."""
+    async def _final_receipt(self, submission: Submission, may_repeat: bool = True) -> Confirmation:
+        try:
+            return await self._standing_receipt(submission)
+        except Unanswered as silence:
+            if not (
+                silence.cause
+                and await self._note_refusal(submission.content.id, silence.cause)
+                and may_repeat
+            ):
+                raise
+        return await self._final_receipt(submission, may_repeat=False)
+
+    async def _note_refusal(self, refused: UUID, cause: str) -> bool:
+        """True after the id's minute. A later block makes it final, so an idle network is asked for one."""
         self._refused_for_now[refused] = cause
         if len(self._refused_for_now) > IN_FLIGHT_MAX:
             self._refused_for_now.popitem(last=False)
-        if (expiry_us := (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1) < time.time_ns() // 1000:
+        expiry_us = (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1
+        if is_late := expiry_us < time.time_ns() // 1000:
             request, reads = api.HeightAtRequest(time_us=expiry_us, close=True), self._reader()
             close = in_tasks(
                 lambda link, _: link.ask("GetHeightAt", request, api.HeightAtReply, signed=False)
             )
             with suppress(Refused, Unanswered, TimeoutError):
-                async with asyncio.timeout(REFUSAL_PAUSE_SECONDS):
-                    await Race(reads, close).run(random.choice(reads.all))
+                for _ in range(CLOSING_TRIES):
+                    async with asyncio.timeout(REFUSAL_PAUSE_SECONDS):
+                        if (await Race(reads, close).run(random.choice(reads.all)))[-1].closed:
+                            break
+                    await asyncio.sleep(REFUSAL_PAUSE_SECONDS)
         # A caller that sends it again at once must not flood the validators.
         await asyncio.sleep(min(REFUSAL_PAUSE_SECONDS, self._timeout_seconds))
+        return is_late
 
     async def _first_receipt(self, submission: Submission) -> Confirmation:
         self._enter_loop()

@@ -1,5 +1,6 @@
 use serde_json::Value;
-use switchyard_types::ValidatorId;
+use switchyard_client::{Client, Network, Options};
+use switchyard_types::*;
 
 use crate::fixture::{Net, number};
 use crate::{OPENING, balance, new_key};
@@ -88,4 +89,21 @@ fn a_transfer_goes_round_its_validator_and_sends_nothing_without_a_quorum() {
     processes.start_all().unwrap();
     folder.await_status(|status| status["voters"] == 4);
     assert_eq!(balance(folder, 1), OPENING - 2);
+}
+
+#[test]
+fn a_wrong_key_is_refused_for_good_by_the_first_call_after_its_minute() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = client.network().genesis.test.unwrap().key(TestKey::Account(AccountId(1)));
+        let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: String::new() };
+        let signed_at = Timestamp(switchyard_client::now().0 - limits::ID_LATE_MAX.as_micros() as u64);
+        let id = SubmissionId::new(signed_at, &[1; 10]);
+        let content = Content { id, name: None, action: Action::Transfers(vec![transfer]) };
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        let end = client.submit(&Submission::sign(client.network_id(), &key, content), None).await;
+        assert!(matches!(end, Err(switchyard_client::Error::Refused { .. })), "{end:?}");
+    });
 }
