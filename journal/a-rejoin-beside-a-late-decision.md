@@ -10,4 +10,5 @@ The cause was found by reading, and then shown in the simulator. The failed run 
 
 **Cost.** A validator that the decision does not name votes 2 s later.
 
-**Test.** The simulator's test of a late decision in `decisions.rs` now delivers it half a second late, and watches the epoch for 4 s more. It fails without the fix.
+**Test.** `a_validator_whose_decision_comes_late_does_not_rejoin_beside_it` delivers the decision half a second late, and watches the epoch for 4 s more. It fails without the fix.
+At first it replaced an older test of a late decision. A second model found that it no longer covered lost batches, or a decision that comes just as the epoch ends, so the older test is back beside it.

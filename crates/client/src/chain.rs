@@ -34,6 +34,9 @@ impl Sealed {
     }
 }
 
+/// Is given a finality, and its last header.
+type Check = fn(&Chain, &Header, Finality) -> Result<Vec<Arc<Sealed>>, Setback>;
+
 #[derive(Default)]
 struct Recent {
     by_height: HashMap<Height, Arc<Sealed>>,
@@ -46,8 +49,6 @@ pub(crate) struct Chain {
     root: EpochChain,
     /// The genesis, if there is a checkpoint.
     below_root: Option<EpochChain>,
-    /// The epochs up to the checkpoint, as one who had no checkpoint would believe them.
-    retired: EpochChain,
     recent: RwLock<Recent>,
     /// Held while a certificate is checked. Every stream brings one for the same block at about the same
     /// time, and all but the first then find the header proved. It blocks for that fraction of a millisecond:
@@ -59,13 +60,8 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub fn new(network: &Network) -> Self {
-        let mut retired = EpochChain::new(&network.genesis);
-        for handoff in network.checkpoint.iter().flat_map(|checkpoint| checkpoint.handoffs().iter()) {
-            retired.extend(handoff).expect("the checkpoint was proved in this way");
-        }
         let root = network.checkpoint.clone().unwrap_or_else(|| EpochChain::new(&network.genesis));
         Self {
-            retired,
             epochs: RwLock::new(root.clone()),
             root,
             below_root: network.checkpoint.as_ref().map(|_| EpochChain::new(&network.genesis)),
@@ -114,25 +110,7 @@ impl Chain {
     }
 
     pub async fn prove_decoded(&self, finality: Finality, source: &Api) -> Result<Vec<Arc<Sealed>>, Setback> {
-        let &Header { epoch, height, .. } = finality.headers.last().ok_or(ProofError::BrokenChain)?;
-        if let Some(known) = self.known(&finality.headers) {
-            return Ok(known);
-        }
-        self.learn_epoch(epoch, source).await?;
-        match self.check(height, finality.clone()) {
-            Err(Setback::Lie { .. }) if self.take_recovery(source).await? => self.check(height, finality),
-            proved => proved,
-        }
-    }
-
-    fn check(&self, height: Height, finality: Finality) -> Result<Vec<Arc<Sealed>>, Setback> {
-        let _turn = self.checking[height.0 as usize % CHECKING_LOCKS].lock();
-        if let Some(known) = self.known(&finality.headers) {
-            return Ok(known);
-        }
-        // The lock is held until it is remembered, so that no recovery comes in between.
-        let epochs = self.epochs.read();
-        self.remember(finality.check(&epochs)?)
+        self.prove_by(Self::check, finality, source).await
     }
 
     /// As `prove_decoded`, but also takes headers from before the checkpoint, and marks them.
@@ -141,10 +119,46 @@ impl Chain {
         finality: Finality,
         source: &Api,
     ) -> Result<Vec<Arc<Sealed>>, Setback> {
-        if finality.headers.last().is_none_or(|last| last.epoch >= self.retired.current().config.number) {
-            return self.prove_decoded(finality, source).await;
+        self.prove_by(Self::check_despite_checkpoint, finality, source).await
+    }
+
+    /// Whatever fails the `check` may be of a chain that a recovery has put in place of the known one.
+    async fn prove_by(
+        &self,
+        check: Check,
+        finality: Finality,
+        source: &Api,
+    ) -> Result<Vec<Arc<Sealed>>, Setback> {
+        let last = finality.headers.last().ok_or(ProofError::BrokenChain)?.clone();
+        if let Some(known) = self.known(&finality.headers) {
+            return Ok(known);
         }
-        let finality = Arc::new(finality.check(&self.retired)?);
+        self.learn_epoch(last.epoch, source).await?;
+        match check(self, &last, finality.clone()) {
+            Err(_) if self.take_recovery(source).await? => check(self, &last, finality),
+            proved => proved,
+        }
+    }
+
+    fn check(&self, last: &Header, finality: Finality) -> Result<Vec<Arc<Sealed>>, Setback> {
+        let _turn = self.checking[last.height.0 as usize % CHECKING_LOCKS].lock();
+        if let Some(known) = self.known(&finality.headers) {
+            return Ok(known);
+        }
+        // The lock is held until it is remembered, so that no recovery comes in between.
+        let epochs = self.epochs.read();
+        self.remember(finality.check(&epochs)?)
+    }
+
+    fn check_despite_checkpoint(
+        &self,
+        last: &Header,
+        finality: Finality,
+    ) -> Result<Vec<Arc<Sealed>>, Setback> {
+        if last.epoch >= self.epochs.read().trusted_from() {
+            return self.check(last, finality);
+        }
+        let finality = Arc::new(finality.check(&self.epochs().unpinned())?);
         let seal = |(place, header): (usize, &Header)| {
             Arc::new(Sealed {
                 hash: header.hash(),

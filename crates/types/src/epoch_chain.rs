@@ -131,6 +131,11 @@ impl EpochChain {
         Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..self }
     }
 
+    /// This chain as one who had no checkpoint would believe it.
+    pub fn unpinned(self) -> Self {
+        Self { trusted_from: EpochNumber(0), ..self }
+    }
+
     /// This chain as it was at the start of the era that holds `epoch`, with no checkpoint.
     pub fn before(&self, epoch: EpochNumber) -> Self {
         let handoffs = Handoffs(self.handoffs.between(EpochNumber(1), epoch).to_vec());

@@ -12,7 +12,6 @@ from .chain import Decision, Finality, Handoff
 from .channel import Channel, call
 from .crypto import Purpose, digest, signed_bytes, verifies
 from .encoding import ProofError, decode, require, uint
-from .epochs import BeforeCheckpoint
 from .network import Network
 from .proved import Proved
 from .receipt import Sealed
@@ -78,8 +77,6 @@ class Link:
         """A check that fails is made again with this validator's handoffs, as the chain may have moved."""
         try:
             return check()
-        except BeforeCheckpoint:
-            raise
         except ProofError:
             await self.learn_epochs()
             return check()

@@ -273,6 +273,21 @@ fn a_checkpoint_that_is_given_up_neither_blocks_the_recovery_nor_hides_it_from_a
 }
 
 #[test]
+fn payments_get_their_receipts_under_a_checkpoint_that_is_given_up() {
+    let mut doomed = Doomed::start();
+    doomed.switch_to(&["hotstuff", "raft", "pbft"]);
+    doomed.pay(2);
+    doomed.run("checkpoint --out checkpoint.json").done();
+    doomed.recover(&ALL);
+    assert_eq!([doomed.pay(2)["repeat"].take(), doomed.pay(2)["repeat"].take()], [false, true]);
+    doomed.run("transfer --from 0 --to 1 --amount 4").done();
+    assert_eq!(
+        doomed.run("balance 1").done()["balance"],
+        doomed.run("balance 2").done()["balance"].as_u64().unwrap() + 7
+    );
+}
+
+#[test]
 fn a_running_feed_of_credits_stops_and_says_what_to_undo() {
     for switches in [&[][..], &["hotstuff"], &["raft", "pbft"]] {
         let mut doomed = Doomed::start();
