@@ -28,6 +28,7 @@ struct OpenBlock {
 impl OpenBlock {
     fn after(parent: &Header, proposal: &Proposal, state: &mut State, keeps_names: bool) -> Self {
         let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
+        state.revise(proposal, stamp.time);
         state.forget_ids(stamp.time);
         if !keeps_names {
             state.retire_names(stamp.time);
@@ -248,6 +249,9 @@ impl<'a> Cutter<'a> {
                 self.state.upgrade();
             }
             Arc::make_mut(&mut self.state.governance).begin_epoch(&ended, stamp, &parent, self.proposal);
+            if let Some(revised) = &mut self.state.added.revision.0 {
+                revised.orders.forgive_replaced(&ended.operators, &self.state.governance.epoch.operators);
+            }
         }
         let known_root = self.known.get(self.execution.headers.len()).map(|header| header.state_root);
         let undo = Arc::new(self.state.close_block(known_root.is_none()));

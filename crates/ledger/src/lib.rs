@@ -19,6 +19,7 @@ mod reads;
 mod register;
 mod replay;
 mod restore;
+mod revision;
 mod seats;
 mod shares;
 mod snapshot;

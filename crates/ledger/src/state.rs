@@ -13,6 +13,7 @@ use crate::governance::Governance;
 use crate::memo::{ID_MEMO_BYTES, NAME_MEMO_BYTES};
 use crate::names::{Book, BookEnd, NamePage, Quota, QuotaOutline};
 use crate::register::{Extent, Register};
+use crate::revision::Revision;
 use crate::shares::{Capacity, Shares};
 
 const REST: HashDomain = HashDomain::new("switchyard 1 state rest");
@@ -43,6 +44,7 @@ pub struct Additions {
     pub book: BookEnd,
     pub quota: QuotaOutline,
     pub shares: Shares,
+    pub revision: Revision,
 }
 
 /// The small parts of a state, with the hashes of the large. The state root covers all of it.

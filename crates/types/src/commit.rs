@@ -18,7 +18,7 @@ pub enum Fate {
     Conflict {
         first: Height,
     },
-    /// Block time is past its window. It may have been included within the window.
+    /// Block time is past its window, or an accepted loss has closed that. It may have been included within the window.
     Late,
     /// Block time has not reached its window.
     Early,
@@ -30,7 +30,7 @@ pub enum Fate {
     OutOfOrder,
     /// There is no room for its id or its name now, but there may be within its window.
     Full,
-    /// Its account may use no further name on the day on which its window ends.
+    /// One of its payers, or its member, may use no further name on the day on which its window ends.
     OutOfNames,
     /// It asks for a validator key alone, and another member's waits, or took effect after the time in its id or just before.
     Crowded,

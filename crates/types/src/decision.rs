@@ -101,7 +101,9 @@ impl Decision {
         if self.accepts_loss {
             memo.extend(self.undone.next_account.to_le_bytes());
         }
-        Proposal::new(ProposalContent {
+        // Decisions that accept no loss make the same block under every release.
+        let make = if self.accepts_loss { Proposal::new } else { Proposal::unrevised };
+        make(ProposalContent {
             parent: self.base.proposal,
             sequence: self.base.sequence.next(),
             round: self.round(),
@@ -118,8 +120,17 @@ impl Proposal {
     /// Decisions on one base make the same block, so that validators which they have split can agree. But one that
     /// accepts loss may give up an earlier recovery from that very base, and must begin another era than that did.
     pub fn era_seed(&self, parent: &Digest) -> Digest {
-        let accepts_loss = self.round.is_decided() && self.memo.len() > size_of::<Digest>();
-        if accepts_loss { self.id() } else { *parent }
+        if self.accepts_loss() { self.id() } else { *parent }
+    }
+
+    fn accepts_loss(&self) -> bool {
+        self.round.is_decided() && self.memo.len() > size_of::<Digest>()
+    }
+
+    /// For a decision that accepts loss, its rank, which is no less than the validators' time when it was drafted. A quorum of
+    /// them had lost the later blocks by then, so the chain that it gives up had ended.
+    pub fn loss_accepted_at(&self) -> Option<Timestamp> {
+        self.round.rank().filter(|_| self.accepts_loss()).map(Timestamp)
     }
 
     /// The least number that an account may be opened under after it. Releases up to 0.5.0 named none.

@@ -14,7 +14,7 @@ pub struct FirstUse {
     pub time: Timestamp,
     /// The [`job_mark`] of the name's job.
     pub job: [u8; 8],
-    /// A version 1 epoch did not keep it.
+    /// A version 1 epoch did not keep it. A submission with several payers keeps it with the first.
     pub result: Option<FirstResult>,
 }
 

@@ -11,6 +11,8 @@ use crate::limits::*;
 use crate::*;
 
 const PROPOSAL: HashDomain = HashDomain::new("switchyard 1 proposal");
+/// Set in the length of a revised proposal's memo. Releases up to 0.5.0 refuse such a length, so none has ordered one.
+const REVISED: u32 = 1 << 31;
 
 /// A proposal's hash. An epoch's own id stands for its proposal 0.
 pub type ProposalId = Digest;
@@ -37,11 +39,31 @@ pub struct ProposalContent {
 
 /// A list of batches, chained by hash to the start of its epoch. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Proposal(Arc<(ProposalId, ProposalContent)>);
+pub struct Proposal(Arc<(ProposalId, Body)>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Body {
+    content: ProposalContent,
+    is_revised: bool,
+}
 
 impl Proposal {
     pub fn new(content: ProposalContent) -> Self {
-        Self(Arc::new((PROPOSAL.hash_value(&content), content)))
+        Self::of(Body { content, is_revised: true })
+    }
+
+    /// As releases up to 0.5.0 made it.
+    pub fn unrevised(content: ProposalContent) -> Self {
+        Self::of(Body { content, is_revised: false })
+    }
+
+    fn of(body: Body) -> Self {
+        Self(Arc::new((PROPOSAL.hash_value(&body), body)))
+    }
+
+    /// Whether it puts the ledger's revised rules in force.
+    pub fn is_revised(&self) -> bool {
+        self.0.1.is_revised
     }
 
     pub fn id(&self) -> ProposalId {
@@ -62,7 +84,17 @@ impl Deref for Proposal {
     type Target = ProposalContent;
 
     fn deref(&self) -> &ProposalContent {
-        &self.0.1
+        &self.0.1.content
+    }
+}
+
+impl BorshSerialize for Body {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let ProposalContent { parent, sequence, round, proposer, time, memo, batches } = &self.content;
+        let length = memo.len() as u32 | if self.is_revised { REVISED } else { 0 };
+        (parent, sequence, round, proposer, time, length).serialize(writer)?;
+        writer.write_all(memo)?;
+        batches.serialize(writer)
     }
 }
 
@@ -74,11 +106,21 @@ impl BorshSerialize for Proposal {
 
 impl BorshDeserialize for Proposal {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let proposal = Self::new(ProposalContent::deserialize_reader(reader)?);
-        let within_limits = proposal.memo.len() <= MEMO_BYTES_MAX
-            && proposal.batches.len() <= PROPOSAL_BATCHES_MAX
-            && proposal.batch_bytes() <= PROPOSAL_BYTES_MAX;
-        if within_limits { Ok(proposal) } else { Err(io::Error::other("the proposal exceeds a limit")) }
+        let require =
+            |holds: bool| holds.then_some(()).ok_or_else(|| io::Error::other("the proposal exceeds a limit"));
+        let (parent, sequence, round, proposer, time) = BorshDeserialize::deserialize_reader(reader)?;
+        let length = u32::deserialize_reader(reader)?;
+        let (memo_bytes, is_revised) = ((length & !REVISED) as usize, length & REVISED != 0);
+        require(memo_bytes <= MEMO_BYTES_MAX)?;
+        let mut memo = vec![0; memo_bytes];
+        reader.read_exact(&mut memo)?;
+        let batches = Vec::deserialize_reader(reader)?;
+        let content = ProposalContent { parent, sequence, round, proposer, time, memo, batches };
+        let proposal = Self::of(Body { content, is_revised });
+        require(
+            proposal.batches.len() <= PROPOSAL_BATCHES_MAX && proposal.batch_bytes() <= PROPOSAL_BYTES_MAX,
+        )?;
+        Ok(proposal)
     }
 }
 

@@ -1,5 +1,7 @@
 //! What a client signs.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::{Context, Purpose, SignatureBatch};
 
@@ -229,6 +231,14 @@ impl Content {
             Action::Rejoin(rejoin) => Scope::Member(rejoin.validator),
             Action::Upgrade { validator, .. } => Scope::Member(*validator),
         }
+    }
+
+    /// The parts of its name that it takes beyond its [scope](Self::scope). Each further payer gives the same part, and
+    /// part 0, where any other job would begin.
+    pub fn further_parts(&self) -> BTreeSet<(AccountId, u32)> {
+        let (Some(name), [first, rest @ ..]) = (&self.name, self.transfers()) else { return BTreeSet::new() };
+        let payers = rest.iter().map(|transfer| transfer.from).filter(|payer| *payer != first.from);
+        payers.flat_map(|payer| [(payer, 0), (payer, name.part)]).collect()
     }
 
     /// The places that it takes in a block, and the outcomes that it gets: one for each transfer, or one.

@@ -60,29 +60,24 @@ fn refused_lines_are_not_sent_on_a_chain_that_has_undone_their_job() {
     assert_eq!(gained(&doomed, 20), 500);
 }
 
-/// A known issue. The test stands for a lying validator that has kept the copy.
+/// The test stands for a lying validator that has kept the copy.
 #[test]
-#[should_panic(expected = "the line was paid twice")]
 fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jobs_rerun() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
-    // A machine may be so slow that the copy expires first, which shows nothing.
-    for _ in 0..3 {
-        let mut doomed = Doomed::start();
-        doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n");
-        doomed.run("account freeze 20").done();
-        assert_eq!(doomed.run("submit wages.csv --name wages").exit, 1);
-        let client =
-            Client::new(Network::load(&doomed.net.folder.path("")).unwrap(), Options::default()).unwrap();
-        let (from, to) = (AccountId(10), AccountId(20));
-        let action = Action::Transfers(vec![Transfer { from, to, amount: 500, reference: String::new() }]);
-        let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-        let copy = client.sign(&key, Some(Name::of_job("wages+refused", &action)), action);
-        doomed.recover(&ALL);
-        doomed.run("submit wages.csv --name wages").done();
-        if !runtime.block_on(client.submit(&copy, None)).is_err_and(|error| error.is_refusal(Cause::Expired))
-        {
-            assert_eq!(gained(&doomed, 20), 500, "the line was paid twice");
-        }
-    }
+    let mut doomed = Doomed::start();
+    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n");
+    doomed.run("account freeze 20").done();
+    assert_eq!(doomed.run("submit wages.csv --name wages").exit, 1);
+    let client =
+        Client::new(Network::load(&doomed.net.folder.path("")).unwrap(), Options::default()).unwrap();
+    let (from, to) = (AccountId(10), AccountId(20));
+    let action = Action::Transfers(vec![Transfer { from, to, amount: 500, reference: String::new() }]);
+    let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+    let copy = client.sign(&key, Some(Name::of_job("wages+refused", &action)), action);
+    doomed.recover(&ALL);
+    doomed.run("submit wages.csv --name wages").done();
+    let answer = runtime.block_on(client.submit(&copy, None));
+    assert_eq!(gained(&doomed, 20), 500, "the line was paid twice");
+    assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }

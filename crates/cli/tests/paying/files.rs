@@ -347,9 +347,7 @@ fn pay_a_list_by_program_and_as_a_file(file_begins_first: bool) {
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
 }
 
-/// A known issue: the ledger keeps a submission's name only for its first payer.
 #[test]
-#[should_panic(expected = "the line was paid twice")]
 fn a_name_that_a_program_has_used_for_several_payers_binds_each_of_them() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     found_firm(folder);
@@ -357,6 +355,8 @@ fn a_name_that_a_program_has_used_for_several_payers_binds_each_of_them() {
     write_file(folder, [(3, 4, 700)]);
     folder.run("submit pay.csv --name wages --key firm.key");
     assert_eq!(balance(folder, 4), OPENING + 700, "the line was paid twice");
+    folder.run("submit pay.csv --name wages --key firm.key").fails(1, "other contents");
+    folder.run("receipt --from 3 --name wages").fails(1, "first payer is account 1");
 }
 
 #[test]

@@ -90,7 +90,9 @@ impl Host for Core {
     fn held(&self, proposal: ProposalId) -> Option<switchyard_protocol::Held<'_>> {
         let (tree, clock) = (&self.chain.tree, &self.peers.clock);
         let proposal = &tree.get(proposal)?.proposal;
-        let is_timely = !clock.is_ahead(self.now, proposal.time)
+        // One that is not revised is from before the upgrade, or from a liar that would put the ledger's rules off.
+        let is_timely = proposal.is_revised()
+            && !clock.is_ahead(self.now, proposal.time)
             && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX;
         Some(switchyard_protocol::Held { proposal, is_ready: tree.is_ready(proposal.id()), is_timely })
     }

@@ -49,11 +49,31 @@ pub async fn receipt(
             refusal
         })?;
         let position = stored.find(scope, lookup.clone());
-        position.map(|position| stored.prove(position)).ok_or_else(|| at_odds(height))
+        let lacking = || match first_payer(&stored.block, scope, &lookup) {
+            Some(payer) => {
+                let detail = format!(
+                    "the name is used, in block {height}, by a submission whose first payer is account {payer}: ask for \
+                     that account's receipt"
+                );
+                context.refusal(Cause::NotFound, detail)
+            }
+            None => at_odds(height),
+        };
+        position.map(|position| stored.prove(position)).ok_or_else(lacking)
     };
     let proof = context.read(Source::Disk, prove).await?;
     let receipt = proof.receipt(&context.view, caller, known).await;
     receipt.ok_or_else(|| context.refusal(Cause::Busy, "this connection has no room for the receipt"))
+}
+
+/// That of the submission which has taken the name from a further payer. Its receipt goes by the first.
+fn first_payer(block: &Block, scope: Scope, lookup: &Lookup) -> Option<AccountId> {
+    let (Scope::Account(payer), Lookup::Name { label, part }) = (scope, lookup) else { return None };
+    let takes_it = |content: &&Content| {
+        content.name.as_ref().is_some_and(|name| name.label == *label)
+            && content.further_parts().contains(&(payer, *part))
+    };
+    Some(block.entries.iter().map(|entry| &entry.submission.content).find(takes_it)?.transfers()[0].from)
 }
 
 fn parse(request: ReceiptRequest) -> Result<(Scope, Lookup), &'static str> {

@@ -81,7 +81,7 @@ pub(super) fn answer_excluded(
         Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
         Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {
-            refusal(Cause::OutOfNames, "the paying account may use no further name before midnight UTC")
+            refusal(Cause::OutOfNames, "its payer or its member may use no further name before midnight UTC")
         }
     };
     ticket.refuse(refusal);

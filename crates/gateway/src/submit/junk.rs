@@ -117,6 +117,12 @@ fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Resu
             Fate::Conflict { first }
         }));
     }
+    for (payer, part) in submission.content.further_parts() {
+        let used = reader.first_use(Scope::Account(payer), &name.label, part)?;
+        if let Some(used) = used.filter(|used| part == name.part || used.job != job_mark(&name.job)) {
+            return Ok(Some(Fate::Conflict { first: used.height }));
+        }
+    }
     let Some(before) = before.filter(|_| previous.is_none()) else { return Ok(None) };
     let forgotten = reader.first_use(scope, &name.label, before)?.filter(|_| in_ledger(before) == Ok(None));
     Ok(forgotten.map(|old| Fate::Conflict { first: old.height }))
@@ -126,9 +132,10 @@ fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Resu
 pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
     let (reader, content) = (&context.sources.reader, &submission.content);
     let is_old = |name: &Name| {
-        let may_be_old = |part| reader.old_uses(content.scope(), &name.label, part) != Ok(OldUses::default());
-        (name.part.saturating_sub(1)..=name.part).any(may_be_old)
-            && fate_by_name(context, submission, name) != Ok(None)
+        let may_be_old = |(scope, part)| reader.old_uses(scope, &name.label, part) != Ok(OldUses::default());
+        let own = (name.part.saturating_sub(1)..=name.part).map(|part| (content.scope(), part));
+        let further = content.further_parts().into_iter().map(|(payer, part)| (Scope::Account(payer), part));
+        own.chain(further).any(may_be_old) && fate_by_name(context, submission, name) != Ok(None)
     };
     let is_junk = reader.ledger().read().junk_fate(submission).is_some();
     is_junk || content.name.as_ref().is_some_and(is_old)

@@ -127,6 +127,12 @@ impl Finder {
     fn late(&mut self, submission: &Submission, certified: Height) -> Result<Proof, Refusal> {
         let refusal = |cause, detail| Refusal::new(cause, certified.0, detail);
         let content = &submission.content;
+        if self.predates_loss(content, certified) {
+            return Err(refusal(
+                Cause::Expired,
+                "it is dated before a recovery that accepted a loss, and no block holds it",
+            ));
+        }
         let found = match self.context.sources.reader.history().find(content.scope(), content.id) {
             Ok(Search::Unsure) | Err(_) => self.find_by_name(submission),
             Ok(found) => found,
@@ -139,6 +145,15 @@ impl Finder {
                 "its window has passed, and this validator lacks some of the window's blocks",
             )),
         }
+    }
+
+    /// Nothing else makes it late within its minute, in which the ledger remembers every id.
+    fn predates_loss(&self, content: &Content, late_at: Height) -> bool {
+        let ledger = self.context.sources.reader.ledger().read();
+        let Header { height, time, .. } = *ledger.certified();
+        height >= late_at
+            && time <= content.id.time() + limits::ID_LATE_MAX
+            && ledger.find_id(content.scope(), &content.id).is_none()
     }
 
     /// Names are never pruned, so a named submission is in a block only if its name has these contents.

@@ -84,6 +84,8 @@ impl Shelved {
                 keys.extend(
                     (part.saturating_sub(1)..=*part).map(|part| name_key(content.scope(), label, part)),
                 );
+                let further = content.further_parts().into_iter();
+                keys.extend(further.map(|(payer, part)| name_key(Scope::Account(payer), label, part)));
             }
         }
         let found = shelf.expect("a ledger that lacks pages has been given a shelf").find(&keys, pages)?;

@@ -4,10 +4,12 @@
 //! the register still holds into the book, and until then they bind from where they are.
 
 mod book;
+mod orders;
 mod page;
 mod quota;
 mod rules;
 
 pub use book::{Book, BookEnd, Fetched, Recall, Shelf, Shelved, Unreadable};
+pub use orders::OrderQuota;
 pub use page::{NAME_PAGE_BYTES_MAX, NamePage, NameRecord};
 pub use quota::{NameLimits, Quota, QuotaOutline};

@@ -24,11 +24,19 @@ pub struct NameLimits {
     pub account_max: u32,
     pub member_share: u32,
     pub pool: u32,
+    /// What a member's orders may use for each purpose.
+    pub orders: u32,
 }
 
 impl Default for NameLimits {
     fn default() -> Self {
-        Self { own: 10_000, account_max: 1_000_000, member_share: 2_000_000, pool: 50_000_000 }
+        Self {
+            own: 10_000,
+            account_max: 1_000_000,
+            member_share: 2_000_000,
+            pool: 50_000_000,
+            orders: 1_000_000,
+        }
     }
 }
 
@@ -103,12 +111,12 @@ impl Quota {
         used < limits.own.into() || may_draw && (share < limits.member_share || pool < limits.pool)
     }
 
-    /// Counts one name, whose submission had these `outcomes`.
+    /// Counts one name. It `is_idle` if each of the account's transfers was of zero or met a frozen account.
     pub fn charge(
         &mut self,
         (account, member): (AccountId, ValidatorId),
         day: u16,
-        outcomes: &[Outcome],
+        is_idle: bool,
         limits: &NameLimits,
     ) {
         let Count { idle, used, .. } = self.count(account, day);
@@ -119,7 +127,6 @@ impl Quota {
             self.counts.set(AccountId(self.cells), [0; 8]);
             self.cells += Balances::PAGE_CELLS as u32;
         }
-        let is_idle = outcomes.iter().all(|outcome| matches!(outcome, Outcome::ZeroAmount | Outcome::Frozen));
         let (count, mut cell) = (Count { day, idle: idle + u16::from(is_idle), used: used + 1 }, [0; 8]);
         borsh::to_writer(&mut cell[..], &count).expect("a count fills its cell");
         self.counts.set(account, cell);

@@ -91,6 +91,8 @@ pub struct Chain {
     pub committed: Anchor,
     /// Dropping the newest makes the next proposal a rival of theirs.
     pub uncommitted: Vec<Step>,
+    /// Otherwise its proposals are those of an earlier release.
+    pub is_revised: bool,
     serial: u64,
 }
 
@@ -110,6 +112,7 @@ impl Chain {
             now: genesis.time,
             committed: EpochChain::new(&genesis).current().origin(),
             uncommitted: Vec::new(),
+            is_revised: true,
             serial: 0,
             genesis,
         }
@@ -168,7 +171,8 @@ impl Chain {
         let batches: Vec<_> = batches.iter().map(|batch| Batch::of(batch).unwrap()).collect();
         let parent = self.uncommitted.last().map_or(self.committed.clone(), |step| step.proposal.anchor());
         self.serial += 1;
-        let proposal = Proposal::new(ProposalContent {
+        let make = if self.is_revised { Proposal::new } else { Proposal::unrevised };
+        let proposal = make(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),
             round: Round(self.serial),
@@ -180,6 +184,10 @@ impl Chain {
                 .map(|batch| BatchRef { id: batch.id(), source: ValidatorId(0) })
                 .collect(),
         });
+        self.execute_proposal(proposal, batches)
+    }
+
+    pub fn execute_proposal(&mut self, proposal: Proposal, batches: Vec<Batch>) -> Step {
         let execution = Arc::new(self.ledger.execute(&proposal, &batches));
         let step = Step { proposal, batches, execution };
         self.uncommitted.push(step.clone());

@@ -9,6 +9,7 @@ mod names;
 mod payments;
 mod random_runs;
 mod receipts;
+mod revision;
 mod shares;
 mod snapshots;
 mod workload;

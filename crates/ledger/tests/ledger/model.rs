@@ -83,6 +83,16 @@ fn credit_at<'a>(
     credit.get(&request).map_or(u64::MAX, |(left, since)| left + now - since).min(burst * period)
 }
 
+/// Those that spend a name on it: the first, and then the others by number.
+fn named_payers(content: &Content) -> Vec<AccountId> {
+    let mut payers: Vec<_> =
+        content.name.iter().flat_map(|_| content.transfers()).map(|its| its.from).collect();
+    let first = payers.first().copied();
+    payers.sort_by_key(|payer| (Some(*payer) != first, *payer));
+    payers.dedup();
+    payers
+}
+
 #[derive(Debug, Default, PartialEq)]
 pub struct Expected {
     pub headers: Vec<Header>,
@@ -155,6 +165,7 @@ impl Model {
                         }
                         self.open(proposal, self.header.part + 1);
                     }
+                    let payers = named_payers(&submission.content);
                     let outcomes = self.include(&submission.content, member);
                     if takes_turn {
                         self.turns.push(self.turn(&submission.content, member));
@@ -162,10 +173,13 @@ impl Model {
                         room.key.1 = Lookup::Name { label: String::new(), part: self.turns.len() as u32 };
                         self.ids.add(room);
                     }
-                    if submission.content.name.is_some() && !submission.content.transfers().is_empty() {
-                        let idle =
-                            outcomes.iter().all(|its| [Outcome::ZeroAmount, Outcome::Frozen].contains(its));
-                        self.spent.push((self.header.time.0 / DAY, submission.content.scope(), member, idle));
+                    for payer in payers {
+                        let transfers = submission.content.transfers().iter().zip(&outcomes);
+                        let idle = transfers
+                            .filter(|(transfer, _)| transfer.from == payer)
+                            .all(|(_, its)| [Outcome::ZeroAmount, Outcome::Frozen].contains(its));
+                        let member = self.accounts[payer.0 as usize].member;
+                        self.spent.push((self.header.time.0 / DAY, Scope::Account(payer), member, idle));
                     }
                     expected.outcomes.extend(outcomes);
                 }
@@ -249,13 +263,24 @@ impl Model {
         }
         let member = self.owner(submission)?;
         let job = |content: &Content| content.name.as_ref().map(|name| name.job);
-        if let Some(used) = earlier.or(part(1).filter(|used| job(&used.content) != job(content))) {
+        let payers = named_payers(content);
+        let taken = payers.iter().skip(1).find_map(|payer| {
+            let Name { label, part, .. } = content.name.clone()?;
+            let used = |part| {
+                self.names.newest.get(&(Scope::Account(*payer), Lookup::Name { label: label.clone(), part }))
+            };
+            used(0).filter(|used| job(&used.content) != job(content)).or(used(part))
+        });
+        if let Some(used) = earlier.or(taken).or(part(1).filter(|used| job(&used.content) != job(content))) {
             return Err(Fate::Conflict { first: used.height });
         }
         if content.name.as_ref().is_some_and(|name| name.part > 0) && part(1).is_none() {
             return Err(Fate::OutOfOrder);
         }
-        if content.name.is_some() && !content.transfers().is_empty() && !self.has_names(scope, member) {
+        if !payers
+            .iter()
+            .all(|payer| self.has_names(Scope::Account(*payer), self.accounts[payer.0 as usize].member))
+        {
             return Err(if (born + 60 * SECOND) / DAY == now / DAY { Fate::OutOfNames } else { Fate::Full });
         }
         if self.is_crowded() && !self.has_turn(content, member) { Err(Fate::Full) } else { Ok(member) }
@@ -310,7 +335,15 @@ impl Model {
         let used = |lookup| Use { key: (content.scope(), lookup), content: content.clone(), height, time };
         self.ids.add(used(Lookup::Id(content.id)));
         if let Some(Name { label, part, .. }) = content.name.clone() {
-            self.names.add(used(Lookup::Name { label, part }));
+            self.names.add(used(Lookup::Name { label: label.clone(), part }));
+            for payer in named_payers(content).into_iter().skip(1) {
+                for part in [0, part] {
+                    let key = (Scope::Account(payer), Lookup::Name { label: label.clone(), part });
+                    if !self.names.newest.contains_key(&key) {
+                        self.names.add(Use { key, content: content.clone(), height, time });
+                    }
+                }
+            }
         }
         self.header.entries += 1;
         self.header.transfers += content.weight() as u32;

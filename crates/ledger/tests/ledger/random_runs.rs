@@ -18,7 +18,7 @@ const SMALL: Capacity = Capacity {
     accounts: ACCOUNTS_MAX,
     ids: 300,
     ids_reserved_per_second: 8,
-    names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3 },
+    names: NameLimits { own: 1, account_max: 4, member_share: 5, pool: 3, orders: 1 },
 };
 
 struct Run {

@@ -68,8 +68,11 @@ async fn find(
         if asked.is_empty() {
             break;
         }
-        for ((&payer, rows), first) in unseen.iter_mut().zip(client.first_uses(job, &asked).await?.uses) {
-            let Some(first) = first else {
+        let uses = client.first_uses(job, &asked).await?;
+        for ((&payer, rows), first) in unseen.iter_mut().zip(&uses.uses) {
+            // A further payer of a program's submission has the name, but no lines of its own.
+            let Some(first) = first.clone().filter(|first| first.result.is_some() || uses.is_old(first))
+            else {
                 let record = *rows.values().next().expect("it has rows left");
                 return Ok(Err((record, not_its_line(payer, job))));
             };

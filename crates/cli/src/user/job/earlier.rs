@@ -61,7 +61,7 @@ impl Job {
         let doubted_from = (self.client.witnesses() == 1).then_some(provable_from);
         let (mut uses, mut earlier) = (&found.uses[..], Earlier { doubted_from, ..Earlier::default() });
         earlier.is_old = found.uses.iter().flatten().any(|first| found.is_old(first));
-        // A program may have sent the whole list as one submission, whose name only the first payer keeps.
+        // A program may have sent the whole list as one submission, whose result only the first payer keeps.
         let whole = found.uses[0].as_ref().filter(|first| first.result.is_some() && self.payers.len() > 1);
         if let Some(all) = whole.and_then(|first| self.verdicts_of(first, self.transfers.len())) {
             let own = |lines: &Vec<usize>| lines.iter().map(|line| all[*line]).collect();
@@ -71,13 +71,15 @@ impl Job {
         }
         for payer in 0..self.payers.len() {
             let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
+            // A further payer of a program's submission has the name, but none of this job's parts.
+            let is_own = |first: &FirstUse| first.result.is_some() || found.is_old(first);
+            let own: Vec<_> = own.iter().map(|first| first.as_ref().filter(|first| is_own(first))).collect();
             let verdicts = own.iter().zip(self.parts_of(payer));
-            let verdicts =
-                verdicts.map_while(|(first, lines)| self.verdicts_of(first.as_ref()?, lines.len()));
+            let verdicts = verdicts.map_while(|(first, lines)| self.verdicts_of((*first)?, lines.len()));
             let verdicts: Vec<_> = verdicts.flatten().collect();
             if !verdicts.is_empty() {
                 earlier.verdicts.insert(payer, verdicts);
-                earlier.had_lapsed |= own[0].as_ref().is_some_and(|first| found.had_lapsed(first));
+                earlier.had_lapsed |= own[0].is_some_and(|first| found.had_lapsed(first));
             }
         }
         match found.uses.iter().flatten().next() {
@@ -101,7 +103,7 @@ impl Job {
         Results { stopped_by, ..self.results_of(&earlier, rest) }
     }
 
-    /// Whether a program could send the whole list as one submission, which takes the name only at the first payer.
+    /// Whether a program could send the whole list as one submission, whose result the first payer then has.
     pub(super) fn fits_one_submission(&self, keys: &Keys) -> bool {
         let Keys::ByPayer(keys) = keys else { return false };
         let one = keys.values().next().map(|key| key.public_key());

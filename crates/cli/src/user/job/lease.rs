@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use switchyard_client::{Client, Error, now};
 use switchyard_types::Timestamp;
+use switchyard_types::limits::ID_EARLY_MAX;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -45,6 +46,13 @@ async fn pause_noticed() {
 impl Lease {
     pub fn new(client: Client, recoveries: Recoveries, patience: Duration) -> Self {
         Self { client, recoveries, patience, renewed_at: AtomicU64::new(0), renewal: Mutex::new(Ok(())) }
+    }
+
+    /// The ledger refuses ids from before an accepted loss. This time is before any loss that comes after the lease has let
+    /// a submission go, even if this machine's clock is as fast as the ledger allows.
+    pub fn id_time(&self) -> Timestamp {
+        let earliest = Timestamp(0) + (now() - Timestamp(0)).saturating_sub(ID_EARLY_MAX + TERM);
+        self.client.newest_block_time().max(earliest)
     }
 
     /// Lets `work` take each step only under the lease.

@@ -263,7 +263,9 @@ impl Job {
         let sign = |(lines, part): (&[usize], u32)| {
             let name = Name { part, ..self.name.clone() };
             let transfers = lines.iter().map(|line| self.transfers[*line].clone()).collect();
-            self.client.sign(key, Some(name), Action::Transfers(transfers))
+            let time = self.lease.as_ref().map_or_else(|| self.client.id_time(), Lease::id_time);
+            let (id, action) = (SubmissionId::new(time, &rand::random()), Action::Transfers(transfers));
+            Submission::sign(self.client.network_id(), key, Content { id, name: Some(name), action })
         };
         self.parts_of(paid.payer).zip(0..).skip(paid.next_part()).map(sign).collect()
     }

@@ -1,0 +1,66 @@
+//! The revised rules of version 2, which release 0.6.0 brought.
+//!
+//! Blocks of earlier releases must execute as they did, so the rules hold from the first block of version 2 whose
+//! proposal [is revised](Proposal::is_revised), and then for good. Only the state says so, and clients do not read it.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_types::limits::ID_EARLY_MAX;
+use switchyard_types::*;
+
+use crate::names::OrderQuota;
+use crate::state::State;
+
+/// The state that the revised rules keep.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Revised {
+    /// Ids from before this time may have been signed for a chain that the members have given up.
+    ids_from: Timestamp,
+    pub orders: OrderQuota,
+}
+
+/// It ends an outline, and has no bytes there until the rules hold.
+#[derive(Clone, Default)]
+pub struct Revision(pub Option<Revised>);
+
+impl BorshSerialize for Revision {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.iter().try_for_each(|revised| revised.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Revision {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        (!rest.is_empty()).then(|| borsh::from_slice(&rest)).transpose().map(Self)
+    }
+}
+
+impl State {
+    pub fn revised(&self) -> Option<&Revised> {
+        self.added.revision.0.as_ref()
+    }
+
+    /// Opens a block of `proposal`, whose time is `now`.
+    pub fn revise(&mut self, proposal: &Proposal, now: Timestamp) {
+        if proposal.is_revised() && self.version() >= FormatVersion::V2 {
+            self.added.revision.0.get_or_insert_default();
+        }
+        let Some(Revised { ids_from, .. }) = &mut self.added.revision.0 else { return };
+        match proposal.loss_accepted_at() {
+            Some(time) => *ids_from = time,
+            // A decision that is dated in the future must not stop payments. No leader may date a block so far back.
+            None if *ids_from > now + ID_EARLY_MAX && !proposal.round.is_decided() => *ids_from = now,
+            None => {}
+        }
+    }
+
+    /// Whether a payer or an operator signed it before the members last accepted a loss. What made them sign may have been
+    /// undone. A validator's own requests rest on no block.
+    pub fn predates_loss(&self, content: &Content) -> bool {
+        self.revised().is_some_and(|revised| content.id.time() < revised.ids_from)
+            && matches!(content.action, Action::Transfers(_) | Action::Member { .. })
+    }
+}
