@@ -17,5 +17,15 @@ look-up and the payments. So where one key could send the whole list, the first 
 
 **Cost.** One more commit for a list of up to 2,000 lines whose several payers share a key.
 
-**What is left.** A different list without the program's first payer still pays under that name, since the ledger has it for no other payer.
-Mending that takes a new ledger version.
+**The ledger's part.** A different list without the program's first payer still paid under that name. Under the [revised rules](revising-the-ledgers-rules.md) the book gets a record for each further payer,
+which that payer's quota pays for. A payer that first appears in a later part gives part 0 too, since another job would begin there. The tests are
+`a_name_that_a_program_has_used_for_several_payers_binds_each_of_them` and those in the ledger's `revision.rs`.
+
+**Wrong guesses.** Repeating the result for each payer could make 12 MB of one submission. An empty result reads as `settled` in the commands of 0.5.0. So the record has none, which they report as `used`.
+Serving the receipt under a further payer would need clients to accept it, and a liar could then answer for one use of a name with another from before the revision.
+
+**Its cost.** A look-up and about 70 bytes for each further payer. A program can no longer spread one payer over two submissions with the same label and part, even within one job. Allowing that would let
+one list pay twice if it were cut in two ways.
+
+**What is left.** A name that was used so under an earlier release binds only its first payer: the state holds nothing of the others, and the blocks may be pruned.
+`a_name_that_several_payers_used_under_an_earlier_release_binds_each_of_them` is expected to fail.

@@ -21,8 +21,20 @@ a copy of the first part can be ordered again as well, and `receipt` would find 
 tell which lines were paid, since they may have been mended, so the user pays that payer's others under a new name.
 
 **A second cause.** A model that tested the fix paused `--only-refused` until the job had been run again. The command then sent its signed
-lines once more by itself, and paid. It now takes each step of sending only within a second of hearing from more validators than can lie
-that no recovery has come: `refused_lines_are_not_sent_on_a_chain_that_has_undone_their_job`. That costs it a read each second.
+lines once more by itself, and paid. For a while it sent only within a second of hearing that no recovery had come. But a lying validator could still keep a copy, and have it ordered within its minute.
 
-**What is left.** A lying validator that keeps a copy until after the job's rerun, and still within the copy's minute, could have it paid twice.
-Closing that needs a ledger that refuses ids from before a recovery. The runbook has payers wait out that minute.
+**The ledger's part.** The [revised rules](revising-the-ledgers-rules.md) have two.
+
+| Rule | Covers | Misses |
+|---|---|---|
+| After an accepted loss, ids from before the decision's rank are late | Everything that anyone signed on the old chain's word, with no change to clients | A fast clock; a drafter that understates the rank; a recovery from which liars hid a block |
+| An id may be tied to an era, and is late in any other | Every recovery, whatever the clocks. `--only-refused` ties its ids, so its lease is gone. | Ids that are not tied |
+
+The first was built first. It cannot serve a recovery that accepts no loss, since all decisions on one base must make the same block, and so cannot put a time in the state.
+
+**Wrong guesses.** The recovery's block has its parent's time, which is too early. The next block's time is too late: on an idle network it would expire the very payment that caused the block. The rank alone
+may be a day ahead, and would then stop all payments, so the next block caps it. For the same reason the door does not judge by it, or no next block would come.
+
+**Tests.** `a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jobs_rerun`, `refused_lines_are_not_sent_on_a_chain_that_has_undone_their_job`, and the last three in the ledger's `revision.rs`.
+
+**Its cost.** A payment that waits through an accepted loss is `expired`, where it used to settle. A member's new key makes `--only-refused` sign again what it has in flight.

@@ -94,13 +94,8 @@ fn is_proved(link: &Link, streamed: &Confirmation) -> bool {
 impl Client {
     /// The time for a new id: this machine's, or that of the newest block which this client has proved if that is later.
     pub fn id_time(&self) -> Timestamp {
-        self.newest_block_time().max(now())
-    }
-
-    /// That of the newest block which this client has proved, or 0.
-    pub fn newest_block_time(&self) -> Timestamp {
         let chain = &self.shared.chain;
-        chain.header(chain.highest()).map_or(Timestamp(0), |newest| newest.time)
+        chain.header(chain.highest()).map_or_else(now, |newest| newest.time.max(now()))
     }
 
     /// Signs `action` under a new id, which can be ordered for the next 60 seconds.

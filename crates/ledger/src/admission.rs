@@ -24,7 +24,7 @@ impl State {
         if let Some(duplicate @ Fate::Duplicate { .. }) = clash {
             return Err(duplicate);
         }
-        if now > content.id.time() + ID_LATE_MAX || self.predates_loss(content) {
+        if now > content.id.time() + ID_LATE_MAX || self.is_outdated(content) {
             return Err(Fate::Late);
         }
         if now + ID_EARLY_MAX < content.id.time() {

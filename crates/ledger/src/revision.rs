@@ -57,10 +57,11 @@ impl State {
         }
     }
 
-    /// Whether a payer or an operator signed it before the members last accepted a loss. What made them sign may have been
-    /// undone. A validator's own requests rest on no block.
-    pub fn predates_loss(&self, content: &Content) -> bool {
-        self.revised().is_some_and(|revised| content.id.time() < revised.ids_from)
-            && matches!(content.action, Action::Transfers(_) | Action::Member { .. })
+    /// Whether it may rest on blocks that have been given up: it is tied to another era, or is from before the members last
+    /// accepted a loss. A validator's own requests rest on no block.
+    pub fn is_outdated(&self, Content { id, action, .. }: &Content) -> bool {
+        self.revised()
+            .is_some_and(|revised| id.time() < revised.ids_from || !id.suits(self.governance.epoch.era))
+            && matches!(action, Action::Transfers(_) | Action::Member { .. })
     }
 }

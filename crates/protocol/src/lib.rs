@@ -196,7 +196,7 @@ pub struct Held<'a> {
     pub proposal: &'a Proposal,
     /// As in [`Event::Ready`].
     pub is_ready: bool,
-    /// Whether its time is close enough to the network's for a Byzantine voter to take it as fresh.
+    /// Whether a Byzantine voter may take it as fresh: it is of this release, and its time is close to the network's.
     pub is_timely: bool,
 }
 

@@ -18,7 +18,7 @@ pub enum Fate {
     Conflict {
         first: Height,
     },
-    /// Block time is past its window, or an accepted loss has closed that. It may have been included within the window.
+    /// Block time is past its window, or an accepted loss or the end of its era has closed that. It may have been included within the window.
     Late,
     /// Block time has not reached its window.
     Early,

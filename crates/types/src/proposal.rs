@@ -24,7 +24,7 @@ pub struct BatchRef {
     pub source: ValidatorId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProposalContent {
     pub parent: ProposalId,
     /// One more than the parent's.
@@ -55,6 +55,12 @@ impl Proposal {
     /// As releases up to 0.5.0 made it.
     pub fn unrevised(content: ProposalContent) -> Self {
         Self::of(Body { content, is_revised: false })
+    }
+
+    /// Another proposal, which is revised if this one is.
+    #[must_use]
+    pub fn with_content(&self, content: ProposalContent) -> Self {
+        Self::of(Body { content, is_revised: self.is_revised() })
     }
 
     fn of(body: Body) -> Self {

@@ -6,6 +6,7 @@ use switchyard_types::*;
 
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
+use crate::recovery::approve;
 
 fn gained(doomed: &Doomed, account: u32) -> u64 {
     number(&doomed.run(&format!("balance {account}")).done()["balance"]) - 1000
@@ -58,6 +59,25 @@ fn refused_lines_are_not_sent_on_a_chain_that_has_undone_their_job() {
     doomed.run("submit wages.csv --name wages").done();
     assert_ne!(again.finish().exit, 0);
     assert_eq!(gained(&doomed, 20), 500);
+}
+
+#[test]
+fn refused_lines_are_paid_although_a_members_new_key_begins_an_era_meanwhile() {
+    let Net { folder, processes: _running } = &Net::start(1000);
+    folder.write("wages.csv", "from,to,amount\n10,20,500\n");
+    folder.run("account freeze 20").done();
+    assert_eq!(folder.run("submit wages.csv --name wages --results results.csv").exit, 1);
+    folder.run("account unfreeze 20").done();
+    let again = HeldJob::start(folder, "submit results.csv --only-refused", "wages+refused", &[10]);
+    let key = folder.run("keygen --out new.key").done()["public_key"].clone();
+    folder
+        .run(&format!("operator propose change.json --member 2 --public-key {}", key.as_str().unwrap()))
+        .done();
+    approve(folder, "operator approve change.json");
+    folder.run("operator submit change.json").done();
+    folder.await_status(|status| status["epoch"] == 2);
+    again.finish().done();
+    assert_eq!(folder.run("balance 20").done()["balance"], 1500);
 }
 
 /// The test stands for a lying validator that has kept the copy.

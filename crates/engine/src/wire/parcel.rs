@@ -181,7 +181,7 @@ fn rename(note: &mut WireNote, batches: &[Batch], old: fn(&Batch) -> BatchId, ne
         for named in &mut content.batches {
             named.id = batches.next_if(|batch| old(batch) == named.id).map_or(named.id, new);
         }
-        *proposal = Proposal::new(content);
+        *proposal = proposal.with_content(content);
     }
 }
 

@@ -127,10 +127,10 @@ impl Finder {
     fn late(&mut self, submission: &Submission, certified: Height) -> Result<Proof, Refusal> {
         let refusal = |cause, detail| Refusal::new(cause, certified.0, detail);
         let content = &submission.content;
-        if self.predates_loss(content, certified) {
+        if self.is_outdated(content, certified) {
             return Err(refusal(
                 Cause::Expired,
-                "it is dated before a recovery that accepted a loss, and no block holds it",
+                "it is from before a recovery, or tied to another era, and no block holds it",
             ));
         }
         let found = match self.context.sources.reader.history().find(content.scope(), content.id) {
@@ -147,8 +147,8 @@ impl Finder {
         }
     }
 
-    /// Nothing else makes it late within its minute, in which the ledger remembers every id.
-    fn predates_loss(&self, content: &Content, late_at: Height) -> bool {
+    /// Whether it was late within its minute, in which the ledger remembers every id.
+    fn is_outdated(&self, content: &Content, late_at: Height) -> bool {
         let ledger = self.context.sources.reader.ledger().read();
         let Header { height, time, .. } = *ledger.certified();
         height >= late_at

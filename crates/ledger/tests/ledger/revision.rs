@@ -184,3 +184,25 @@ fn a_decision_that_is_dated_in_the_future_holds_up_no_payment() {
     let payments = [before, chain.pay(0, 1, 5)];
     assert_eq!(chain.settle(&payments).fates, [Fate::Late, Fate::Included]);
 }
+
+#[test]
+fn a_tied_id_outlives_no_recovery_however_it_is_dated() {
+    for accepts_loss in [false, true] {
+        let mut chain = Chain::new(8);
+        let pay_in = |chain: &mut Chain, header: &Header, serial| {
+            let mut payment = chain.pay(0, 1, 5);
+            payment.content.id =
+                SubmissionId::tied(chain.now, header.next_epoch.as_ref().unwrap().era, serial);
+            chain.fate(&payment)
+        };
+        let first = chain.genesis.header();
+        assert_eq!(pay_in(&mut chain, &first, 1), Fate::Included);
+        let closing = decision(&chain, Timestamp(0), accepts_loss);
+        recover(&mut chain, closing);
+        let recovery = chain.tip().header;
+        assert_eq!(
+            [pay_in(&mut chain, &first, 2), pay_in(&mut chain, &recovery, 3)],
+            [Fate::Late, Fate::Included]
+        );
+    }
+}

@@ -231,7 +231,8 @@ impl Chain {
     fn vote(&mut self, parent: &Anchor, batches: Vec<Batch>) -> Step {
         self.time = self.time + Duration::from_millis(self.random.random_range(1..1000));
         let source = ValidatorId(0);
-        let proposal = Proposal::new(ProposalContent {
+        // The tests pin the bytes that earlier releases stored.
+        let proposal = Proposal::unrevised(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),
             round: self.round,

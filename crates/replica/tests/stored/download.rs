@@ -80,10 +80,12 @@ impl Peers {
                 let (kind, header, proposal, certificate): (
                     (u8, Option<Handoff>),
                     Header,
-                    ProposalContent,
+                    Proposal,
                     Certificate,
                 ) = borsh::from_slice(&bytes).unwrap();
-                bytes = encode(&(kind, header, ProposalContent { round: Round(9), ..proposal }, certificate));
+                let proposal =
+                    proposal.with_content(ProposalContent { round: Round(9), ..(*proposal).clone() });
+                bytes = encode(&(kind, header, proposal, certificate));
             }
             (Manner::Trickling, true) => {
                 let queued = self.in_flight.iter().filter(|(_, sender, _)| *sender == peer);

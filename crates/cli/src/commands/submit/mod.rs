@@ -88,7 +88,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         false => (label, unless_begun),
     };
     let job = Job::new(client.clone(), recoveries, label.clone(), transfers);
-    let job = Arc::new(if args.only_refused { job.bound_to_its_chain(args.net.timeout) } else { job });
+    let job = Arc::new(if args.only_refused { job.bound_to_its_chain() } else { job });
     let mut earlier = job.check_name().await?;
     if earlier.is_empty() {
         unless_begun.map_or(Ok(()), Err)?;

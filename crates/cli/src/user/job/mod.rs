@@ -8,7 +8,6 @@
 
 mod claim;
 mod earlier;
-mod lease;
 mod recoveries;
 
 use std::collections::HashMap;
@@ -26,7 +25,6 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 pub use self::claim::{claim_label, is_claim};
 pub use self::earlier::Earlier;
-use self::lease::Lease;
 pub use self::recoveries::{Recoveries, refused_label};
 
 /// A submission and its receipt take about as many bytes as this many lines.
@@ -95,8 +93,8 @@ pub struct Job {
     client: Client,
     /// Those before this run began.
     recoveries: Recoveries,
-    /// Present if the list may be paid only on the chain that those leave.
-    lease: Option<Lease>,
+    /// Whether the list may be paid only on the chain that those leave.
+    is_bound: bool,
     /// That of each payer's first part.
     name: Name,
     transfers: Vec<Transfer>,
@@ -156,12 +154,12 @@ impl Job {
             payers.resize_with(payers.len().max(place + 1), Vec::new);
             payers[place].push(line);
         }
-        Self { client, recoveries, lease: None, name, transfers, payers }
+        Self { client, recoveries, is_bound: false, name, transfers, payers }
     }
 
-    /// For a list that rests on what this chain holds. It waits up to `patience` for each word that the chain still stands.
-    pub fn bound_to_its_chain(self, patience: Duration) -> Self {
-        Self { lease: Some(Lease::new(self.client.clone(), self.recoveries.clone(), patience)), ..self }
+    /// For a list that rests on what this chain holds.
+    pub fn bound_to_its_chain(self) -> Self {
+        Self { is_bound: true, ..self }
     }
 
     pub fn label(&self) -> &str {
@@ -259,12 +257,15 @@ impl Job {
         if paid.error.is_some() || paid.verdicts.len() == self.payers[paid.payer].len() {
             return Vec::new();
         }
-        let key = &keys.of(self.account(paid.payer));
+        let (key, serial) = (&keys.of(self.account(paid.payer)), rand::random::<u32>());
         let sign = |(lines, part): (&[usize], u32)| {
             let name = Name { part, ..self.name.clone() };
             let transfers = lines.iter().map(|line| self.transfers[*line].clone()).collect();
-            let time = self.lease.as_ref().map_or_else(|| self.client.id_time(), Lease::id_time);
-            let (id, action) = (SubmissionId::new(time, &rand::random()), Action::Transfers(transfers));
+            let id = match self.is_bound {
+                true => SubmissionId::tied(self.client.id_time(), self.era(), serial.wrapping_add(part)),
+                false => SubmissionId::new(self.client.id_time(), &rand::random()),
+            };
+            let action = Action::Transfers(transfers);
             Submission::sign(self.client.network_id(), key, Content { id, name: Some(name), action })
         };
         self.parts_of(paid.payer).zip(0..).skip(paid.next_part()).map(sign).collect()
@@ -286,20 +287,17 @@ impl Job {
                 paid.verdicts.extend(finals(receipt.outcomes().iter().copied(), place, receipt.id(), repeat));
                 progress.inc(receipt.outcomes().len() as u64);
             };
-            let sending = client.submit_in_order(&parts, None, confirmed);
-            let sent = match &self.lease {
-                Some(lease) => lease.run(sending).await,
-                None => sending.await,
-            };
-            let Err(error) = sent else { break };
+            let Err(error) = client.submit_in_order(&parts, None, confirmed).await else { break };
             // The name makes it safe to sign anew on anybody's word. It is of use while the job gets on, or time has passed.
             let gets_on = progress.position() > reached;
             let aged = client.id_time() - oldest.content.id.time() > limits::ID_LATE_MAX / 2;
+            // A member's new key begins an era too.
+            let is_outdated = self.is_bound && !oldest.content.id.suits(self.era());
             paid.error = match error {
                 // Every part has its verdict, and `Earlier` reports the lapse.
                 Error::UsedBeforeUpgrade { .. } => None,
-                Error::Refused { cause: Cause::Expired, .. } if aged => None,
-                Error::Unknown { last: Some(Cause::Expired), .. } if gets_on => None,
+                Error::Refused { cause: Cause::Expired, .. } if aged || is_outdated => None,
+                Error::Unknown { last: Some(Cause::Expired), .. } if gets_on || is_outdated => None,
                 Error::Refused { cause: Cause::Used, .. } => self.recall_next(&mut paid).await.err(),
                 error => Some(error),
             };

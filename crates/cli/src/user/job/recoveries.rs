@@ -25,18 +25,17 @@ pub struct Recoveries(Vec<(Height, Digest)>);
 impl Recoveries {
     pub async fn fetch(client: &Client) -> Result<Self, Error> {
         client.latest_header().await?;
-        Ok(Self::known_to(client))
+        Ok(Self::of(&client.epochs()))
     }
 
     /// Fails once `client` has learnt of a further one.
     pub(super) fn require_no_more(&self, client: &Client) -> Result<(), Error> {
         let detail = "the members have recovered the network meanwhile, which may have undone payments";
-        let is_same = Self::known_to(client) == *self;
+        let is_same = Self::of(&client.epochs()) == *self;
         is_same.then_some(()).ok_or_else(|| Error::Unknown { last: None, detail: detail.into() })
     }
 
-    fn known_to(client: &Client) -> Self {
-        let epochs = client.epochs();
+    fn of(epochs: &EpochChain) -> Self {
         Self(
             epochs
                 .handoffs()
@@ -52,7 +51,13 @@ impl Job {
         self.recoveries.require_no_more(&self.client)
     }
 
-    /// A payment of refused lines that is on its way when a recovery undoes their job can still settle. That job
+    /// The newest known era of the chain on which this run began. Once that chain has been left, it is one that no block has.
+    pub(super) fn era(&self) -> Option<Era> {
+        let epochs = self.client.epochs();
+        epochs.current().config.era.filter(|_| Recoveries::of(&epochs) == self.recoveries)
+    }
+
+    /// Refused lines that an earlier release sends can settle after a recovery has undone their job. That job
     /// cannot tell which of its lines those were, so it withholds all that the payer has left.
     pub async fn withhold_paid_again(&self, earlier: &mut Earlier) -> Result<(), Failure> {
         let Some(&(newest, _)) = self.recoveries.0.last() else { return Ok(()) };
