@@ -21,8 +21,15 @@ A leader that waits without limit can be deposed by an origin that names a batch
 Two more searches of a whole queue went with it: for the next batch to propose, and for the rank of a fetched one.
 
 **What remains.** A batch that a quorum has reported waits one round trip for its predecessor. If every holder that the leader asks takes longer than that, it goes first. Any liar that is sent a batch can put its signed submissions into batches of its own,
-and a later tester did so. No rule between validators can stop that, since nothing that the client signs says what came before. The parts of a name do say so.
-A cure needs a new kind of submission and a new ledger version. `a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead` shows it, and is expected to fail.
+and a later tester did so. `a_liar_that_batches_anothers_submission_again_does_not_put_it_ahead` shows it, and is expected to fail.
+
+**Why no rule can stop that liar.** Take two runs. In the first, a client streams *a* and then *b*, and the liar passes on *b* while *a* is slow. In the second, the client has signed only *b*, with the same bytes, and
+has given it to the liar, which is honest this time. Until *a* arrives, the other validators see the same in both. In the second they must order *b*, so they do in the first. If the stream's own validator is the liar, that
+settles it. If it is honest, it can still hide *b* until *a* is ordered, which leaves a stream one submission for each commit, about seven a second. Its word that *a* comes first is no help: it can be late too, and a
+liar could give it for an *a* that never comes.
+
+So the order must be in the signed bytes. The parts of a name have it there, and keep it. Having it without a name, or across payers, takes a new kind of submission that names the one before: an id has no room for
+that one's payer and id. Programs would have to sign it, so it would mend no stream that exists, and earlier clients could not read its blocks.
 
 **Tests.** `order.rs` in the simulator, of which two fail without the ranks, and two in `gateway/tests/api/submit.rs`.
 

@@ -18,6 +18,6 @@ A decision that accepts no loss stays unmarked, so that all decisions on one bas
 
 **A slip on the way.** A parcel takes its proposal apart and makes it again, which would have marked an old proposal and changed its id. The contents can no longer be encoded without the mark.
 
-**Tests.** `the_rules_hold_from_the_first_revised_proposal_that_is_not_undone_and_then_for_good`, and the samples of earlier releases.
+**Tests.** `the_rules_hold_from_the_first_revised_proposal_that_is_not_undone_and_then_for_good`, `a_leader_cannot_put_off_the_ledgers_revised_rules`, and the samples of earlier releases.
 
 **Cost.** The log and the wire change, so there is no way back, and an earlier release cannot `audit` new blocks. The state has 14 more bytes to hash in each block.
