@@ -27,13 +27,13 @@ lines once more by itself, and paid. For a while it sent only within a second of
 
 | Rule | Covers | Misses |
 |---|---|---|
-| After an accepted loss, ids from before the decision's rank are late | Everything that anyone signed on the old chain's word, with no change to clients | A fast clock; a drafter that understates the rank; a recovery from which liars hid a block |
+| After an accepted loss, ids from before the decision's rank are late | Everything that anyone signed on the old chain's word, with no change to clients | A fast clock; a rank that is too low or in the future; a recovery from which liars hid a block |
 | An id may be tied to an era, and is late in any other | Every recovery, whatever the clocks. `--only-refused` ties its ids, so its lease is gone. | Ids that are not tied |
 
 The first was built first. It cannot serve a recovery that accepts no loss, since all decisions on one base must make the same block, and so cannot put a time in the state.
 
 **Wrong guesses.** The recovery's block has its parent's time, which is too early. The next block's time is too late: on an idle network it would expire the very payment that caused the block. The rank alone
-may be a day ahead, and would then stop all payments, so the next block caps it. For the same reason the door does not judge by it, or no next block would come.
+may be a day ahead, and would then stop all payments, so the next block drops such a rank. At first it put its own time there, and a test of recoveries showed that very payment expire. For the same reason the door does not judge by it, or no next block would come.
 
 **Tests.** `a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jobs_rerun`, `refused_lines_are_not_sent_on_a_chain_that_has_undone_their_job`, and the last three in the ledger's `revision.rs`.
 

@@ -51,8 +51,10 @@ impl State {
         let Some(Revised { ids_from, .. }) = &mut self.added.revision.0 else { return };
         match proposal.loss_accepted_at() {
             Some(time) => *ids_from = time,
-            // A decision that is dated in the future must not stop payments. No leader may date a block so far back.
-            None if *ids_from > now + ID_EARLY_MAX && !proposal.round.is_decided() => *ids_from = now,
+            // No leader may date a block so far back, so that rank is no time. It must not stop payments.
+            None if *ids_from > now + ID_EARLY_MAX && !proposal.round.is_decided() => {
+                *ids_from = Timestamp(0)
+            }
             None => {}
         }
     }

@@ -177,12 +177,11 @@ fn only_a_recovery_of_this_release_that_accepts_loss_ends_what_was_signed_before
 #[test]
 fn a_decision_that_is_dated_in_the_future_holds_up_no_payment() {
     let mut chain = Chain::new(8);
-    let before = chain.pay(0, 1, 5);
-    chain.wait(SECOND);
     let closing = decision(&chain, chain.now + DAY, true);
     recover(&mut chain, closing);
-    let payments = [before, chain.pay(0, 1, 5)];
-    assert_eq!(chain.settle(&payments).fates, [Fate::Late, Fate::Included]);
+    let payment = chain.pay(0, 1, 5);
+    chain.wait(SECOND);
+    assert_eq!(chain.fate(&payment), Fate::Included);
 }
 
 #[test]
