@@ -15,6 +15,7 @@ from .crypto import SecretKey
 from .encoding import account_number, whole
 from .errors import AlreadyFinal, MaybePruned, Refused, Unanswered, UsedBeforeUpgrade
 from .follow import block_hash
+from .founding import Founders
 from .genesis import Account
 from .network import Network
 from .old_names import may_have_forgotten_names, receipt_of_old_name
@@ -39,6 +40,7 @@ from .v1 import validator_pb2 as api
 from .validators import Validators
 
 REFUSAL_PAUSE_SECONDS = 1.0
+CLOSING_TRIES = 5
 ID_LATE_MAX_US = 60_000_000
 # A call that has taken longer asks the witnesses even about a new submission: a recovery may have come.
 RECEIPT_DELAY_MAX_SECONDS = 5.0
@@ -69,7 +71,7 @@ class AsyncClient:
         self._standing: Standing | None = None
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
-        self._unsent = Unsent()
+        self._unsent, self._founders = Unsent(), Founders(self._genesis)
         self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 
@@ -103,11 +105,7 @@ class AsyncClient:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
         content = submission.content
         try:
-            first = await self._standing_receipt(submission)
-        except Unanswered as silence:
-            if silence.cause:
-                await self._note_refusal(content.id, silence.cause)
-            raise
+            first = await self._final_receipt(submission)
         except Refused as refusal:
             if refusal.cause == "expired" and (cause := self._refused_for_now.pop(content.id, None)):
                 raise Refused(cause, "its minute has passed, so it can no longer settle") from None
@@ -126,35 +124,53 @@ class AsyncClient:
             raise UsedBeforeUpgrade(first.height, first.outcomes)
         return first
 
-    async def _note_refusal(self, refused: UUID, cause: str) -> None:
-        """It is final once a block is past the id's minute. An idle network makes one only if asked."""
+    async def _final_receipt(self, submission: Submission, may_repeat: bool = True) -> Confirmation:
+        try:
+            return await self._standing_receipt(submission)
+        except Unanswered as silence:
+            if not (
+                silence.cause
+                and await self._note_refusal(submission.content.id, silence.cause)
+                and may_repeat
+            ):
+                raise
+        return await self._final_receipt(submission, may_repeat=False)
+
+    async def _note_refusal(self, refused: UUID, cause: str) -> bool:
+        """True after the id's minute. A later block makes it final, so an idle network is asked for one."""
         self._refused_for_now[refused] = cause
         if len(self._refused_for_now) > IN_FLIGHT_MAX:
             self._refused_for_now.popitem(last=False)
-        if (expiry_us := (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1) < time.time_ns() // 1000:
+        expiry_us = (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1
+        if is_late := expiry_us < time.time_ns() // 1000:
             request, reads = api.HeightAtRequest(time_us=expiry_us, close=True), self._reader()
             close = in_tasks(
                 lambda link, _: link.ask("GetHeightAt", request, api.HeightAtReply, signed=False)
             )
             with suppress(Refused, Unanswered, TimeoutError):
-                async with asyncio.timeout(REFUSAL_PAUSE_SECONDS):
-                    await Race(reads, close).run(random.choice(reads.all))
+                for _ in range(CLOSING_TRIES):
+                    async with asyncio.timeout(REFUSAL_PAUSE_SECONDS):
+                        if (await Race(reads, close).run(random.choice(reads.all)))[-1].closed:
+                            break
+                    await asyncio.sleep(REFUSAL_PAUSE_SECONDS)
         # A caller that sends it again at once must not flood the validators.
         await asyncio.sleep(min(REFUSAL_PAUSE_SECONDS, self._timeout_seconds))
+        return is_late
 
     async def _first_receipt(self, submission: Submission) -> Confirmation:
         self._enter_loop()
-        payer = submission.content.payer()
-        if (
-            self._cross_check
-            and submission.content.name
-            and may_have_forgotten_names(self._genesis, self._proved.epochs)
-        ):
-            self._sieve = self._sieve or Sieve(self._reader(payer))
-            if (first := await receipt_of_old_name(self._sieve, submission.content)) is not None:
-                return first
+        name, payer = submission.content.name, submission.content.payer()
+        may_be_old = name is not None and may_have_forgotten_names(self._genesis, self._proved.epochs)
+        # A later part is safe to send, since the ledger takes it only after the one before.
+        if may_be_old and self._cross_check and name and name.part == 0 and payer is not None:
+            sieve = self._sieve = self._sieve or Sieve(self._reader(payer))
+            may_be_old = await sieve.may_be_old(payer, name.label)
+            if may_be_old:
+                first = await receipt_of_old_name(sieve.reads, payer, name, submission.content)
+                if first is not None:
+                    return first
         self._submitter = self._submitter or Submitter(self._connect(payer))
-        return await self._submitter.submit(submission)
+        return await self._submitter.submit(submission, may_be_old)
 
     async def _standing_receipt(self, submission: Submission) -> Confirmation:
         own_id, began = submission.content.id, time.monotonic()
@@ -238,7 +254,7 @@ class AsyncClient:
         last_block: bytes | None,
     ) -> AsyncGenerator[Iterator[Credit], None]:
         """As `credits`, for `Client`, which takes many at once. Each run must be read to its end."""
-        feed = Feed(self._reader(account), self._witnesses(), self._genesis, account, member)
+        feed = Feed(self._reader(account), self._witnesses(), self._genesis, self._founders, account, member)
         async with aclosing(feed.run(from_height, until_height, last_block)) as blocks:
             async for credits in blocks:
                 yield credits
@@ -265,4 +281,4 @@ class AsyncClient:
         home = self._home
         if home is None and account is not None:
             home = self._genesis.likely_member(account_number(account))
-        return Validators(self._network, self._proved, home, self._timeout_seconds)
+        return Validators(self._network, self._proved, home, self._timeout_seconds, not self._cross_check)

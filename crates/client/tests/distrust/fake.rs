@@ -56,10 +56,14 @@ pub enum Conduct {
     ReplaysOnce,
     /// Fills its streams with messages that answer nothing.
     Murmurs,
+    /// As `Murmurs`, as fast as a slow line, and never ends an answer to a read.
+    Babbles,
     /// Sends nothing on a stream of movements, and junk on one of blocks.
     Withholds,
     /// Has a submission ordered, and keeps the receipt for six seconds.
     HoldsBack,
+    /// Knows a name of version 1 only from a later use with other contents, and has pruned the first.
+    KnowsOtherUse,
 }
 
 pub struct Fake {
@@ -137,9 +141,14 @@ impl Fake {
         let (conduct, chain) = (*self.conduct.lock(), &mut *self.chain.lock());
         let submission: Submission = borsh::from_slice(submission).unwrap();
         let proof = match conduct {
-            Conduct::Frozen | Conduct::Stalled | Conduct::FallsSilent | Conduct::Murmurs => return None,
+            Conduct::Frozen
+            | Conduct::Stalled
+            | Conduct::FallsSilent
+            | Conduct::Murmurs
+            | Conduct::Babbles => return None,
             Conduct::Down => return Some(Err(Status::unavailable("down"))),
             Conduct::Refuses(cause) => Err(cause),
+            Conduct::KnowsOtherUse => Err(Cause::Conflict),
             Conduct::Impostor | Conduct::Tampers => Err(Cause::Expired),
             Conduct::SettlesAndRefuses(cause) => chain.order(submission).and(Err(cause)),
             Conduct::Replays | Conduct::ReplaysOnce => Ok(chain.receipt(Height(1))),
@@ -169,7 +178,7 @@ impl Fake {
         *self.reads.lock() += 1;
         let conduct = *self.conduct.lock();
         match conduct {
-            Conduct::Frozen => std::future::pending().await,
+            Conduct::Frozen | Conduct::Babbles => std::future::pending().await,
             Conduct::Down => Err(Status::unavailable("down")),
             Conduct::Refuses(cause) => Err(Refusal::new(cause, 0, "so I say").into()),
             Conduct::Slow => tokio::time::sleep(Duration::from_secs(1)).map(|()| Ok(conduct)).await,
@@ -225,6 +234,11 @@ impl Validator for Service {
             tokio::time::sleep(Duration::from_millis(25) * u32::from(number > 0)).await;
             Ok(Answers { pulse: true, ..Answers::default() })
         });
+        if *fake.conduct.lock() == Conduct::Babbles {
+            let murmurs = |()| stream::iter(vec![Ok(Answers::default()); 100]);
+            let ticks = stream::repeat(Duration::from_millis(25)).then(tokio::time::sleep);
+            return Ok(Response::new(ticks.flat_map(murmurs).boxed()));
+        }
         let submissions =
             request.into_inner().flat_map(|request| stream::iter(request.unwrap_or_default().submissions));
         let answer =
@@ -288,7 +302,9 @@ impl Validator for Service {
 
     /// Finds block 1, whatever is asked.
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Reply<ReceiptReply> {
-        self.0.admit_read().await?;
+        if self.0.admit_read().await? == Conduct::KnowsOtherUse {
+            return Err(Refusal::new(Cause::Pruned, 2, "that is long ago").into());
+        }
         let (finality, inclusion) = self.0.chain.lock().receipt(Height(1));
         let receipt = bytes(&Receipt { handoffs: Vec::new(), finality, inclusion });
         Ok(Response::new(ReceiptReply { receipt, height: 1 }))
@@ -331,6 +347,7 @@ impl Validator for Service {
         let (_, Inclusion { height, entry, .. }) = self.0.chain.lock().receipt(Height(1));
         let Content { id, name, .. } = entry.submission.content;
         let (job, result) = (job_mark(&name.unwrap().job), Some(FirstResult::new(id, 0, &entry.outcomes)));
+        let job = if conduct == Conduct::KnowsOtherUse { [9; 8] } else { job };
         let first = bytes(&FirstUse { height, time: id.time(), job, result });
         let first_uses = vec![if conduct == Conduct::Omits { Bytes::new() } else { first }];
         Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2 }))

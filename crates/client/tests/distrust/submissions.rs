@@ -1,4 +1,4 @@
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -181,17 +181,12 @@ async fn assert_all_leave_a_silent_validator(net: &Fakes) {
 #[tokio::test]
 async fn a_network_that_is_stalled_or_busy_everywhere_gets_few_copies() {
     const SUBMISSIONS: usize = 10_000;
-    // Copies are rationed by time, and a slow machine takes seconds just to start all these.
-    const COPIES_AT_ONCE: f64 = 6700.0;
-    const COPIES_PER_SECOND: f64 = 1200.0;
     for conduct in [Frozen, Stalled, Refuses(Cause::Busy)] {
-        let (began, net) = (Instant::now(), Fakes::start(&[conduct; VALIDATORS]));
+        let net = Fakes::start(&[conduct; VALIDATORS]);
         let (client, payment) = (net.hasty(), net.payment(1, None));
         let results = join_all((0..SUBMISSIONS).map(|_| client.submit(&payment, None))).await;
         assert!(results.iter().all(|result| matches!(result, Err(Error::Unknown { .. }))));
-        let (received, took) = (net.received(), began.elapsed());
-        let most = SUBMISSIONS + (COPIES_AT_ONCE + COPIES_PER_SECOND * took.as_secs_f64()) as usize;
-        assert!(received.iter().sum::<usize>() <= most, "{conduct:?}: {received:?} in {took:?}");
+        assert!(net.received().iter().sum::<usize>() < 2 * SUBMISSIONS, "{conduct:?}: {:?}", net.received());
     }
 }
 
@@ -300,4 +295,33 @@ async fn a_refusal_for_now_is_final_once_its_submission_has_expired() {
     net.client.submit(&payment, None).await.unwrap_err();
     (0..VALIDATORS).for_each(|validator| net.set(validator, Refuses(Cause::Expired)));
     assert!(net.client.submit(&payment, None).await.unwrap_err().is_refusal(Cause::Unauthorised));
+}
+
+#[tokio::test]
+async fn a_conflict_over_a_name_of_version_1_waits_for_one_that_may_hold_its_receipt() {
+    const HOLDER: usize = VALIDATORS - 1;
+    // A first part is looked up, and a later one is sent.
+    for part in [0, 1] {
+        let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[KnowsOtherUse; HOLDER]);
+        let firsts: Vec<_> = (0..=part).map(|part| net.payment(5, name(part))).collect();
+        firsts.iter().for_each(|first| _ = net.chain.lock().order(first.clone()).unwrap());
+        let rerun = net.payment(5, name(part));
+        for absence in [Down, Frozen] {
+            net.set(HOLDER, absence);
+            let end = net.hasty().submit(&rerun, None).await;
+            assert!(matches!(end, Err(Error::Unknown { .. } | Error::Unavailable { .. })), "{end:?}");
+        }
+        net.set(HOLDER, KnowsOtherUse);
+        assert!(net.client.submit(&rerun, None).await.unwrap_err().is_refusal(Cause::Conflict));
+        net.set(HOLDER, Honest);
+        assert_eq!(net.client.submit(&rerun, None).await.unwrap().id(), firsts[part as usize].content.id);
+    }
+}
+
+#[tokio::test]
+async fn a_conflict_over_a_new_name_waits_for_nobody_although_the_network_began_in_version_1() {
+    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Honest, Down]);
+    let new = || name(0).map(|name| Name { label: "new".into(), ..name });
+    net.client.submit(&net.payment(5, new()), None).await.unwrap();
+    assert!(net.client.submit(&net.payment(6, new()), None).await.unwrap_err().is_refusal(Cause::Conflict));
 }
