@@ -46,8 +46,10 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let destination = args.receipt.as_deref().map(Destination::reserve).transpose()?;
     let confirmation = match (client.receipt(scope, &lookup).await, &lookup) {
         (Err(pruned @ (Error::Pruned { .. } | Error::MaybePruned { .. })), Lookup::Name { label, part }) => {
-            let first = client.first_uses(label, &[(scope, *part)]).await?.uses.remove(0).ok_or(pruned)?;
-            return Ok(Summary::recalled(label, first, None)?.saved(&client, destination));
+            let Some(first) = client.first_uses(label, &[(scope, *part)]).await?.uses.remove(0) else {
+                return Err(pruned.into());
+            };
+            return Ok(Summary::recalled(label, first, None, pruned)?.saved(&client, destination));
         }
         (result, _) => result?,
     };

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use switchyard_client::{Client, Confirmation};
+use switchyard_client::{Client, Confirmation, Error};
 use switchyard_types::*;
 
 use crate::failure::{Exit, Failure};
@@ -56,8 +56,9 @@ pub struct Summary {
     pub json: Value,
     pub success: bool,
     id: SubmissionId,
-    /// None if the receipt is pruned.
     confirmation: Option<Confirmation>,
+    /// Why the receipt could not be fetched.
+    lack: Option<Error>,
 }
 
 impl Summary {
@@ -71,8 +72,13 @@ impl Summary {
         summary
     }
 
-    /// The first use of the name `label`, whose block is pruned. Only a `rerun` can show what it held.
-    pub fn recalled(label: &str, first: FirstUse, rerun: Option<&Action>) -> Result<Self, Failure> {
+    /// The first use of the name `label`, whose receipt the `lack` has kept away. Only a `rerun` can show what it held.
+    pub fn recalled(
+        label: &str,
+        first: FirstUse,
+        rerun: Option<&Action>,
+        lack: Error,
+    ) -> Result<Self, Failure> {
         let FirstUse { height, time, result, .. } = first;
         let Some(result) = result else {
             let message = format!(
@@ -83,7 +89,9 @@ impl Summary {
         };
         let outcomes: Vec<_> = result.outcomes().collect();
         let place = (height, result.index, time);
-        Ok(Self::vouched(Some(label), rerun, result.id, &outcomes, place, "on the validators' word"))
+        let summary =
+            Self::vouched(Some(label), rerun, result.id, &outcomes, place, "on the validators' word");
+        Ok(Self { lack: Some(lack), ..summary })
     }
 
     fn vouched(
@@ -112,7 +120,7 @@ impl Summary {
             "transfers": transfers.map(|transfers| transfers.iter().zip(outcomes).map(transfer).collect::<Vec<_>>()),
         });
         let mut text = action.map_or_else(
-            || format!("{status}: the receipt and its contents are pruned\n"),
+            || format!("{status}: no validator that answers has the receipt and its contents\n"),
             |action| describe(action, outcomes),
         );
         if let [Outcome::Opened(account)] = outcomes {
@@ -122,7 +130,7 @@ impl Summary {
         let time = show_time(time);
         let _ = writeln!(text, "id {id}");
         let _ = writeln!(text, "final in block {height} at index {index}, {time}, {warrant}");
-        Self { text, json, success: refusal.is_none(), id, confirmation: None }
+        Self { text, json, success: refusal.is_none(), id, confirmation: None, lack: None }
     }
 
     pub fn of(confirmation: Confirmation) -> Self {
@@ -158,18 +166,28 @@ impl Summary {
         self.report().unless(saved.map(drop))
     }
 
-    /// For a receipt that is pruned. Fails if another file at `path` could be taken for it.
+    /// For a receipt that could not be fetched. Fails unless it is pruned, or if another file at `path` could be taken for it.
     fn is_saved_at(&self, path: &Path) -> Result<bool, Failure> {
-        if !path.exists() {
-            note!("the receipt is pruned, so no file was written");
-            return Ok(false);
-        }
         let is_this = |receipt: Receipt| receipt.inclusion.entry.submission.content.id == self.id;
         let bytes = ReceiptFile::read(path).ok().and_then(|file| hex::decode(file.receipt).ok());
-        let cause =
-            "this receipt is pruned, and the file that is there is not a copy of it. Name another file";
-        let found = bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).is_some_and(is_this);
-        if found { Ok(true) } else { Err(Failure::output_lost(path.display(), cause)) }
+        if bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).is_some_and(is_this) {
+            return Ok(true);
+        }
+        let lost = |cause: String| Err(Failure::output_lost(path.display(), cause));
+        let lack = match &self.lack {
+            Some(Error::MaybePruned { .. }) => "this receipt is pruned at every validator that answers",
+            Some(Error::Pruned { .. }) | None => "this receipt is pruned",
+            Some(error) => {
+                return lost(format!("the receipt could not be fetched just now ({error}). Run this again"));
+            }
+        };
+        if path.exists() {
+            return lost(format!(
+                "{lack}, and the file that is there is not a copy of it. Name another file"
+            ));
+        }
+        note!("{lack}, so no file was written");
+        Ok(false)
     }
 
     pub fn report(self) -> Report {
@@ -235,5 +253,23 @@ pub fn describe_model(model: FaultModel) -> &'static str {
     match model {
         FaultModel::Crash => "crash faults only",
         FaultModel::Byzantine => "Byzantine faults",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receipt_that_could_not_be_fetched_is_not_taken_for_pruned() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_passed_over = |lack| {
+            let place = (Height(1), 0, Timestamp(0));
+            let summary = Summary::vouched(None, None, SubmissionId([0; 16]), &[], place, "");
+            Summary { lack: Some(lack), ..summary }.is_saved_at(&folder.path().join("receipt")).is_ok()
+        };
+        let detail = String::new;
+        let lacks = [Error::MaybePruned { detail: detail() }, Error::Unavailable { detail: detail() }];
+        assert_eq!(lacks.map(is_passed_over), [true, false]);
     }
 }

@@ -123,11 +123,15 @@ async fn first_result(
     let lookup = Lookup::Name { label: name.label.clone(), part: 0 };
     // The result is known already, so a frozen validator that may hold what the others have pruned gets only a moment.
     let client = if first.height < found.oldest { &client.with_timeout(PRUNED_RECEIPT_WAIT) } else { client };
-    let receipt = client.receipt(scope_of(action), &lookup).await.ok();
-    let summary = match receipt.filter(|receipt| receipt.height() == first.height) {
-        Some(receipt) if receipt.entry().submission.content.action == *action => Summary::of(receipt),
-        Some(_) => return Err(conflict(&name.label, first, &found)),
-        None => Summary::recalled(&name.label, first.clone(), Some(action))?,
+    let receipt = client.receipt(scope_of(action), &lookup).await;
+    let elsewhere =
+        |height| Error::MaybePruned { detail: format!("only its use in block {height} was found") };
+    let recalled = |lack| Summary::recalled(&name.label, first.clone(), Some(action), lack);
+    let summary = match receipt {
+        Ok(receipt) if receipt.height() != first.height => recalled(elsewhere(receipt.height()))?,
+        Ok(receipt) if receipt.entry().submission.content.action == *action => Summary::of(receipt),
+        Ok(_) => return Err(conflict(&name.label, first, &found)),
+        Err(lack) => recalled(lack)?,
     };
     Ok(Some(summary.of_run(Run::repeat(found.had_lapsed(first)))))
 }
