@@ -95,6 +95,10 @@ impl Tally {
         refusals.map(|(validator, _)| *validator)
     }
 
+    pub fn conflicting(&self) -> impl Iterator<Item = ValidatorId> {
+        self.saying(Cause::Conflict).map(|(validator, _)| *validator)
+    }
+
     pub fn laggards(&self) -> impl Iterator<Item = ValidatorId> {
         self.saying(Cause::Behind).map(|(validator, _)| *validator)
     }
@@ -122,6 +126,13 @@ impl Tally {
     /// Whether an honest validator has said that it cannot answer yet.
     pub fn is_too_early(&self) -> bool {
         self.saying(Cause::Behind).count() >= self.witnesses
+    }
+
+    /// Whether those that have neither failed nor answered may all be liars.
+    pub fn may_wait_on_liars(&self) -> bool {
+        let spent: ValidatorSet =
+            self.setbacks.iter().map(|(validator, _)| *validator).chain(self.answered.iter()).collect();
+        !self.sole_source && self.committee.size() - spent.len() < self.witnesses
     }
 
     fn pruned(&self, detail: String) -> Error {
