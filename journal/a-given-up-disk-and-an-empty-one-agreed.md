@@ -17,6 +17,9 @@ Both causes are now mended, and the timeout is gone. A decision of a later epoch
 starts again from a snapshot. So `propose` no longer waits for laggards. Tests: `new_machines_never_copy_a_given_up_chain`, `new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced`, and the second
 half of `the_members_recover_from_a_backup_that_holds_a_snapshot_and_none_of_its_blocks`.
 
+A model testing that found a third stall. A validator in a standstill knows later keys than the decision goes back to, and loses its links with them. If it was the only source, the newcomers' wait outlasted
+those links. So where only a standstill holds the newest block, `propose --accept-loss` shows them its draft, and waits until they have copied it: `new_machines_copy_from_a_standstill_before_they_go_back_to_old_keys`.
+
 **Tests.** `empty_disks_neither_copy_nor_bear_out_a_given_up_chain_and_a_second_recovery_keeps_the_first`,
 `a_validator_that_remembers_nothing_bears_out_no_chain_and_follows_no_lone_peer`.
 

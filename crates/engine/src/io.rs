@@ -59,8 +59,8 @@ pub enum Input {
     Downloading,
     /// The members have decided to end this epoch. Give it again until a quorum votes.
     Decision(Box<Verified<Decision>>),
-    /// A decision names this start, in an epoch whose operator keys this validator has yet to learn. That only lets it
-    /// catch up, so that it can check the decision.
+    /// A decision or its draft names this start. That only lets the validator catch up, and until then it may lack the
+    /// operator keys to check a decision by.
     Summoned(StartId),
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),

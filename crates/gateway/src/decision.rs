@@ -19,9 +19,9 @@ pub async fn recover(context: &Context, request: RecoverRequest) -> Result<Recov
         context.sources.memory.note_decision(approved.clone());
         (context.sources.engine)(Input::Decision(decision.into()));
     });
+    let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
+    own.into_iter().for_each(|(_, start)| (context.sources.engine)(Input::Summoned(*start)));
     if handoffs.epoch() < *epoch {
-        let own = approved.motion.starts.iter().find(|(validator, _)| *validator == context.config.me);
-        own.into_iter().for_each(|(_, start)| (context.sources.engine)(Input::Summoned(*start)));
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));
     }
     if is_past {

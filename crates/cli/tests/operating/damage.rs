@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use serde_json::Value;
 use switchyard_types::*;
 
 use crate::fixture::*;
 use crate::given_up::ALL;
-use crate::recovery::{approve, await_stall_from};
+use crate::recovery::await_stall_from;
 
 /// Each start's replay ends before any key was replaced, so only its log can tell it who its peers now are.
 #[test]
@@ -33,7 +34,7 @@ fn replace_key(net: &mut Net, member: ValidatorId) {
     fs::rename(&key, net.folder.path(format!("old-{member}.key"))).unwrap();
     fs::rename(net.folder.path("next.key"), key).unwrap();
     net.start_all();
-    net.folder.await_status(|status| status["voters"] == 4);
+    net.folder.await_status(|status| status["voters"] == status["validators"].as_array().unwrap().len());
 }
 
 fn rot(net: &Net, member: ValidatorId, reference: &str) {
@@ -45,17 +46,26 @@ fn rot(net: &Net, member: ValidatorId, reference: &str) {
 }
 
 /// Validator 0 stands still, and proves the epochs of the new keys to its peers' links.
-#[test]
-fn the_members_recover_from_a_standstill_that_lies_before_new_keys() {
-    let net = &mut Net::start(100);
+fn recover_from_a_standstill_before_new_keys(size: u16, are_new_machines: bool) {
+    let net = &mut Net::of(size.into(), 100);
+    let running = size - u16::from(are_new_machines);
     let kept = net.folder.run("transfer --from 0 --to 1 --amount 1 --validator 0").done()["height"].clone();
     net.folder.run("transfer --from 0 --to 1 --amount 2 --reference rotten --validator 0").done();
     (0..2).for_each(|member| replace_key(net, ValidatorId(member)));
     net.processes.kill_all();
     rot(net, ValidatorId(0), "rotten");
-    (1..4).for_each(|n| fs::remove_dir_all(net.folder.path(format!("validator-{n}/data"))).unwrap());
-    net.processes.start_all().unwrap();
-    await_stall_from(&net.folder, &ALL, &kept);
+    (1..running).for_each(|n| fs::remove_dir_all(net.folder.path(format!("validator-{n}/data"))).unwrap());
+    if are_new_machines {
+        (1..running).for_each(|n| fs::remove_file(net.folder.path(format!("validator-{n}/epochs"))).unwrap());
+    }
+    (0..running).for_each(|validator| net.processes.start(ValidatorId(validator)).unwrap());
+    if are_new_machines {
+        let follows = |row: &Value| row["answered"] == true && row["state"] == "following";
+        net.folder
+            .await_status(|status| (0..running).all(|n| follows(&status["validators"][usize::from(n)])));
+    } else {
+        await_stall_from(&net.folder, &ALL, &kept);
+    }
     let propose = "recover propose decision.json --accept-loss --next-account 100";
     net.folder.run(propose).fails(3, "in a standstill, and seal nothing: 0");
 
@@ -63,7 +73,18 @@ fn the_members_recover_from_a_standstill_that_lies_before_new_keys() {
     fs::rename(net.folder.path("old-1.key"), net.folder.path("validator-1/validator.key")).unwrap();
     net.processes.start(ValidatorId(1)).unwrap();
     net.folder.await_status(|_| net.folder.run(propose).exit == 0);
-    approve(&net.folder, "recover approve decision.json");
+    (0..size).for_each(|n| _ = net.folder.run(&format!("recover approve decision.json --member {n}")).done());
     net.folder.run("recover submit decision.json --timeout 100").done();
     assert_eq!(net.folder.run("balance 1").done()["balance"], 101);
+}
+
+#[test]
+fn the_members_recover_from_a_standstill_that_lies_before_new_keys() {
+    recover_from_a_standstill_before_new_keys(4, false);
+}
+
+/// The sixth validator stays away, so the new machines copy nothing unasked.
+#[test]
+fn new_machines_copy_from_a_standstill_before_they_go_back_to_old_keys() {
+    recover_from_a_standstill_before_new_keys(6, true);
 }

@@ -1,5 +1,6 @@
 mod chains;
 mod findings;
+mod standstill;
 
 use std::io::{IsTerminal, stderr, stdin};
 use std::path::PathBuf;
@@ -180,7 +181,13 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
         Step::Propose { file, accept_loss, next_account, asking } => {
             let client = asking.net.connect()?;
-            let findings = asking.findings(&client).await?;
+            let mut findings = asking.findings(&client).await?;
+            if accept_loss && !findings.has_quorum() {
+                let (draft, height) = (findings.draft(true, 0), findings.certified.height);
+                if standstill::copy_from(&client, &asking, draft, height).await? {
+                    findings = asking.findings(&client).await?;
+                }
+            }
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
             findings.require_risk_taken(&decision)?;
