@@ -68,9 +68,15 @@ impl Client {
                 (None, Proofs::Checked | Proofs::Witnessed) => Some(self.latest_header().await?.height),
                 _ => height,
             };
-            let all = self.pages(accounts, height, proofs).await?;
-            if proofs == Proofs::Skipped || self.stands(all.height, asking).await? {
-                return Ok(all);
+            let all = self.pages(accounts, height, proofs).await;
+            let read_at = match (&all, height) {
+                (Ok(all), _) => all.height,
+                // The account may be missing only from a chain that was given up.
+                (Err(error), Some(height)) if error.is_refusal(Cause::NotFound) => height,
+                (Err(_), _) => return all,
+            };
+            if proofs == Proofs::Skipped || self.stands(read_at, asking).await? {
+                return all;
             }
         }
     }
@@ -191,6 +197,9 @@ struct Question {
 impl Question {
     async fn reply(&self, link: &Link) -> Result<AccountsReply, Setback> {
         let call = Call::GetAccounts(self.request.clone());
+        if self.needs_witnesses && self.request.height.is_some_and(|height| height > 0) {
+            link.require_newest_recovery().await?;
+        }
         match self.needs_witnesses {
             true => link.witness(call).await,
             false => link.or_signed(link.api.clone().get_accounts(self.request.clone()).await, call).await,

@@ -195,7 +195,10 @@ impl Client {
     async fn agreed_digest(&self, request: MovementsRequest) -> Result<MovementsDigest, Error> {
         let ask = |validator| {
             let (link, request) = (self.link(validator).clone(), request.clone());
-            async move { link.witness(Call::GetMovementsDigest(request)).await }
+            async move {
+                link.require_newest_recovery().await?;
+                link.witness(Call::GetMovementsDigest(request)).await
+            }
         };
         let mut words = Words::new(self.witnesses());
         let plan = Plan { kind: Kind::Read, prefer: None, width: self.witnesses(), queues: false };

@@ -133,23 +133,43 @@ impl Client {
     }
 }
 
-/// The validator's height, if that is at least `height`. The client then knows every recovery that it does.
+/// The validator's height, if that is at least `height`.
 async fn witness(link: Arc<Link>, height: Height) -> Result<Height, Setback> {
-    let reply: HandoffsReply = link
-        .witness(Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX, ..Default::default() }))
-        .await?;
-    let is_known = || {
-        let is_it = |known: &Header| known.hash().0 == *reply.newest_recovery;
-        reply.newest_recovery.is_empty() || link.chain.recoveries().iter().any(is_it)
-    };
-    if !is_known() {
-        link.chain.take_recovery(&link.api).await?;
-    }
-    if !is_known() {
-        return Err(Setback::lie("it names a recovery that it does not prove"));
-    }
+    let reply = link.recoveries_known().await?;
     if reply.unconfirmed || reply.height < height.0 {
         return Err(Setback::refused(Cause::Behind, "it does not know that block to stand"));
     }
     Ok(Height(reply.height))
+}
+
+impl Link {
+    /// The validator's signed word. The client then knows every recovery that it does.
+    async fn recoveries_known(&self) -> Result<HandoffsReply, Setback> {
+        let reply: HandoffsReply = self
+            .witness(Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX, ..Default::default() }))
+            .await?;
+        let is_known = || {
+            let is_it = |known: &Header| known.hash().0 == *reply.newest_recovery;
+            reply.newest_recovery.is_empty() || self.chain.recoveries().iter().any(is_it)
+        };
+        if !is_known() {
+            self.chain.take_recovery(&self.api).await?;
+        }
+        if !is_known() {
+            return Err(Setback::lie("it names a recovery that it does not prove"));
+        }
+        Ok(reply)
+    }
+
+    /// For a word about the past that comes without a proof. An honest validator that has missed a recovery would give
+    /// that of the chain which was given up, and so make the liars' word enough.
+    pub(crate) async fn require_newest_recovery(&self) -> Result<(), Setback> {
+        if self.chain.newest_recovery().is_some() {
+            let named = self.recoveries_known().await?.newest_recovery;
+            if self.chain.recoveries().last().is_some_and(|newest| newest.hash().0 != *named) {
+                return Err(Setback::refused(Cause::Behind, "it has not heard of the last recovery"));
+            }
+        }
+        Ok(())
+    }
 }

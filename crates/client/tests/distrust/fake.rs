@@ -64,6 +64,8 @@ pub enum Conduct {
     HoldsBack,
     /// Knows a name of version 1 only from a later use with other contents, and has pruned the first.
     KnowsOtherUse,
+    /// Has heard of no recovery, and its chain has other balances.
+    MissedRecovery,
 }
 
 pub struct Fake {
@@ -260,7 +262,7 @@ impl Validator for Service {
         let state = |account: &u32| {
             let reading = chain.ledger.read(AccountId(*account), Some(Height(height))).unwrap();
             let Account { member, key, balance, frozen } = reading.account.unwrap();
-            let balance = balance + u64::from(conduct == Conduct::Alters);
+            let balance = balance + u64::from(matches!(conduct, Conduct::Alters | Conduct::MissedRecovery));
             AccountState {
                 member: member.0.into(),
                 key: bytes(&key),
@@ -367,7 +369,8 @@ impl Validator for Service {
     }
 
     async fn get_handoffs(&self, request: Request<HandoffsRequest>) -> Reply<HandoffsReply> {
-        if let Some(recovery) = &self.0.chain.lock().recovery {
+        let has_missed = *self.0.conduct.lock() == Conduct::MissedRecovery;
+        if let Some(recovery) = self.0.chain.lock().recovery.as_ref().filter(|_| !has_missed) {
             return Ok(Response::new(HandoffsReply {
                 handoffs: Vec::from_iter((request.get_ref().known_epoch < 2).then(|| bytes(recovery))),
                 epoch: 2,

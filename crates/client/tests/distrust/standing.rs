@@ -139,3 +139,13 @@ async fn only_the_first_sending_by_its_signer_spares_a_submission_the_witnesses(
         assert!(end.as_ref().is_err_and(|error| error.is_refusal(Cause::Expired)), "{end:?}");
     }
 }
+
+#[tokio::test]
+async fn the_liars_and_one_that_has_missed_a_recovery_give_no_old_balance() {
+    let mut conducts = [Slow; VALIDATORS];
+    conducts[..=LIARS_MAX].fill(MissedRecovery);
+    let net = three_blocks(&conducts);
+    net.chain.lock().give_up_all();
+    let (_, account) = net.client.account(AccountId(0), Some(Height(1))).await.unwrap();
+    assert_eq!(account.balance, TEST.opening_balance - 10);
+}
