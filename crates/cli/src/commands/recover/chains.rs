@@ -156,15 +156,16 @@ pub fn places(answers: &[Answer], checkpoint: Option<&EpochChain>) -> Vec<Place>
 }
 
 /// Whether an honest validator that remembers its chains is in every quorum that there can have been. With fewer, the
-/// answers are the same whether or not another recovery came before this one.
-pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>) -> bool {
+/// answers are the same whether or not another recovery came before this one. A chain that goes on under the crash `model`
+/// trusts every member with more than this.
+pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>, model: FaultModel) -> bool {
     let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]).chain(checkpoint);
     let Some(weakest) = known.min_by_key(|chain| chain.least_quorum()) else { return false };
     // One that remembers a recovery which its data lacks attests no chain.
     let remembers = |answer: &&Answer| answer.view.engine.attests || !answer.remembered.handoffs().is_empty();
     let committee = weakest.current().committee();
-    answers.iter().filter(remembers).count()
-        > committee.size() - weakest.least_quorum() + committee.liars_max()
+    let liars = if model == FaultModel::Crash { 0 } else { committee.liars_max() };
+    answers.iter().filter(remembers).count() > committee.size() - weakest.least_quorum() + liars
 }
 
 /// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or into a later epoch.
@@ -216,12 +217,13 @@ mod tests {
 
     #[test]
     fn the_past_is_remembered_only_if_no_liar_and_no_absentee_could_be_all_who_remember() {
-        let with_attesters = |count| {
+        let with_attesters = |count, model| {
             let mut answers = [(); 4].map(|()| answer(5, 0, 0));
             (0..).zip(&mut answers).for_each(|(place, answer)| answer.view.engine.attests = place < count);
-            is_past_remembered(&answers, None)
+            is_past_remembered(&answers, None, model)
         };
-        assert_eq!([0, 2, 3].map(with_attesters), [false, false, true]);
+        assert_eq!([0, 2, 3].map(|count| with_attesters(count, FaultModel::Byzantine)), [false, false, true]);
+        assert_eq!([1, 2].map(|count| with_attesters(count, FaultModel::Crash)), [false, true]);
     }
 
     #[test]

@@ -87,6 +87,7 @@ impl Findings {
             let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]);
             let mut accounts: Vec<_> = answers.iter().map(|answer| answer.accounts).collect();
             accounts.sort_unstable_by(|a, b| b.cmp(a));
+            let is_past_remembered = chains::is_past_remembered(&answers, checkpoint, signers.model);
             return Ok(Self {
                 certified,
                 slot,
@@ -99,7 +100,7 @@ impl Findings {
                 strays: strays.into_iter().collect(),
                 lost: chains::lost(chain, known.chain(checkpoint)),
                 accounts,
-                is_past_remembered: chains::is_past_remembered(&answers, checkpoint),
+                is_past_remembered,
                 receipted: Vec::new(),
             });
         }
