@@ -11,6 +11,7 @@ import pytest
 from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, free_ports, pay
 
 from switchyard import (
+    AlreadyFinal,
     Client,
     Content,
     Name,
@@ -60,6 +61,29 @@ def test_the_command_line_shares_names_and_receipts(folder: Path, network: Netwo
     subprocess.run(command("transfer", "--net", folder, *transfer), check=True)
     first = check_receipt(network.genesis, bytes.fromhex(json.loads(file.read_text())["receipt"]))
     assert client.submit(pay(client, network, Transfer(8, 9, 5), "shared")).submission == first.submission
+
+
+def test_a_list_that_the_command_has_sent_payer_by_payer_is_no_conflict(
+    folder: Path, network: Network, client: Client
+) -> None:
+    key, net = network.genesis.test_account_key(40), ("--net", folder)
+    subprocess.run(command("account", "rekey", 41, "--public-key", key.public_key.hex(), *net), check=True)
+    lines = [Transfer(40, 42, 5), Transfer(41, 100_000, 7), Transfer(40, 42, 9)]
+    client.submit(
+        Submission.sign(
+            network.genesis.network_id, key, Content(new_id(), Name.of_job("list", lines), (lines[1],))
+        )
+    )
+    with pytest.raises(Unanswered, match="begun as a file"):
+        client.submit(client.sign(key, lines, "list"))
+    file = folder / "list.csv"
+    file.write_text("from,to,amount\n40,42,5\n41,100000,7\n40,42,9\n")
+    subprocess.run(command("submit", file, "--name", "list", *net), check=False)
+    with pytest.raises(AlreadyFinal) as end:
+        client.submit(client.sign(key, lines, "list"))
+    assert end.value.outcomes == ("settled", "unknown_account", "settled")
+    with pytest.raises(Refused, match="conflict"):
+        client.submit(client.sign(key, lines[:2], "list"))
 
 
 def test_the_ledgers_refusal_is_a_receipt(network: Network, client: Client) -> None:

@@ -35,6 +35,7 @@ mod submit;
 mod switch;
 mod trail;
 mod unsent;
+mod whole_list;
 mod witness;
 
 pub use accounts::{Accounts, Proofs};

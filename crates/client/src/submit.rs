@@ -133,8 +133,10 @@ impl Client {
         let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
         let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
         let send = |validator| client.link(validator).send(outgoing.bytes.clone());
-        let receipt = client.confirm(&outgoing, plan, send).await?;
-        outgoing.require_fresh(&receipt).map(|()| receipt)
+        match client.confirm(&outgoing, plan, send).await {
+            Ok(receipt) => outgoing.require_fresh(&receipt).map(|()| receipt),
+            Err(error) => Err(Box::pin(self.unless_paid_by_payer(&outgoing.content, error)).await),
+        }
     }
 
     /// Submits consecutive parts of one name, many at a time, and passes on their receipts in order.

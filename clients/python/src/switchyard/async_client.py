@@ -38,6 +38,7 @@ from .submitter import IN_FLIGHT_MAX, Submitter
 from .unsent import Unsent
 from .v1 import validator_pb2 as api
 from .validators import Validators
+from .whole_list import unless_paid_by_payer
 
 REFUSAL_PAUSE_SECONDS = 1.0
 CLOSING_TRIES = 5
@@ -111,6 +112,8 @@ class AsyncClient:
                 raise Refused(cause, "its minute has passed, so it can no longer settle") from None
             if refusal.cause == "used" and content.name and (payer := content.payer()) is not None:
                 raise await rerun_without_receipt(self._reader(), payer, content.name, content.id) from None
+            if refusal.cause == "conflict":
+                raise await unless_paid_by_payer(self._reader(), content, refusal) from None
             if refusal.cause == "expired" and (payer := content.payer()) is not None:
                 # Block time may be ahead of this machine's clock, and then the next id must be dated by it.
                 with suppress(Refused, Unanswered):

@@ -360,6 +360,27 @@ fn a_name_that_a_program_has_used_for_several_payers_binds_each_of_them() {
 }
 
 #[test]
+fn a_program_is_not_told_conflict_for_a_list_that_has_been_paid_as_a_file() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 100), (3, 4, 700)];
+    write_file(folder, lines);
+    folder.run("submit pay.csv --name wages --key firm.key").done();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+        let error_of = async |action| {
+            let submission = client.sign(&key, Some(Name::of_job("wages", &action)), action);
+            client.submit(&submission, None).await.err().unwrap()
+        };
+        let same = error_of(action_of(lines)).await;
+        assert!(matches!(same, switchyard_client::Error::Unknown { .. }), "{same}");
+        let other = error_of(action_of([(1, 2, 100), (3, 4, 701)])).await;
+        assert!(other.is_refusal(switchyard_client::Cause::Conflict), "{other}");
+    });
+}
+
+#[test]
 fn a_new_name_with_a_space_at_its_end_pays_nothing_and_an_old_one_keeps_its_result() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     write_file(folder, [(1, 2, 10)]);

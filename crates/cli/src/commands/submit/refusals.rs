@@ -70,12 +70,11 @@ async fn find(
         }
         let uses = client.first_uses(job, &asked).await?;
         for ((&payer, rows), first) in unseen.iter_mut().zip(&uses.uses) {
-            // A further payer of a program's submission has the name, but no lines of its own.
-            let Some(first) = first.clone().filter(|first| first.result.is_some() || uses.is_old(first))
-            else {
-                let record = *rows.values().next().expect("it has rows left");
-                return Ok(Err((record, not_its_line(payer, job))));
-            };
+            let record = *rows.values().next().expect("it has rows left");
+            let Some(first) = first.clone() else { return Ok(Err((record, not_its_line(payer, job)))) };
+            if first.result.is_none() && !uses.is_old(&first) {
+                return Ok(Err((record, FURTHER_PAYER.into())));
+            }
             // Release 0.3.0 kept no result with a name. Once its block is pruned too, the file is the only record.
             let result = match first.result {
                 Some(result) => result,
@@ -106,6 +105,9 @@ async fn find(
 
 const HAS_SETTLED: &str = "the file calls this line refused, but it has settled. If a cell under `status` or `index` has \
                            been changed, put it back";
+
+const FURTHER_PAYER: &str = "a program sent this job as one submission with several payers, and the chain keeps no results \
+                             for this one's lines. Pay the refused lines from a new file, under a new name";
 
 fn not_its_line(payer: AccountId, job: &str) -> String {
     format!(
