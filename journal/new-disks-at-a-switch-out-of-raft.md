@@ -1,17 +1,29 @@
-# New disks at a switch out of raft (not mended)
+# New disks at a switch out of raft
 
 **Found by** a model that was testing the core, on release 0.5.0.
 
-**How it shows.** Two of five validators lose their disks under `raft` while the chain waits at a switch to `pbft`. They come back empty and help to certify the
-last block. The new epoch then has three voters of the four that it needs, and cannot order their rejoins. The members' decision to recover gets it going.
+**How it showed.** Two of five validators lose their disks under `raft` while the chain waits at a switch to `pbft`. They come back empty and help to certify the
+last block. The new epoch then had three voters of the four that it needs, and could not order their rejoins. Only the members' decision to recover got it going.
 
-**Cause.** A validator without its disk cannot know that it did not already vote in the new epoch.
+**Cause.** A validator without its disk could not know that it had not already voted in the new epoch.
 
-**What was weighed**, on paper only.
+**Fix.** It can know, if a majority of voters tell it that they have yet to seal the last block. At least 9 of those 25 are honest, so the 41 seals did not exist when
+it started, and no earlier process of it was ever in the new epoch. With that *alibi* it votes there at once (`flow/exit.rs`). To make sure that a majority can say so, voters
+hold back that one seal until 41 validators vote or have their answers. The questions are the probes that reads use, so no message is new.
+
+**What was weighed** and dropped.
 
 - Readmit whoever seconded the last block. The certificate may have existed before, on the lost disks alone, and the validator would then sign twice.
-- Ask the peers with disks whether the new epoch has begun. There are fewer than 33, and in that epoch 16 of them may lie.
-- Trust the epoch in a mark file that has survived. That is sound only for a mark that was never made anew, which the file does not record. It would not help a new machine.
+- Ask the peers whether the new epoch has begun. That takes 33 answers, and there are fewer. Asking about the seals takes only 25.
+- Trust a mark file that has survived. It would not help a new machine.
 - Order the rejoins before the last block. The switch is at a fixed height, so that needs a new version of the ledger.
 
-The manual now names the case and the way out.
+**Wrong guess.** The first version counted a peer as a voter by its last heartbeat. One that had just come back empty still passed for one, and the seals left too soon.
+
+**What no fix can mend.** Seventeen disks can be lost after the seals have left, which is within a heartbeat's timeout of the switch. The other 32 cannot tell that from a network in
+which those 17 and 16 liars have committed blocks under the new protocol. It is the same as losing 17 disks just after the switch, and the members must decide.
+
+**Tests.** `a_switch_out_of_raft_is_made_with_a_bare_majority_of_disks` in the simulator, and `a_switch_out_of_raft_is_made_although_two_of_five_lose_their_disks_while_it_waits` on
+real processes. `validators_that_may_have_voted_after_the_switch_are_not_readmitted_on_the_word_of_liars` fails if one answer fewer is enough.
+
+**Cost.** None while 41 vote. A switch that has waited goes on up to a few round trips later.

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use switchyard_client::{Client, Network, Options};
+use switchyard_harness::testnet::Spec;
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -94,4 +95,24 @@ fn a_member_whose_own_order_came_second_gets_the_result_of_the_one_that_carried_
         assert_eq!(client.submit(&signed, None).await.unwrap().outcomes(), [Outcome::Lapsed]);
     });
     assert_eq!(folder.run("switch submit motion.json --member 2 --name ours").done()["id"], carried["id"]);
+}
+
+#[test]
+fn a_switch_out_of_raft_is_made_although_two_of_five_lose_their_disks_while_it_waits() {
+    let mut net = Net::write(&Spec::local(5, 10, "raft", FaultModel::Crash).unwrap());
+    net.start_all();
+    let Net { folder, processes } = &mut net;
+    let absent = [3, 4].map(ValidatorId);
+    absent.into_iter().for_each(|validator| processes.kill(validator));
+    order_unchecked(
+        folder,
+        Switch { protocol: "pbft".into(), model: FaultModel::Byzantine, height: Height(20) },
+    );
+    folder.await_status(|status| status["height"] == 18);
+    for validator in absent {
+        std::fs::remove_dir_all(folder.path(format!("validator-{validator}/data"))).unwrap();
+        processes.start(validator).unwrap();
+    }
+    folder.await_status(|status| status["protocol"] == "pbft" && status["voters"] == 5);
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
 }

@@ -34,23 +34,37 @@ impl Chain {
     }
 
     /// The seal of `subject`, if one is wanted and it has been executed.
+    pub fn due_seal(&self, subject: ProposalId) -> Option<Statement> {
+        let (round, node) = (*self.seals.wanted.get(&subject)?, self.tree.get(subject)?);
+        let (_, newest) = node.executed.as_ref()?;
+        let slot = Slot { kind: SEAL, round, sequence: node.proposal.sequence };
+        Some(Statement { slot, subject, claim: self.epochs.current().claim_of(newest) })
+    }
+
+    /// All such seals, lowest first.
+    pub fn due_seals(&self) -> Vec<Statement> {
+        let mut due: Vec<_> =
+            self.seals.wanted.keys().filter_map(|&subject| self.due_seal(subject)).collect();
+        due.sort_unstable_by_key(|seal| (seal.slot, seal.subject));
+        due
+    }
+
+    /// The due seal of `subject`, which is then no longer wanted.
     ///
     /// In a crash epoch a validator never seals a rival of what it has sealed. No honest leader asks for
     /// that, but members may turn liar once the network has left the epoch, and mislead those still in it.
     /// So many seal the epoch's last block that the rest and the liars are no majority. A decision has been
     /// judged against the earlier seals already.
     pub fn take_due_seal(&mut self, subject: ProposalId) -> Option<Statement> {
-        let (epoch, node) = (self.epochs.current(), self.tree.get(subject)?);
-        let (_, newest) = node.executed.as_ref()?;
-        let slot =
-            Slot { kind: SEAL, round: self.seals.wanted.remove(&subject)?, sequence: node.proposal.sequence };
+        let seal = self.due_seal(subject)?;
+        self.seals.wanted.remove(&subject);
         let is_rival = |&(sealed, _): &(ProposalId, Height)| {
             !self.tree.descends(subject, sealed) && !self.tree.descends(sealed, subject)
         };
-        let is_barred = epoch.config.model == FaultModel::Crash
-            && !slot.round.is_decided()
+        let is_barred = self.epochs.current().config.model == FaultModel::Crash
+            && !seal.slot.round.is_decided()
             && self.seals.sealed.iter().any(is_rival);
-        (!is_barred).then(|| Statement { slot, subject, claim: epoch.claim_of(newest) })
+        (!is_barred).then_some(seal)
     }
 
     /// Takes in that `subject`, which is executed, has been sealed.

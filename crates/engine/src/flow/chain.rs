@@ -133,6 +133,9 @@ impl Core {
     }
 
     pub(super) fn seal_if_executed(&mut self, subject: ProposalId) {
+        if self.chain.due_seal(subject).is_some_and(|seal| self.holds_back(&seal)) {
+            return;
+        }
         if self.chain.take_due_seal(subject).is_some_and(|seal| self.cast(seal)) {
             self.chain.note_sealed(subject);
         }
@@ -162,13 +165,13 @@ impl Core {
     fn start_epoch(&mut self, last: &Commit) {
         let epoch = self.chain.epochs.current();
         tracing::info!(epoch = %epoch.config.number, protocol = epoch.config.protocol, height = %epoch.first_height, "new epoch");
-        self.epoch = EpochState::new(epoch.committee());
+        let ended = std::mem::replace(&mut self.epoch, EpochState::new(epoch.committee()));
         self.lineages.start_epoch(&self.chain.epochs);
         self.guard.start_epoch();
         self.outbox.start_epoch();
         self.fetcher.committed(self.now, true);
         self.leader = None;
         self.timers.heartbeat = self.now;
-        self.rejoin_if_named(last);
+        if self.is_cleared(&ended.exit, last) { self.readmit() } else { self.rejoin_if_named(last) }
     }
 }

@@ -4,6 +4,7 @@ mod batches;
 #[cfg(test)]
 mod batches_tests;
 mod chain;
+mod exit;
 mod heartbeats;
 mod host;
 mod messages;
@@ -65,6 +66,7 @@ pub struct EpochState {
     opened_by: Option<ProposalId>,
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
+    exit: exit::Exit,
     pub events: VecDeque<Event>,
 }
 
@@ -80,6 +82,7 @@ impl EpochState {
             last_proposer: None,
             opened_by: None,
             saved_module: None,
+            exit: exit::Exit::new(committee),
             events: VecDeque::new(),
         }
     }

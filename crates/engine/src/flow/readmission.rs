@@ -115,7 +115,7 @@ impl Core {
         }
     }
 
-    fn readmit(&mut self) {
+    pub(super) fn readmit(&mut self) {
         self.epoch.opened_by = None;
         self.pass_serial(self.peers.network_time(self.now).0);
         self.start_voting();

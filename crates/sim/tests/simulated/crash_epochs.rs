@@ -405,3 +405,71 @@ fn a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final() {
         cluster.expect("the switch is made again", seconds(30), has_switched);
     }
 }
+
+/// Takes the chain to the last block of its pilot without the `absent`, who lose their disks meanwhile.
+fn lose_disks_at_the_switch(setup: Setup, absent: &[MachineId]) -> Cluster {
+    let mut cluster = quiet(setup);
+    cluster.settle(1, &cluster.everyone(), SOON);
+    let order = cluster.switch_order("pbft", 20);
+    cluster.submit(0, &order);
+    cluster.expect("the switch is ordered", SOON, |cluster| cluster.is_final(&order));
+    absent.iter().for_each(|&machine| cluster.kill(machine));
+    cluster.run_for(SOON);
+    absent.iter().for_each(|&machine| cluster.wipe_data(machine));
+    cluster
+}
+
+#[test]
+fn a_switch_out_of_raft_is_made_with_a_bare_majority_of_disks() {
+    for (validators, gap) in [(5, 0), (7, 0), (7, 2000), (13, 0)] {
+        let absent: Vec<_> = (validators / 2 + 1..validators).collect();
+        let mut cluster =
+            lose_disks_at_the_switch(Setup { seed: seed(), ..Setup::new("raft", validators) }, &absent);
+        for &machine in &absent {
+            cluster.restart(machine);
+            cluster.run_for(millis(gap));
+        }
+        let everyone = cluster.everyone();
+        cluster.expect_voting(&everyone, seconds(15));
+        assert_eq!(cluster.epoch().config.protocol, "pbft");
+        all_settle(&mut cluster, &everyone);
+        cluster.audit();
+    }
+}
+
+/// Three of seven and two liars go on under PBFT. One other has sealed the pilot's last block, and one has not. The three
+/// lose their disks, and the liars deny the switch to them, which leaves them one answer short of an alibi.
+#[test]
+fn validators_that_may_have_voted_after_the_switch_are_not_readmitted_on_the_word_of_liars() {
+    let mut cluster = quiet(lean("raft", 7));
+    let (forgetful, liars, sealer, absent) = ([0, 1, 2], [3, 4], 5, 6);
+    let (rest, era) = (cluster.others(&[sealer, absent]), cluster.epoch().era());
+    cluster.settle(1, &cluster.everyone(), SOON);
+    cluster.isolate(&[absent]);
+    cluster.impose(Rule::one_way(&rest, &[sealer], Effect::Lose).only(&[Topic::Seal, Topic::Other]));
+    switch(&mut cluster, "pbft", &rest);
+    cluster.settle(1, &rest, SOON);
+    for machine in forgetful {
+        cluster.kill(machine);
+        cluster.wipe_data(machine);
+    }
+    cluster.heal_network();
+    cluster.impose(Rule::between(&[absent], &[sealer, liars[0], liars[1]], Effect::Lose));
+    cluster.impose(Rule::between(&[sealer], &liars, Effect::Lose));
+    let denials = liars.map(|liar| {
+        lie_with(&mut cluster, liar, move |_, message| match message {
+            Message::Sealed { nonce, .. } => Some(vec![Message::Sealed { nonce, height: Height(0), era }]),
+            Message::Heartbeat(_) => None,
+            _ => Some(Vec::new()),
+        })
+    });
+    forgetful.into_iter().for_each(|machine| cluster.restart(machine));
+    cluster.run_for(seconds(1));
+    assert!(denials.iter().all(|count| count.get() >= forgetful.len()));
+    liars.into_iter().for_each(|liar| drop(lie_with(&mut cluster, liar, |_, _| None)));
+    cluster.heal_network();
+    cluster.run_for(seconds(15));
+    for machine in forgetful {
+        assert!(cluster.status(machine).unwrap().epoch > PILOT && !cluster.is_voting(machine), "{cluster}");
+    }
+}
