@@ -120,6 +120,11 @@ impl Pace {
         self.behind_since = more_waits.then(|| self.behind_since.unwrap_or(now));
     }
 
+    /// Whether the last round had heavy loss.
+    pub fn is_overflowing(&self) -> bool {
+        self.overflows > 0
+    }
+
     pub fn is_starving(&self, now: Instant) -> bool {
         self.bytes_per_s < STARVATION.0 && self.behind_since.is_some_and(|since| now - since > STARVATION.1)
     }
@@ -128,10 +133,11 @@ impl Pace {
         self.round_trip
     }
 
-    /// It errs high by one standard deviation, since too little parity costs far more than too much.
+    /// It errs high by one standard deviation, since too little parity costs far more than too much. A link that
+    /// has been cut to a very low rate counts as clean, since parity would take most of that rate.
     pub fn loss(&self) -> f64 {
         let Counts { sent, lost, .. } = self.recent;
-        if lost < CLEAN_WEIGHT { 0.0 } else { (lost + lost.sqrt()) / sent }
+        if lost < CLEAN_WEIGHT || self.bytes_per_s < STARVATION.0 { 0.0 } else { (lost + lost.sqrt()) / sent }
     }
 
     /// How long a group stays open, and a copy waits for a packet that is leaving anyway.
