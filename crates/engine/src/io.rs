@@ -39,6 +39,9 @@ pub enum Input {
     Link { peer: ValidatorId, up: bool },
     /// This machine's clock, about once a second.
     WallClock(Timestamp),
+    /// Every 100 ms, for each link that is up: how long its frames now take to arrive and be acknowledged, and the bytes
+    /// that have arrived since the last time. Without it, the line counts as wide.
+    Deliveries(Vec<(ValidatorId, std::time::Duration, usize)>),
     /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
     /// Asks how high a read of the latest state must be. Tokens must rise.
@@ -152,6 +155,8 @@ pub struct Room {
     pub bytes: usize,
     /// A client with a backlog may begin another submission only within this, so that others can pass it.
     pub window_bytes: usize,
+    /// The same for every client, while the line to the other validators is full.
+    pub line_bytes: usize,
 }
 
 impl Room {
