@@ -142,10 +142,13 @@ async fn only_the_first_sending_by_its_signer_spares_a_submission_the_witnesses(
 
 #[tokio::test]
 async fn the_liars_and_one_that_has_missed_a_recovery_give_no_old_balance() {
-    let mut conducts = [Slow; VALIDATORS];
+    // These still tell of the recovery.
+    let mut conducts = [Down; VALIDATORS];
     conducts[..=LIARS_MAX].fill(MissedRecovery);
     let net = three_blocks(&conducts);
     net.chain.lock().give_up_all();
-    let (_, account) = net.client.account(AccountId(0), Some(Height(1))).await.unwrap();
-    assert_eq!(account.balance, TEST.opening_balance - 10);
+    let read = || net.client.account(AccountId(0), Some(Height(1)));
+    assert!(matches!(read().await, Err(Error::Behind { .. })));
+    (LIARS_MAX + 1..VALIDATORS).for_each(|honest| net.set(honest, Honest));
+    assert_eq!(read().await.unwrap().1.balance, TEST.opening_balance - 10);
 }
