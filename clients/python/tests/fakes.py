@@ -49,6 +49,9 @@ class Fake(rpc.ValidatorServicer):
                 else:
                     yield api.Answers(answers=[api.Answer(number=next(numbers), refusal=self._refusal())])
 
+    def GetHandoffs(self, request: Any, context: Any) -> api.HandoffsReply:
+        return api.HandoffsReply()
+
     def Witness(self, request: Any, context: Any) -> api.Testimony:
         reply: api.HandoffsReply | api.NamesReply | api.OldNamesReply | api.ReceiptReply | api.Refusal
         question = api.Question.FromString(request.question)

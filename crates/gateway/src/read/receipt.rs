@@ -38,10 +38,14 @@ pub async fn receipt(
         })
     };
     let height = match locate(Height(0)).await? {
-        Some(height) => Some(height),
-        None => locate(context.fresh_height().await?).await?,
+        Some(height) => height,
+        None => {
+            // A block that comes after the search may hold it, so the refusal names no later one.
+            let fresh = context.fresh_height().await?;
+            let missing = || Refusal::new(Cause::NotFound, fresh.0, "no block holds it so far");
+            locate(fresh).await?.ok_or_else(missing)?
+        }
     };
-    let height = height.ok_or_else(|| context.refusal(Cause::NotFound, "no block holds it so far"))?;
     context.catch_up(height).await?;
     let prove = move |context: &Context| {
         let stored = StoredBlock::read(context, height).map_err(|mut refusal| {

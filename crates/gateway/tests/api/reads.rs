@@ -173,6 +173,20 @@ async fn a_validator_that_is_behind_does_not_say_that_there_is_no_receipt() {
 }
 
 #[tokio::test]
+async fn a_missing_receipt_is_refused_at_a_height_that_the_search_was_sure_to_cover() {
+    let mut validator = Validator::new();
+    let (request, mut api) = (by_id(&validator.chain.pay(1, 2, 5)), validator.api());
+    let read = tokio::spawn(async move { api.get_receipt(request).await });
+    let token = validator.next_read().await;
+    // Such a block may as well come between the search and the answer, and hold the payment.
+    let other = batch(&[validator.chain.pay(3, 4, 5)]);
+    validator.commit(vec![vec![other]]).await;
+    validator.gateway.read_settled(token, Some(Height(0)));
+    let refusal = Refusal::from_status(&read.await.unwrap().unwrap_err()).unwrap();
+    assert_eq!((refusal.cause(), refusal.height), (Cause::NotFound, 0));
+}
+
+#[tokio::test]
 async fn a_time_gives_the_last_block_before_it() {
     let mut validator = Validator::new();
     let first = settle(&mut validator, 1, 2, 5).await.finality.headers[0].time.0;
