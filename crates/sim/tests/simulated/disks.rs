@@ -302,6 +302,21 @@ fn a_laggard_that_restarts_while_the_spare_disks_are_wiped_asks_for_its_operator
 }
 
 #[test]
+fn an_operators_word_outlasts_the_start_from_a_downloaded_snapshot() {
+    let setup = Setup { retain: Some(seconds(1)), segment_bytes: 4 << 10, ..Setup::new("raft", 3) };
+    run(setup, |cluster| {
+        cluster.kill(2);
+        cluster.set_load(Some(millis(50)));
+        cluster.run_for(seconds(6));
+        cluster.kill(1);
+        cluster.machines[2].vouched = true;
+        cluster.restart(2);
+        cluster.expect_voting(&[0, 2], SOON);
+        assert!(cluster.machines[2].downloads > 0);
+    });
+}
+
+#[test]
 fn a_validator_that_has_forgotten_still_knows_it_after_a_restart() {
     on_every_protocol(4, |cluster| {
         cluster.wipe_data(0);
