@@ -44,6 +44,26 @@ fn a_peer_that_keeps_stopping_to_vote_is_unfit_for_longer_up_to_a_limit_and_is_f
 }
 
 #[test]
+fn a_liar_among_few_live_peers_cannot_claim_strain_for_the_network() {
+    let Watch { now, mut peers } = Watch::new();
+    peers.liars_max = 1;
+    let claim = |peers: &mut Peers, peer, strain_us| {
+        peers.set_link(now, peer, true);
+        peers.hear(now, peer);
+        peers.take_heartbeat(
+            now,
+            peer,
+            &Heartbeat { strain_us, ..Heartbeat::default() },
+            Position::default(),
+        );
+        peers.usual_strain(now)
+    };
+    assert_eq!(claim(&mut peers, PEER, u32::MAX), Duration::ZERO);
+    assert_eq!(claim(&mut peers, ValidatorId(2), 3000), ms(3));
+    assert_eq!(claim(&mut peers, ValidatorId(2), u32::MAX), LAG_SAMPLE_MAX);
+}
+
+#[test]
 fn a_peer_that_restarts_is_fit_as_soon_as_it_votes() {
     let mut watch = Watch::new();
     for _ in 0..3 {
