@@ -72,6 +72,11 @@ impl Reads {
         Some(self.settle(token))
     }
 
+    /// Whether a quorum has answered a probe some time ago, with heights that are still not certified.
+    pub fn awaits_block(&self, now: Time, quorum: usize) -> bool {
+        self.probes.iter().any(|probe| probe.heights.len() >= quorum && now - probe.sent > PROBE_REPEAT)
+    }
+
     /// The newest read that has waited too long.
     pub fn take_overdue(&mut self, now: Time) -> Option<u64> {
         let token = self.probes.front().filter(|probe| now - probe.sent > READ_PATIENCE)?.token;
