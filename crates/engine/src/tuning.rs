@@ -201,6 +201,9 @@ pub const NEAR_PATIENCE_SHARE: u32 = 3;
 pub const UNREADY_LIFETIME: Duration = ms(5000);
 /// With nothing committed for this long, what a laggard has gathered may be unusable, and is asked for again.
 pub const CATCH_UP_STUCK: Duration = ms(1000);
+
+/// How long a commit that is longer than an honest stretch waits for peers to show a certificate within it.
+pub const NEARER_CERTIFICATE_WAIT: Duration = ms(1000);
 /// How often a laggard says that it wants a snapshot, since the last download may have failed.
 pub const SNAPSHOT_REMINDER: Duration = ms(2000);
 /// A replay's requests would crowd out a download's in the peers' queues, so it waits this long after each piece.

@@ -18,9 +18,11 @@ pub use self::decision::Objection;
 pub use self::seals::Sealed;
 use self::seals::Seals;
 use self::tree::{Backing, Node, Stage, Tree};
+use crate::budget::PIPELINE_BYTES_MAX;
 use crate::mempool::pool::Pool;
+use crate::tuning::NEARER_CERTIFICATE_WAIT;
 use crate::voting::outbox::Outbox;
-use crate::wire::Position;
+use crate::wire::{Position, STRETCH_BATCH_BYTES, STRETCH_PROPOSAL_BYTES, proposal_bytes};
 use crate::{Halt, LedgerJob, Output};
 
 pub struct Chain {
@@ -31,6 +33,9 @@ pub struct Chain {
     pub last_commit: Time,
     /// Set when a proposal may have become ready or committable, and cleared when the core has looked.
     pub stirred: bool,
+    /// Since when the next commit has been ready, if it is overlong. A liar can withhold all certificates but a far
+    /// one, and every later read of a block pays for its whole commit. So the peers are asked for a nearer one first.
+    pub overlong_since: Option<Time>,
     certificates: Certificates,
     seals: Seals,
     /// What the ledger has executed beyond the anchor, or will have once its jobs are done.
@@ -52,6 +57,7 @@ impl Chain {
             tree,
             last_commit: now,
             stirred: false,
+            overlong_since: None,
             certificates,
             seals,
             executing,
@@ -115,6 +121,7 @@ impl Chain {
     pub fn forget_certificates_if(&mut self, is_given_up: impl Fn(&Statement) -> bool) {
         if self.certificates.waiting().any(|waiting| is_given_up(&waiting.statement)) {
             self.tree.forget_finality();
+            self.overlong_since = None;
             for kept in self.certificates.take_waiting().filter(|waiting| !is_given_up(&waiting.statement)) {
                 self.await_commit(self.last_commit, &kept);
             }
@@ -253,6 +260,12 @@ impl Chain {
             let first = self.tip.height.next().min(newest.height);
             return Err(Halt::Diverged { first, height: newest.height, computed: newest.hash(), certified });
         }
+        if self.is_overlong(subject)
+            && now - *self.overlong_since.get_or_insert(now) < NEARER_CERTIFICATE_WAIT
+        {
+            return Ok(None);
+        }
+        self.overlong_since = None;
         self.steer(subject, pool, outbox);
         let (epoch, steps) = (self.position().epoch, self.steps_to(subject, pool));
         let commit = Arc::new(Commit { epoch, steps, certificate: self.certificates.commit_lowest() });
@@ -262,6 +275,14 @@ impl Chain {
             return Ok(None);
         }
         Ok(Some(self.apply(now, commit, pool, outbox)))
+    }
+
+    /// Whether a commit up to `subject` would be well beyond a full stretch.
+    fn is_overlong(&self, subject: ProposalId) -> bool {
+        let proposals = || self.tree.ancestry(subject).map(|node| &node.proposal);
+        proposals().map(proposal_bytes).sum::<usize>() > STRETCH_PROPOSAL_BYTES * 3 / 2
+            || proposals().map(|its| its.batch_bytes()).sum::<usize>()
+                > STRETCH_BATCH_BYTES + PIPELINE_BYTES_MAX
     }
 
     /// Whether a seal with this claim ends a crash epoch before a Byzantine one.

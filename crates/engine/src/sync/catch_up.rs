@@ -8,7 +8,7 @@ use super::requester::{Item, Requester, Sources, patience};
 use crate::chain::tree::Tree;
 use crate::tuning::{CATCH_UP_STUCK, DOWNLOAD_YIELD, DOWNLOAD_YIELD_MAX, TRAIL_YIELD_MAX};
 use crate::wire::{
-    FETCH_BYTES_MAX, Position, Request, STRETCH_BATCH_BYTES, STRETCH_PROPOSAL_BYTES, proposal_bytes,
+    FETCH_BYTES_MAX, Message, Position, Request, STRETCH_BATCH_BYTES, STRETCH_PROPOSAL_BYTES, proposal_bytes,
 };
 
 /// A backlog begins when final proposals that lack batches name this much, and ends when one request would do.
@@ -25,11 +25,13 @@ pub struct CatchUp {
     pieces: Option<(Time, Time)>,
     /// In this epoch: when the trail was first followed, where it ends, and when it came there.
     trail: Option<(Time, Sequence, Time)>,
+    /// Those who have been asked for a certificate within the next commit.
+    asked_for_nearer: ValidatorSet,
 }
 
 impl CatchUp {
     pub fn committed(&mut self, now: Time, ends_epoch: bool) {
-        self.moved = now;
+        (self.moved, self.asked_for_nearer) = (now, ValidatorSet::default());
         self.asked_near_after.take_if(|_| ends_epoch);
         self.trail.take_if(|_| ends_epoch);
     }
@@ -73,6 +75,18 @@ impl CatchUp {
         if !holders.is_empty() && context.ask(requester, &[Item::Stretch(reach)], sources, request) {
             self.asked_near_after = (!far).then_some(after);
             self.moved = if stuck { now } else { self.moved };
+        }
+    }
+
+    /// While an overlong commit waits, asks each peer that has passed its start, since any of them may lie or lack it.
+    pub fn ask_for_nearer_certificate(&mut self, context: &mut Fetching) {
+        if context.chain.overlong_since.is_none() {
+            return;
+        }
+        let Position { epoch, sequence: after, .. } = context.chain.position();
+        let holders: ValidatorSet = context.reached(after.next()).collect();
+        for peer in holders.iter().filter(|&peer| self.asked_for_nearer.insert(peer)) {
+            context.outbox.send_to(peer, &Message::Request(Request::Stretch { epoch, after }));
         }
     }
 

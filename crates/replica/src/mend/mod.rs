@@ -4,6 +4,7 @@
 //! until its certificate has proved all of it.
 
 mod anchor;
+mod lengths;
 mod page;
 mod proof;
 mod scrub;
@@ -15,6 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use anchor::{Anchor, Anchorer};
+use lengths::Lengths;
 pub(crate) use page::{Page, PageAsk};
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
@@ -49,6 +51,7 @@ pub(crate) struct Mender {
     /// It fills gaps from here on all the same, since accounts are to be read from here.
     floor: Option<Reach>,
     sources: Sources,
+    lengths: Lengths,
     /// When the pages so far are paid for. It may ask for one step's worth ahead.
     paid_until: Time,
     /// Until then it asks for no further commit.
@@ -96,11 +99,16 @@ impl Turn {
     fn earned(&self) -> Duration {
         time_for(self.bytes, BYTES_PER_SECOND_MIN)
     }
+
+    fn wasted(&self, now: Time) -> Duration {
+        self.earned().min(now - self.began)
+    }
 }
 
 impl Mender {
     pub fn new(history: History, epochs: EpochChain, settings: &Settings, readable: Option<Tip>) -> Self {
         let sources = Sources::new(settings.me, epochs.current().committee());
+        let lengths = Lengths::new(settings.me, epochs.current().committee());
         let paid_until = if readable.is_some() { Time(0) } else { Time(0) + QUIET_START };
         Self {
             history,
@@ -108,6 +116,7 @@ impl Mender {
             retain: settings.retain,
             floor: None,
             sources,
+            lengths,
             paid_until,
             rests_until: Time(0),
             job: None,
@@ -279,23 +288,34 @@ impl Mender {
         self.paid_until = self.paid_until.max(job.turn.began) + time_for(page.bytes.len(), BYTES_PER_SECOND);
         self.learn_epochs()?;
         let before = job.patch.reach().point;
-        match self.add(&mut job, page) {
-            Ok(()) if job.patch.reach().point == before => self.job = Some(job),
+        let added = self.add(&mut job, page);
+        let (after, peer) = (job.patch.reach().point, job.turn.peer);
+        if added.as_ref().is_err_and(|flaw| !matches!(flaw, Flaw::Overrun { .. })) {
+            self.lengths.excuse(after, peer);
+        }
+        match added {
+            Ok(()) if after == before => self.job = Some(job),
             Ok(()) => self.advance(now, job)?,
             Err(Flaw::Store(error)) => return Err(error),
+            Err(Flaw::Overrun { doublings }) => {
+                if !self.lengths.overrun(after, peer, doublings) {
+                    return self.fail(now, job);
+                }
+                self.sources.put_off(now, peer, job.turn.wasted(now));
+                self.pass_turn(now, job)?;
+            }
             Err(Flaw::Missing) => {
-                match self.gaps().into_iter().find(|gap| gap.start.point == job.patch.reach().point) {
+                match self.gaps().into_iter().find(|gap| gap.start.point == after) {
                     // The peer may hold a later part of the gap.
                     Some(gap) if job.from.point == gap.start.point => {
-                        self.seek =
-                            Some(Seek { gap, since: self.fetched_since(), peer: job.turn.peer, asked: None });
+                        self.seek = Some(Seek { gap, since: self.fetched_since(), peer, asked: None });
                         self.finish(job)?;
                     }
                     _ => self.fail(now, job)?,
                 }
             }
             Err(flaw) => {
-                tracing::warn!(peer = %job.turn.peer, %flaw, "a peer sent wrong history");
+                tracing::warn!(%peer, %flaw, "a peer sent wrong history");
                 self.fail(now, job)?;
             }
         }
@@ -306,7 +326,11 @@ impl Mender {
         for Passage { step, end } in page.join(&mut turn.page)? {
             turn.proof.take_step(self.epochs.network(), &step)?;
             patch.push(&step)?;
-            let Some((certificate, header)) = end else { continue };
+            let after = patch.reach().point;
+            let Some((certificate, header)) = end else {
+                turn.proof.check_length(self.lengths.allowed(after, turn.peer))?;
+                continue;
+            };
             if self.stands_still() && self.is_given_up_by(&header, &certificate) {
                 return Err(StoreError::GivenUp { height: self.history.tip().height }.into());
             }
@@ -325,7 +349,9 @@ impl Mender {
             }
             patch.commit(certificate, header);
             turn.proof = Proof::after(patch.reach());
+            self.lengths.advance(after, patch.reach().point, turn.peer);
             if !self.is_hole_after(patch.reach().point) {
+                self.lengths.forget(patch.reach().point);
                 break;
             }
         }
@@ -372,7 +398,7 @@ impl Mender {
     }
 
     fn fail(&mut self, now: Time, job: Job) -> Result<(), StoreError> {
-        self.sources.shun(now, job.turn.peer, job.turn.earned().min(now - job.turn.began));
+        self.sources.shun(now, job.turn.peer, job.turn.wasted(now));
         self.pass_turn(now, job)
     }
 

@@ -7,11 +7,16 @@ use switchyard_engine::budget::PINNED_OR_UNWRITTEN_BYTES_MAX;
 use switchyard_store::{Point, Reach, StoreError};
 use switchyard_types::*;
 
+use super::lengths::Doublings;
+
 /// Holds the batches that a validator has room for, their executions, and a whole window of steps. This much
 /// can go to disk before a certificate shows it to be false.
 const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3;
 /// What even an empty step counts for.
 const STEP_BYTES_MIN: usize = 4 << 10;
+/// Any peer may send so many steps or bytes without a certificate.
+const ALLOWED_STEPS: u64 = 64;
+const ALLOWED_BYTES: u64 = 2 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Flaw {
@@ -21,6 +26,9 @@ pub(super) enum Flaw {
     Malformed,
     #[error("it is longer than any commit")]
     TooLong,
+    /// An honest peer may do this.
+    #[error("another peer may hold it in shorter commits")]
+    Overrun { doublings: u32 },
     #[error("proposal {sequence} does not match its batches or its blocks")]
     WrongStep { sequence: Sequence },
     #[error(transparent)]
@@ -36,12 +44,13 @@ pub(super) struct Proof {
     height: Height,
     proposal: Option<ProposalId>,
     header: Option<Digest>,
+    steps: u64,
     bytes: usize,
 }
 
 impl Proof {
     pub fn after(Reach { point, height, .. }: Reach) -> Self {
-        Self { point, height, proposal: None, header: None, bytes: 0 }
+        Self { point, height, proposal: None, header: None, steps: 0, bytes: 0 }
     }
 
     pub fn point(&self) -> Point {
@@ -75,7 +84,16 @@ impl Proof {
             (self.height, self.header) = (header.height, Some(header.hash()));
         }
         (self.point.sequence, self.proposal) = (sequence, Some(id));
+        self.steps += 1;
         Ok(())
+    }
+
+    /// For a commit that goes on beyond the steps so far.
+    pub fn check_length(&self, allowed: Doublings) -> Result<(), Flaw> {
+        let overruns = |&doublings: &u32| {
+            self.steps >> doublings >= ALLOWED_STEPS || self.bytes as u64 >> doublings >= ALLOWED_BYTES
+        };
+        allowed.filter(overruns).map_or(Ok(()), |doublings| Err(Flaw::Overrun { doublings }))
     }
 
     pub fn check_end(

@@ -43,10 +43,15 @@ impl Sources {
 
     /// `wasted` is how long it kept its turn by sending what it never proved. Each peer is owed as long, so
     /// liars together get no more than their share of the time.
+    pub fn put_off(&mut self, now: Time, peer: ValidatorId, wasted: Duration) {
+        self.sources[peer.index()].shunned_until = now + wasted * self.sources.len() as u32;
+    }
+
+    /// The same for a peer that has failed.
     pub fn shun(&mut self, now: Time, peer: ValidatorId, wasted: Duration) {
-        let owed = wasted * self.sources.len() as u32;
+        self.put_off(now, peer, wasted);
         let source = &mut self.sources[peer.index()];
-        source.shunned_until = now + owed.max(SHUN_MIN * (1 << source.failures));
+        source.shunned_until = source.shunned_until.max(now + SHUN_MIN * (1 << source.failures));
         source.failures = SHUN_DOUBLINGS_MAX.min(source.failures + 1);
     }
 

@@ -47,6 +47,7 @@ pub struct Chain {
     names_used: u32,
     /// That of each named payment.
     amount: u64,
+    has_rejoins: bool,
     /// For the next batch.
     waiting: Option<Submission>,
 }
@@ -90,11 +91,16 @@ impl Chain {
             names_per_batch: 0,
             names_used: 0,
             amount: 1,
+            has_rejoins: true,
             waiting: None,
         };
         chain.note_states();
         (0..commits).for_each(|_| chain.grow());
         chain
+    }
+
+    pub fn in_one_epoch(seed: u64, commits: usize) -> Self {
+        Self { has_rejoins: false, ..Self::new(seed, 0) }.continued(commits)
     }
 
     /// One in ten of the named payments is the rerun of an earlier one.
@@ -278,7 +284,9 @@ impl Chain {
         let member = ValidatorId(from.0 as u16 % 4);
         let order = |order| (TestKey::Operator(member), Action::Member { member, order });
         let (key, action) = match self.random.random_range(0..60) {
-            0 => (TestKey::Validator(member), Action::Rejoin(Rejoin { validator: member, nonce: 1 })),
+            0 if self.has_rejoins => {
+                (TestKey::Validator(member), Action::Rejoin(Rejoin { validator: member, nonce: 1 }))
+            }
             1 => order(MemberOrder::OpenAccount { key: self.accounts[0].key }),
             2 => order(MemberOrder::FreezeAccount { account: from, frozen: self.random.random_ratio(1, 4) }),
             amount => {

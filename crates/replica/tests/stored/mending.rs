@@ -247,6 +247,69 @@ fn nothing_false_is_kept_and_one_honest_peer_is_enough() {
     }
 }
 
+static EPOCH: LazyLock<Chain> = LazyLock::new(|| Chain::in_one_epoch(7, 120));
+static HOLDER: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&EPOCH, SETTINGS).1.replica.reader);
+const ONE_COMMIT: Lie = |page| {
+    let last = &EPOCH.commits.last().unwrap().certificate;
+    page.iter_mut().for_each(|passage| _ = passage.end.take_if(|(certificate, _)| certificate != last));
+};
+
+/// One has lost a segment, and the other has skipped nearly all.
+fn with_holes() -> [Machine<'static>; 2] {
+    let (damaged, _) = Machine::at_tip(&EPOCH, SETTINGS);
+    damaged.data.remove(&damaged.files(".log")[2]).unwrap();
+    [damaged, jump(Machine::new(&EPOCH, SETTINGS), 0, [(&HOLDER, TRUTH); 3])]
+}
+
+/// Only validator 1 answers.
+fn run_with_one_peer(process: &mut Process, only: Peer, seconds: u64) {
+    let end = process.now + Duration::from_secs(seconds);
+    while process.now < end {
+        process.do_chores().unwrap();
+        let chores = &mut process.replica.chores;
+        for (peer, frame) in chores.take_frames().into_iter().filter(|(peer, _)| peer.index() == 1) {
+            chores.download(process.now, DownloadInput::Reply { peer, bytes: reply(only, &frame) }).unwrap();
+        }
+    }
+}
+
+/// It panics unless the history is whole.
+fn longest_commit(process: &Process) -> usize {
+    let commits: Vec<_> = process.history().commits_from(Height(1)).map(Result::unwrap).collect();
+    assert_eq!(process.history().oldest(), Height(1));
+    commits.iter().map(|commit| commit.steps.len()).max().unwrap()
+}
+
+#[test]
+fn a_liar_that_leaves_out_certificates_gets_no_long_commit_stored() {
+    for machine in with_holes() {
+        let (mut process, liar) = (machine.start().unwrap(), (&HOLDER, ONE_COMMIT));
+        // At first the honest peers are out of reach.
+        run_with_one_peer(&mut process, liar, 25);
+        run(&mut process, [liar, (&HOLDER, LIES[0]), (&HOLDER, TRUTH)], 60).unwrap();
+        assert_eq!(longest_commit(&process), 3);
+    }
+}
+
+#[test]
+fn a_long_commit_is_taken_if_no_peer_has_shorter_ones() {
+    let ([damaged, _], long, lacking) = (with_holes(), (&HOLDER, ONE_COMMIT), (&HOLDER, LIES[0]));
+    for peers in [[long; 3], [long, lacking, long], [lacking, long, lacking]] {
+        let machine = damaged.backup();
+        let mut process = machine.start().unwrap();
+        run(&mut process, peers, 30).unwrap();
+        assert!(longest_commit(&process) > 200);
+    }
+}
+
+#[test]
+fn peers_that_stay_silent_do_not_keep_a_long_commit_out_for_ever() {
+    let [damaged, _] = with_holes();
+    let mut process = damaged.start().unwrap();
+    run_with_one_peer(&mut process, (&HOLDER, ONE_COMMIT), 1200);
+    assert!(longest_commit(&process) > 200);
+}
+
 /// The next page of a chain that never comes to a certificate: one empty proposal, with 500 empty blocks.
 fn invented_page(frame: &[u8], last: &mut Option<(ProposalId, Header)>) -> Vec<u8> {
     let (_, ask): (u8, (Point, u32)) =

@@ -52,6 +52,32 @@ fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
     });
 }
 
+/// The liar is near, and sends all that the laggard has missed with the last certificate alone.
+#[test]
+fn a_laggard_stores_no_overlong_commit_from_a_liar_that_leaves_out_certificates() {
+    let mut cluster = quiet(lean("pbft", 4));
+    cluster.kill(3);
+    cluster.set_load(Some(millis(5)));
+    cluster.expect("it is far behind", seconds(120), |cluster| cluster.newest().height > Height(1500));
+    cluster.set_load(None);
+    cluster.run_for(seconds(1));
+    let commits: Vec<_> = cluster.history(0).commits_from(Height(1)).map(Result::unwrap).collect();
+    let proposals =
+        commits.iter().flat_map(|commit| &commit.steps).map(|step| step.proposal.clone()).collect();
+    let Commit { epoch, certificate, .. } = commits.last().unwrap().clone();
+    let stretch = Message::of_stretch(epoch, Stretch { proposals, certificate });
+    lie_with(&mut cluster, 0, move |_, message| {
+        matches!(message, Message::Proposals { .. }).then(|| stretch.clone())
+    });
+    cluster.impose(Rule::between(&[3], &[1, 2], Effect::Delay(millis(150))));
+    cluster.restart(3);
+    cluster.expect_voting(&[3], seconds(10));
+    cluster.settle(3, &[1, 2, 3], SOON);
+    let lengths = cluster.history(3).commits_from(Height(1)).map(|commit| commit.unwrap().steps.len());
+    let longest = lengths.max().unwrap();
+    assert!(longest < 800, "one commit has {longest} steps");
+}
+
 /// From its far peers, each of the six epochs would take two round trips of 300 ms.
 #[test]
 fn a_laggard_catches_up_from_its_near_peer() {
