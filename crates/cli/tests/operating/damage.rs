@@ -68,6 +68,10 @@ fn recover_from_a_standstill_before_new_keys(size: u16, are_new_machines: bool) 
     }
     let propose = "recover propose decision.json --accept-loss --next-account 100";
     net.folder.run(propose).fails(3, "in a standstill, and seal nothing: 0");
+    let has_copied = |row: &Value| row["height"].as_u64() >= kept.as_u64();
+    let rows = |status: &Value| status["validators"].as_array().unwrap()[..running.into()].to_vec();
+    let status = net.folder.await_status(|status| rows(status).iter().all(|row| row["answered"] == true));
+    assert!(rows(&status).iter().all(has_copied), "they are told to change keys before they have the chain");
 
     net.processes.kill(ValidatorId(1));
     fs::rename(net.folder.path("old-1.key"), net.folder.path("validator-1/validator.key")).unwrap();
