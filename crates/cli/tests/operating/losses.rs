@@ -141,6 +141,27 @@ fn new_machines_never_copy_a_given_up_chain() {
     }
 }
 
+/// A known issue. They serve none of it, but halt later, and must be wiped again.
+#[test]
+#[should_panic(expected = "one client's word made it copy")]
+fn known_bug_a_decision_without_approvals_has_a_new_machine_copy_a_given_up_chain() {
+    let (mut doomed, _) = after_a_second_disaster();
+    forget(&doomed, &[2, 3]);
+    start(&mut doomed, &[0, 2, 3]);
+    await_answers(&doomed, &[0, 2, 3]);
+    doomed.run("recover propose draft.json --accept-loss --next-account 100").done();
+    let draft: Value = serde_json::from_str(&doomed.net.folder.read("draft.json")).unwrap();
+    let motion: Decision = serde_json::from_value(draft["motion"].clone()).unwrap();
+    let (unsigned, runtime) = (Approved { motion, approvals: Vec::new() }, Runtime::new().unwrap());
+    let (client, deadline) = (doomed.client(&runtime), Instant::now() + PATIENCE / 2);
+    let has_copied = |status: &Value| status["validators"][2]["height"].as_u64() > Some(0);
+    let status = doomed.net.folder.await_status(|status| {
+        runtime.block_on(client.recover(ValidatorId(2), &unsigned)).unwrap_err();
+        has_copied(status) || Instant::now() > deadline
+    });
+    assert!(!has_copied(&status), "one client's word made it copy");
+}
+
 /// Validator 3 stays away, so the new machines never hear enough to be sure of the chain.
 #[test]
 fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
