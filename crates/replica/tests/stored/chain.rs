@@ -48,6 +48,7 @@ pub struct Chain {
     /// That of each named payment.
     amount: u64,
     has_rejoins: bool,
+    is_revised: bool,
     /// For the next batch.
     waiting: Option<Submission>,
 }
@@ -63,6 +64,12 @@ impl Chain {
 
     pub fn in_version_1(seed: u64, commits: usize) -> Self {
         Self::in_version(FormatVersion::V1, seed, commits, PAYERS)
+    }
+
+    /// As an earlier release made it. This release makes whatever follows.
+    pub fn of_earlier_release(version: FormatVersion, seed: u64, commits: usize) -> Self {
+        let chain = Self { is_revised: false, ..Self::in_version(version, seed, 0, PAYERS) };
+        Self { is_revised: true, ..chain.continued(commits) }
     }
 
     fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
@@ -92,6 +99,7 @@ impl Chain {
             names_used: 0,
             amount: 1,
             has_rejoins: true,
+            is_revised: true,
             waiting: None,
         };
         chain.note_states();
@@ -237,8 +245,8 @@ impl Chain {
     fn vote(&mut self, parent: &Anchor, batches: Vec<Batch>) -> Step {
         self.time = self.time + Duration::from_millis(self.random.random_range(1..1000));
         let source = ValidatorId(0);
-        // The tests pin the bytes that earlier releases stored.
-        let proposal = Proposal::unrevised(ProposalContent {
+        let make = if self.is_revised { Proposal::new } else { Proposal::unrevised };
+        let proposal = make(ProposalContent {
             parent: parent.id,
             sequence: parent.sequence.next(),
             round: self.round,

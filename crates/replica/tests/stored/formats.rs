@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use borsh::BorshDeserialize;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use switchyard_engine::wire::Request;
@@ -23,8 +24,25 @@ fn contents(disk: &dyn Disk, name: &str) -> Vec<u8> {
 
 fn copy(from: &dyn Disk, to: &dyn Disk) {
     for name in from.list().unwrap().iter().filter(|name| *name != "spare") {
-        to.create(name).unwrap().write(0, &contents(from, name)).unwrap();
+        let file = to.create(name).unwrap();
+        file.write(0, &contents(from, name)).and_then(|()| file.sync()).unwrap();
     }
+    to.sync().unwrap();
+}
+
+fn disks_of_sample(version: u32) -> (MemoryDisk, MemoryDisk) {
+    let (data, mark) = (MemoryDisk::new(), MemoryDisk::new());
+    copy(&RealDisk::new(&sample(version).join("data")).unwrap(), &data);
+    copy(&RealDisk::new(&sample(version).join("keys")).unwrap(), &mark);
+    (data, mark)
+}
+
+/// Whether `bytes` begin with a sound preamble that releases up to 0.5.0 refuse.
+fn bars_earlier_releases(bytes: &[u8]) -> bool {
+    let Ok((_, version, _, checksum)) = <([u8; 8], u32, NetworkId, u32)>::deserialize(&mut &*bytes) else {
+        return false;
+    };
+    checksum == crc32fast::hash(&bytes[..44]) && version > 2
 }
 
 #[test]
@@ -42,21 +60,63 @@ fn write_the_sample() {
 
 #[test]
 fn the_sample_of_version_1_opens_from_its_snapshot_and_from_its_genesis() {
-    open_the_sample(1, "9eaf12c03ee114b456778dd8a374b4232140af11db27cb10e4ea85d14cff6422");
+    open_the_sample(1, FormatVersion::V1, "9eaf12c03ee114b456778dd8a374b4232140af11db27cb10e4ea85d14cff6422");
 }
 
 #[test]
 fn the_sample_of_version_2_opens_from_its_snapshot_and_from_its_genesis() {
-    open_the_sample(2, "ac0de0a1f8cee733a5f6ef2247fd96a371eb2864333c49962a57daf4225e9e44");
+    open_the_sample(2, FormatVersion::V2, "ac0de0a1f8cee733a5f6ef2247fd96a371eb2864333c49962a57daf4225e9e44");
 }
 
-fn open_the_sample(version: u32, tip_hash: &str) {
+#[test]
+fn the_sample_of_version_3_opens_from_its_snapshot_and_from_its_genesis() {
+    open_the_sample(3, FormatVersion::V2, "dfb54de5f2e441d9f79b48f20ac3313cfa8f5aae3f89b00e75cff7994aab0300");
+}
+
+/// The sample must be of this release's making, or a change of what it stores could pass under the old version.
+#[test]
+fn the_newest_sample_holds_the_chain_that_this_release_makes() {
+    let (chain, (data, mark)) = (Chain::new(6, 24), disks_of_sample(FORMAT_VERSION));
+    let process = Machine { data, mark, ..Machine::new(&chain, SETTINGS) }.start().unwrap();
+    let mut machine = Machine::new(&chain, SETTINGS);
+    drop(machine.run_to(chain.turns.len() - 1));
+    assert_eq!(process.replica.recovered.tip, machine.recover().tip);
+}
+
+/// An earlier release takes a revised proposal for damage, and cuts the log there. It reads the mark's two slots first.
+#[test]
+fn a_start_shuts_earlier_releases_out_before_it_changes_their_log() {
+    for (version, rules) in [(1, FormatVersion::V1), (2, FormatVersion::V2)] {
+        let chain = Chain::of_earlier_release(rules, 6, 24).continued(6);
+        let (data, mark) = disks_of_sample(version);
+        let old = Machine { data, mark, ..Machine::new(&chain, SETTINGS) };
+        let segments = |machine: &Machine| -> Vec<_> {
+            machine.files(".log").iter().map(|name| contents(&machine.data, name)).collect()
+        };
+        for (steps, fails_mark) in (0..40).flat_map(|steps| [(steps, false), (steps, true)]) {
+            let mut machine = old.backup();
+            if fails_mark { &machine.mark } else { &machine.data }.fail_after(Some(steps));
+            drop(machine.start());
+            machine.crash(Some(steps as u64));
+            let is_barred = contents(&machine.mark, "mark").chunks(4096).take(2).any(bars_earlier_releases);
+            assert!(is_barred || segments(&machine) == segments(&old), "after {steps} steps");
+
+            drop(machine.run_to(usize::MAX));
+            let recovered = machine.recover();
+            assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
+            // These must bar it too, since a mark can be lost.
+            assert!(
+                segments(&machine)[old.files(".log").len()..].iter().all(|its| bars_earlier_releases(its))
+            );
+        }
+    }
+}
+
+fn open_the_sample(version: u32, rules: FormatVersion, tip_hash: &str) {
     let Chain { genesis, accounts, .. } = Chain::new(6, 0);
-    let genesis = Genesis { version, ..genesis };
+    let genesis = Genesis { version: rules as u32, ..genesis };
     for keeps_snapshots in [true, false] {
-        let (data, mark) = (MemoryDisk::new(), MemoryDisk::new());
-        copy(&RealDisk::new(&sample(version).join("data")).unwrap(), &data);
-        copy(&RealDisk::new(&sample(version).join("keys")).unwrap(), &mark);
+        let (data, mark) = disks_of_sample(version);
         let snapshots = data.list().unwrap().into_iter().filter(|name| name.ends_with(".snapshot"));
         snapshots.filter(|_| !keeps_snapshots).for_each(|name| data.remove(&name).unwrap());
         let opening = || {

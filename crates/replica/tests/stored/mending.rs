@@ -176,18 +176,23 @@ fn pages_are_asked_for_back_to_back_within_the_rate() {
 /// Later releases must read this file, so a change of its checksum needs a new format version.
 #[test]
 fn a_patch_is_written_as_it_always_was() {
-    static OLD: LazyLock<Chain> = LazyLock::new(|| Chain::in_version_1(7, 120));
-    static OLD_PLAIN: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&OLD, SETTINGS).1.replica.reader);
-    static OLD_COARSE: LazyLock<Reader> = LazyLock::new(|| coarse(&OLD));
+    type Peer = LazyLock<Reader>;
+    static V1: LazyLock<Chain> = LazyLock::new(|| Chain::of_earlier_release(FormatVersion::V1, 7, 120));
+    static V1_PLAIN: Peer = LazyLock::new(|| Machine::at_tip(&V1, SETTINGS).1.replica.reader);
+    static V1_COARSE: Peer = LazyLock::new(|| coarse(&V1));
+    static V2: LazyLock<Chain> = LazyLock::new(|| Chain::of_earlier_release(FormatVersion::V2, 7, 120));
+    static V2_PLAIN: Peer = LazyLock::new(|| Machine::at_tip(&V2, SETTINGS).1.replica.reader);
+    static V2_COARSE: Peer = LazyLock::new(|| coarse(&V2));
     let patch = |chain, peers| {
         let machine = jump(Machine::new(chain, SETTINGS), 0, peers);
         run(&mut machine.start().unwrap(), peers, 10).unwrap();
         let bytes = machine.data.open("2147483648.patch").unwrap().unwrap().read(0, 1 << 20).unwrap();
         (bytes.len(), crc32fast::hash(&bytes))
     };
-    let old_peers = [(&OLD_COARSE, TRUTH), (&OLD_PLAIN, TRUTH), (&OLD_COARSE, TRUTH)];
-    assert_eq!(patch(&OLD, old_peers), (18_474, 3_058_603_146));
-    assert_eq!(patch(&CHAIN, honest()), (18_626, 2_913_911_043));
+    let peers = |coarse, plain| [(coarse, TRUTH), (plain, TRUTH), (coarse, TRUTH)];
+    assert_eq!(patch(&V1, peers(&V1_COARSE, &V1_PLAIN)), (18_474, 3_058_603_146));
+    assert_eq!(patch(&V2, peers(&V2_COARSE, &V2_PLAIN)), (18_626, 2_913_911_043));
+    assert_eq!(patch(&CHAIN, honest()), (18_626, 2_093_812_606));
 }
 
 #[test]
