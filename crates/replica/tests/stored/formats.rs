@@ -97,7 +97,7 @@ fn a_start_shuts_earlier_releases_out_before_it_changes_their_log() {
             let mut machine = old.backup();
             if fails_mark { &machine.mark } else { &machine.data }.fail_after(Some(steps));
             drop(machine.start());
-            machine.crash(Some(steps as u64));
+            machine.crash(Some(steps));
             let is_barred = contents(&machine.mark, "mark").chunks(4096).take(2).any(bars_earlier_releases);
             assert!(is_barred || segments(&machine) == segments(&old), "after {steps} steps");
 
