@@ -2,6 +2,7 @@
 //!
 //! Blocks of earlier releases must execute as they did, so the rules hold from the first block of version 2 whose
 //! proposal [is revised](Proposal::is_revised), and then for good. Only the state says so, and clients do not read it.
+//! A loss that this release accepts outdates ids in version 1 as well.
 
 use std::io;
 
@@ -40,12 +41,13 @@ impl BorshDeserialize for Revision {
 
 impl State {
     pub fn revised(&self) -> Option<&Revised> {
-        self.added.revision.0.as_ref()
+        self.added.revision.0.as_ref().filter(|_| self.version() >= FormatVersion::V2)
     }
 
     /// Opens a block of `proposal`, whose time is `now`.
     pub fn revise(&mut self, proposal: &Proposal, now: Timestamp) {
-        if proposal.is_revised() && self.version() >= FormatVersion::V2 {
+        let is_due = self.version() >= FormatVersion::V2 || proposal.loss_accepted_at().is_some();
+        if proposal.is_revised() && is_due {
             self.added.revision.0.get_or_insert_default();
         }
         let Some(Revised { ids_from, .. }) = &mut self.added.revision.0 else { return };
@@ -62,7 +64,7 @@ impl State {
     /// Whether it may rest on blocks that have been given up: it is tied to another era, or is from before the members last
     /// accepted a loss. A validator's own requests rest on no block.
     pub fn is_outdated(&self, Content { id, action, .. }: &Content) -> bool {
-        self.revised()
+        (self.added.revision.0.as_ref())
             .is_some_and(|revised| id.time() < revised.ids_from || !id.suits(self.governance.epoch.era))
             && matches!(action, Action::Transfers(_) | Action::Member { .. })
     }

@@ -38,12 +38,14 @@ impl Charter {
     }
 }
 
-/// The small parts of the state that version 2 added. They have their default values throughout version 1.
+/// The small parts of the state that version 2 added. All but the revision have their default values throughout version 1.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Additions {
     pub book: BookEnd,
     pub quota: QuotaOutline,
     pub shares: Shares,
+    /// It follows the rest in an outline of either version.
+    #[borsh(skip)]
     pub revision: Revision,
 }
 
@@ -67,7 +69,8 @@ impl BorshSerialize for Rest<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Outline { ids, names, names_held, governance, added, .. } = self.0;
         (ids, names, names_held, governance).serialize(writer)?;
-        governance.epoch.version.write_added(added, writer)
+        governance.epoch.version.write_added(added, writer)?;
+        added.revision.serialize(writer)
     }
 }
 
@@ -83,6 +86,7 @@ impl BorshDeserialize for Outline {
             BorshDeserialize::deserialize_reader(reader)?;
         let governance = Arc::<Governance>::deserialize_reader(reader)?;
         let added = governance.epoch.version.read_added(reader)?;
+        let added = Additions { revision: Revision::deserialize_reader(reader)?, ..added };
         Ok(Self { accounts, balances, holders, ids, names, names_held, governance, added })
     }
 }

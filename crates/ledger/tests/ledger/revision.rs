@@ -175,6 +175,29 @@ fn only_a_recovery_of_this_release_that_accepts_loss_ends_what_was_signed_before
 }
 
 #[test]
+fn a_loss_that_goes_back_to_version_1_ends_what_was_signed_before_it_in_both_versions() {
+    for (is_revised, fate) in [(true, Fate::Late), (false, Fate::Included)] {
+        let mut chain = Chain::in_version(FormatVersion::V1, 64);
+        let [early, late] = [(); 2].map(|()| chain.pay(0, 1, 5));
+        chain.wait(SECOND);
+        let closing = decision(&chain, chain.now, true);
+        recover(&mut chain, if is_revised { closing } else { Proposal::unrevised((*closing).clone()) });
+        restart(&mut chain);
+        assert_eq!(chain.fate(&early), fate);
+        // The other revised rules still wait for version 2.
+        assert_eq!(
+            [&[16][..], &[0, 16]].map(|payers| fate_of(&mut chain, payers, 0, 1)),
+            [Fate::Included; 2]
+        );
+        let upgrade = chain.upgrade(0);
+        assert_eq!(chain.fate(&upgrade), Fate::Included);
+        restart(&mut chain);
+        let fresh = chain.pay(0, 1, 5);
+        assert_eq!(chain.settle(&[late, fresh]).fates, [fate, Fate::Included]);
+    }
+}
+
+#[test]
 fn a_decision_that_is_dated_in_the_future_holds_up_no_payment() {
     let mut chain = Chain::new(8);
     let closing = decision(&chain, chain.now + DAY, true);
