@@ -81,6 +81,10 @@ impl Failure {
         self.code == "conflict"
     }
 
+    pub fn is_expired(&self) -> bool {
+        self.code == "expired"
+    }
+
     pub fn exit(&self) -> Exit {
         self.exit
     }

@@ -18,6 +18,7 @@ use crate::user::values;
 use crate::user::{carried, opened};
 
 const CROWDED_PAUSE: Duration = Duration::from_millis(500);
+const OUTDATED_PAUSE: Duration = Duration::from_secs(1);
 
 /// Send an order that was signed offline with --sign-to
 #[derive(clap::Args)]
@@ -208,5 +209,19 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
         check(&client, file.member, &order, risks).await?;
         send_signed(&client, scope, || file.submission_at(client.id_time(), &path)).await
     };
-    carry_out(&client, Some(&file.name), file.member, &order, net.timeout, attempt).await
+    let deadline = Instant::now() + net.timeout;
+    let patience = || deadline.saturating_duration_since(Instant::now());
+    loop {
+        match carry_out(&client, Some(&file.name), file.member, &order, patience(), &attempt).await {
+            // That is true of one id, as after an accepted loss. The file has later ones.
+            Err(failure) if failure.is_expired() && file.submission_at(client.id_time(), &path).is_ok() => {}
+            result => return result,
+        }
+        if patience().is_zero() {
+            let message = "the validators take the file's present id for too old, as they do just after a recovery. \
+                           Nothing was done, and the order still holds. Send it again in half a minute";
+            return Err(Failure::not_now("too_soon", message));
+        }
+        tokio::time::sleep(OUTDATED_PAUSE).await;
+    }
 }

@@ -30,6 +30,17 @@ fn an_undone_job_does_not_pay_again_a_refused_line_whose_payment_outlived_it() {
 }
 
 #[test]
+fn an_offline_order_is_not_called_expired_although_a_loss_has_outdated_its_present_id() {
+    let mut doomed = Doomed::start();
+    doomed.pay(2);
+    doomed.run("account freeze 20 --sign-to freeze.json --valid-hours 1").done();
+    doomed.recover(&ALL);
+    // It settles at once if the file's next id is due already.
+    let sent = doomed.run("order send freeze.json --timeout 3");
+    assert!(matches!(sent.exit, 0 | 3 | 4), "{sent:?}");
+}
+
+#[test]
 fn a_job_that_waits_through_a_recovery_calls_no_undone_line_settled() {
     let mut doomed = Doomed::start();
     // Each payer has enough for half of its lines.

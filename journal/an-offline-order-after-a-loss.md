@@ -1,0 +1,15 @@
+# An offline order was called expired after a loss
+
+**Found by** a model that tested the [revised rules](revising-the-ledgers-rules.md), before their release.
+
+**How it showed.** Right after an accepted loss, `order send` refused a file that held for 24 hours as `expired`. The same file settled half a minute later.
+
+**Cause.** The file has one id for each half minute. The present one was older than the decision, and the command passed on the validators' verdict on that id as one on the order.
+
+**Fix.** While the file holds, `expired` makes the command try again, and at its timeout exit with 3. The order's name lets only one id take effect.
+
+**Test.** `an_offline_order_is_not_called_expired_although_a_loss_has_outdated_its_present_id`.
+
+**Looked at too.** A job's claims by id are dated back as well, but their refusal already ends in exit 3.
+
+**Cost.** Such an order waits up to 30 s.
