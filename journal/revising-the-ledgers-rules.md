@@ -11,7 +11,7 @@
 | A mark in the protocol's memo | A liar could have had it ordered before the upgrade, and no validator could then replay its log |
 | **A bit in the proposal that earlier releases refuse to decode** | |
 
-The bit is the highest of the memo's length, so no size changes. The first marked proposal of version 2 sets the rules in the state, for good. An unmarked proposal counts as untimely, as any from before a
+The bit is the highest of the memo's length, so no size changes. Files that hold it need [a new format version](the-old-binary-erased-new-blocks.md). The first marked proposal of version 2 sets the rules in the state, for good. An unmarked proposal counts as untimely, as any from before a
 restart soon does. So a lying leader cannot put the rules off, and a proposal that was prepared before the upgrade is still carried over and executes as it did.
 
 A decision that accepts no loss stays unmarked, so that all decisions on one base make the same block.

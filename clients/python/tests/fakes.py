@@ -59,8 +59,9 @@ class Fake(rpc.ValidatorServicer):
             mark = bytes(8) if self.stance == OTHER_USE else digest("job memo", question.get_names.job)[:8]
             result = b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
             first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
+            first_uses = [first_use] * len(question.get_names.parts)
             upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0
-            reply = api.NamesReply(first_uses=[first_use], upgrade_height=upgrade_height)
+            reply = api.NamesReply(first_uses=first_uses, upgrade_height=upgrade_height)
         elif self.stance is not None and question.HasField("get_old_names"):
             names = [old.name for old in question.get_old_names.names]
             SIFTED.append(names)

@@ -155,6 +155,25 @@ def test_a_name_from_version_1_is_found_and_is_no_success_after_a_week(
     assert not SUBMITTED_TO, "a liar could have had it ordered"
 
 
+@pytest.mark.parametrize("stance", [RECEIPT, "pruned"], ids=["kept", "pruned"])
+def test_a_list_that_version_1_paid_payer_by_payer_gets_every_payers_result(
+    stance: Stance, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The fakes say that each payer has paid one line, at time 0."""
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    key, lines = genesis.test_account_key(1), [Transfer(1, 3, 5), Transfer(2, 3, 7)]
+    with fakes(genesis, [stance] * 4) as network, Client(network, 0) as client:
+        with pytest.raises(UsedBeforeUpgrade) as lapsed:
+            client.submit(client.sign(key, lines, "wages"))
+        with pytest.raises(Unanswered, match="begun as a file"):
+            client.submit(client.sign(key, [*lines, Transfer(2, 4, 1)], "wages"))
+        monkeypatch.setattr(time, "time_ns", lambda: 86_400 * 10**9)
+        with pytest.raises(AlreadyFinal) as final:
+            client.submit(client.sign(key, lines, "wages"))
+    assert lapsed.value.outcomes == final.value.outcomes == ("settled", "settled")
+    assert not SUBMITTED_TO
+
+
 def test_names_share_their_question_and_each_gets_its_own_answer() -> None:
     genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
     names = ["new 1", "new 2", "old", "new 3"]

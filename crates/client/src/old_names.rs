@@ -75,7 +75,8 @@ impl Client {
         let refused = |cause, detail| Err(Error::Refused { cause, detail });
         let conflict =
             || refused(Cause::Conflict, format!("block {height} has this name with other contents"));
-        if *job != job_mark(&name.job) {
+        // A job that was sent payer by payer has only that payer's lines here.
+        if *job != job_mark(&name.job) || result.outcomes().count() < content.transfers().len() {
             return conflict();
         }
         match self.receipt(scope, &Lookup::Id(result.id)).await {

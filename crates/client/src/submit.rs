@@ -166,11 +166,14 @@ impl Client {
             };
             // A series would queue anew for each part, even one that has gone ahead.
             let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
-            let confirmation = client.confirm(part, plan, send).await.map_err(|error| match error {
+            let confirmation = match client.confirm(part, plan, send).await {
+                Ok(confirmation) => confirmation,
                 // A copy may have gone ahead.
-                Error::Unavailable { detail } if place > 0 => Error::Unknown { last: None, detail },
-                error => error,
-            })?;
+                Err(Error::Unavailable { detail }) if place > 0 => {
+                    return Err(Error::Unknown { last: None, detail });
+                }
+                Err(error) => return Err(Box::pin(self.unless_paid_by_payer(&part.content, error)).await),
+            };
             prefer = Some(confirmation.validator);
             verdict = verdict.and_then(|()| part.require_fresh(&confirmation));
             confirmed(confirmation);

@@ -59,6 +59,10 @@ async def receipt_of_old_name(
         return None
     if not first.is_by(name.job):
         return await _receipt_of_lost_use(reads, payer, name, content, first)
+    # A job that was sent payer by payer has only that payer's lines here.
+    lines = () if isinstance(content.action, bytes) else content.action
+    if any(line.payer != payer for line in lines) and len(first.outcomes or ()) < len(lines):
+        raise Refused("conflict", f"the name is in block {first.height} with other contents")
     with suppress(Refused, MaybePruned):
         return await find(api.ReceiptRequest(id=first.id.bytes))
     raise await rerun_without_receipt(reads, payer, name, content.id)

@@ -6,10 +6,10 @@ The two share a name and a job, but no contents, so the ledger calls the one a c
 from collections import Counter
 
 from .encoding import decode, require
-from .errors import AlreadyFinal, Refused, Unanswered
+from .errors import AlreadyFinal, Refused, Unanswered, UsedBeforeUpgrade
 from .link import Link
 from .race import agreed
-from .results import FirstUse
+from .results import FirstUse, has_lapsed
 from .submission import Content, Name
 from .v1 import validator_pb2 as api
 from .validators import Validators
@@ -24,12 +24,14 @@ async def unless_paid_by_payer(reads: Validators, content: Content, conflict: Re
     parts = [api.NamePart(account=payer) for payer in lines]
     request = api.NamesRequest(name=name.label, parts=parts, job=name.job)
 
-    async def attempt(link: Link, _: bool) -> tuple[FirstUse | None, ...]:
+    async def attempt(link: Link, _: bool) -> tuple[tuple[FirstUse | None, ...], bool]:
         reply = await link.ask("GetNames", request, api.NamesReply, signed=True)
         require(len(reply.first_uses) == len(parts), "it answers another question")
-        return tuple(decode(use, FirstUse.read) if use else None for use in reply.first_uses)
+        found = tuple(decode(use, FirstUse.read) if use else None for use in reply.first_uses)
+        return found, any(use and use.height < reply.upgrade_height for use in found)
 
-    uses = zip(lines, await agreed(reads, attempt), strict=True)
+    found, is_old = await agreed(reads, attempt)
+    uses = zip(lines, found, strict=True)
     own = {payer: use for payer, use in uses if use and use.is_by(name.job)}
     if not own:
         return conflict
@@ -39,4 +41,6 @@ async def unless_paid_by_payer(reads: Validators, content: Content, conflict: Re
         )
     outcomes = {payer: iter(use.outcomes or ()) for payer, use in own.items()}
     height = max(use.height for use in own.values())
-    return AlreadyFinal(height, tuple(next(outcomes[transfer.payer]) for transfer in transfers))
+    is_lapsed = is_old and has_lapsed(min(use.time_us for use in own.values()))
+    verdict = UsedBeforeUpgrade if is_lapsed else AlreadyFinal
+    return verdict(height, tuple(next(outcomes[transfer.payer]) for transfer in transfers))

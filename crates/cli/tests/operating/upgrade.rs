@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use switchyard_api::{NamePart, OldName, OldNamesRequest, name_part};
-use switchyard_client::{Client, Error, Network, Options};
+use switchyard_client::{Cause, Client, Error, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -119,6 +119,19 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
         let alone = client.submit(&rerun[0], None).await.map(drop);
         for answer in [alone, client.submit_in_order(&rerun, None, drop).await] {
             assert!(matches!(answer, Err(Error::UsedBeforeUpgrade { first }) if first.height() == Height(1)));
+        }
+        // The file `wages` was paid payer by payer.
+        let line = |(from, amount)| Transfer {
+            from: AccountId(from),
+            to: AccountId(7),
+            amount,
+            reference: String::new(),
+        };
+        let action = Action::Transfers([(5, 10), (6, 20)].map(line).into());
+        let whole = [client.sign(&key, Some(Name::of_job("wages", &action)), action)];
+        let alone = client.submit(&whole[0], None).await.map(drop);
+        for answer in [alone, client.submit_in_order(&whole, None, drop).await] {
+            assert!(matches!(answer, Err(Error::Unknown { last: Some(Cause::Conflict), .. })), "{answer:?}");
         }
         // Honest validators refuse the rerun themselves, so only this shows that a liar would not have been sent it.
         let name = |(payer, name): (u32, &str)| {
