@@ -34,7 +34,7 @@ pub use format::{Point, Reach};
 pub use frame::{FORMAT_VERSION, Preamble};
 pub use history::{History, Passage};
 pub use log::{Log, SEGMENT_BYTES_DEFAULT, follows, tip_after};
-pub use open::{Store, set_up};
+pub use open::{BARRIER_FILE, Store, set_up};
 pub use patch::Patch;
 pub use scan::{Base, Scan};
 pub use search::Search;

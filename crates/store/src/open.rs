@@ -15,6 +15,11 @@ use crate::segments::*;
 use crate::state::State;
 use crate::{Base, Disks, History, Log, Scan, StoreError, Upkeep};
 
+/// A bare preamble that shuts earlier releases out of a folder that was theirs. They open every snapshot before they
+/// change anything, but may prune before they read the mark, and cut the log at old damage before they meet a new segment.
+pub const BARRIER_FILE: &str = "00000000000000000000.snapshot";
+const BARRIER_DRAFT: &str = "barrier.draft";
+
 pub struct Store {
     /// All of it is durable. Its epochs are whole only if the history since the base can be read.
     pub recovered: Recovered,
@@ -66,6 +71,9 @@ impl Scan {
 
         // On a full disk, this makes room for the few writes of a start.
         disk.remove(SPARE_FILE)?;
+        if self.is_inherited {
+            disk.publish(&*disk.draft(BARRIER_DRAFT, &network)?, BARRIER_DRAFT, BARRIER_FILE)?;
+        }
         // The lapse is durable before its signs are cleared away, so a second crash cannot hide it.
         let marked = self.next_mark(amnesia.is_some());
         let mark = MarkFile::open(&*self.disks.mark, &network, marked, Some(me))?;

@@ -44,6 +44,8 @@ pub struct Scan {
     /// Some frames before the end are lost.
     pub(crate) has_skipped: bool,
     pub(crate) losses: Losses,
+    /// The log ends in a segment of an earlier format.
+    pub(crate) is_inherited: bool,
 }
 
 impl Scan {
@@ -60,6 +62,7 @@ impl Scan {
             unreadable: Vec::new(),
             has_skipped: false,
             losses: Losses::default(),
+            is_inherited: false,
         };
         let frames = scan.read(epochs.network())?;
         let witnessed = frames.iter().map(|(_, _, witness)| witness.synced);
@@ -86,7 +89,8 @@ impl Scan {
         let mut segments = Vec::new();
         for number in list_segments(&*self.disks.data)?.into_iter().rev() {
             let contents = Contents::read(&*self.disks.data, number)?;
-            Preamble::check(&contents.bytes, network, &segment_name(number))?;
+            self.is_inherited |= Preamble::check(&contents.bytes, network, &segment_name(number))?
+                && !contents.bytes.starts_with(&Preamble::encode(network));
             let opening: Vec<_> = contents.frames(&[]).take(2).map(|its| Item::decode(its.payload)).collect();
             self.unreadable.extend(contents.unreadable);
             segments.push(contents);

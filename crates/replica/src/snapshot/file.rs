@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use switchyard_store::{Disk, File, Preamble, StoreError};
+use switchyard_store::{BARRIER_FILE, Disk, File, Preamble, StoreError};
 use switchyard_types::*;
 
 use super::Manifest;
@@ -68,7 +68,8 @@ impl SnapshotFile {
 
     /// In ascending order.
     pub fn list(disk: &dyn Disk) -> Result<Vec<Height>, StoreError> {
-        Ok(disk.list()?.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect())
+        let names = disk.list()?.into_iter().filter(|name| name != BARRIER_FILE);
+        Ok(names.filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect())
     }
 
     pub fn open(disk: &dyn Disk, network: &NetworkId, height: Height) -> Result<Option<Self>, StoreError> {

@@ -83,7 +83,8 @@ fn the_newest_sample_holds_the_chain_that_this_release_makes() {
     assert_eq!(process.replica.recovered.tip, machine.recover().tip);
 }
 
-/// An earlier release takes a revised proposal for damage, and cuts the log there. It reads the mark's two slots first.
+/// An earlier release takes a revised proposal for damage, and cuts the log there. Only its snapshots does it open before
+/// it changes anything.
 #[test]
 fn a_start_shuts_earlier_releases_out_before_it_changes_their_log() {
     for (version, rules) in [(1, FormatVersion::V1), (2, FormatVersion::V2)] {
@@ -98,13 +99,15 @@ fn a_start_shuts_earlier_releases_out_before_it_changes_their_log() {
             if fails_mark { &machine.mark } else { &machine.data }.fail_after(Some(steps));
             drop(machine.start());
             machine.crash(Some(steps));
-            let is_barred = contents(&machine.mark, "mark").chunks(4096).take(2).any(bars_earlier_releases);
+            let bars = |name: &String| bars_earlier_releases(&contents(&machine.data, name));
+            let is_barred = machine.files(".snapshot").iter().any(bars);
             assert!(is_barred || segments(&machine) == segments(&old), "after {steps} steps");
 
             drop(machine.run_to(usize::MAX));
             let recovered = machine.recover();
             assert_eq!((recovered.amnesia, &recovered.tip), (None, &chain.tip));
-            // These must bar it too, since a mark can be lost.
+            assert!(bars_earlier_releases(&contents(&machine.data, "00000000000000000000.snapshot")));
+            assert!(bars_earlier_releases(&contents(&machine.mark, "mark")));
             assert!(
                 segments(&machine)[old.files(".log").len()..].iter().all(|its| bars_earlier_releases(its))
             );
