@@ -86,7 +86,7 @@ pub async fn drive(
     let committee = client.network().committee();
     let mut turn = 0;
     while let Some(slice) = schedule.next().await {
-        for Signed { due, row, submission, forged } in slice {
+        for Signed { due, row, submission, forged, is_retry } in slice {
             if start + due > Instant::now() {
                 tokio::time::sleep_until(start + due).await;
             }
@@ -100,7 +100,9 @@ pub async fn drive(
             let (client, record) = (client.clone(), record.clone());
             tokio::spawn(async move {
                 let sent = start.elapsed();
-                client.declare_unsent(submission.content.id);
+                if !is_retry {
+                    client.declare_unsent(submission.content.id);
+                }
                 let result = match &permit {
                     Ok(_) => client.submit(&submission, Some(first)).await.map_err(Some),
                     Err(_) => Err(None),

@@ -14,6 +14,8 @@ pub struct Planned {
     /// With `serial`, fixes the id: a retry has those of the first attempt.
     pub first_due: Duration,
     pub serial: u64,
+    /// An earlier submission of the run has its id.
+    pub is_retry: bool,
     /// Its place in a trace.
     pub row: usize,
     /// All from one account.

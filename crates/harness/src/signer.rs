@@ -21,6 +21,7 @@ pub struct Signed {
     pub row: usize,
     pub submission: Submission,
     pub forged: bool,
+    pub is_retry: bool,
 }
 
 /// Signs for any account of a test network.
@@ -54,7 +55,8 @@ impl Signer {
             (owner, key) if *owner == payer => Submission::sign(network, key, content),
             _ => Submission::sign(network, &derive(), content),
         };
-        Signed { due: planned.due, row: planned.row, submission, forged: planned.forged }
+        let Planned { due, row, forged, is_retry, .. } = planned;
+        Signed { due, row, submission, forged, is_retry }
     }
 
     /// Signs a sample, to size the signing ahead.

@@ -64,8 +64,9 @@ impl Trace {
         let plan = |(row, &Row { at_us, id, from, to, amount })| {
             let due = Duration::from_micros(at_us);
             let transfers = vec![Transfer { from, to, amount, reference: String::new() }];
+            let is_retry = first_dues.contains_key(&id);
             let first_due = *first_dues.entry(id).or_insert(due);
-            Planned { due, first_due, serial: id, row, transfers, forged: false }
+            Planned { due, first_due, serial: id, is_retry, row, transfers, forged: false }
         };
         let planned = ours.into_iter().map(plan).collect();
         let duration = Duration::from_micros(rows.iter().map(|row| row.at_us).max().unwrap_or(0) + 1);

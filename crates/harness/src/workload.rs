@@ -175,7 +175,7 @@ impl Schedule for Workload {
         if let Some(earlier) = index.checked_sub(lag).filter(|_| retried > 0.0) {
             // A serial is a random number.
             let chosen = |first: &Planned| first.serial as f64 <= retried * u64::MAX as f64;
-            let retry = |first: Planned| Planned { due: first.due + SLICE * lag, ..first };
+            let retry = |first: Planned| Planned { due: first.due + SLICE * lag, is_retry: true, ..first };
             let retries = self.first_attempts(earlier).into_iter().filter(chosen).map(retry);
             planned.extend(retries.filter(|retry| retry.due < self.shape.duration));
             planned.sort_by_key(|planned| planned.due);
@@ -205,7 +205,15 @@ impl Workload {
                 transfers.iter_mut().for_each(|transfer| transfer.amount = u64::MAX);
             }
             let forged = befalls(self.shape.mishaps.forged);
-            planned.push(Planned { due, first_due: due, serial: rng.random(), row: 0, transfers, forged });
+            planned.push(Planned {
+                due,
+                first_due: due,
+                serial: rng.random(),
+                is_retry: false,
+                row: 0,
+                transfers,
+                forged,
+            });
         }
     }
 }

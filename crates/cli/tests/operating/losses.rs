@@ -133,12 +133,12 @@ fn new_machines_never_copy_a_given_up_chain() {
     await_answers(&doomed, &[0, 2, 3]);
     // Not even a draft of a decision moves them.
     doomed.run("recover propose draft.json --accept-loss --next-account 100").done();
-    std::thread::sleep(Duration::from_secs(13));
-    let is_shown = |status: &Value, validator: usize| status["validators"][validator]["answered"] == true;
-    let status = doomed.net.folder.await_status(|status| is_shown(status, 2) && is_shown(status, 3));
-    for validator in [2, 3] {
-        assert!(status["validators"][validator]["height"] == 0, "a new machine has copied it");
-    }
+    let watched_until = Instant::now() + Duration::from_secs(90);
+    doomed.net.folder.await_status(|status| {
+        let rows = [2, 3].map(|validator| &status["validators"][validator]);
+        assert!(rows.iter().all(|row| row["height"].as_u64() <= Some(0)), "a new machine has copied it");
+        Instant::now() > watched_until && rows.iter().all(|row| row["answered"] == true && row["height"] == 0)
+    });
 }
 
 /// A known issue. They serve none of it, but halt later, and must be wiped again.
@@ -363,6 +363,11 @@ fn no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_re
         assert!(!doomed.net.folder.path("guess.json").exists());
         let proposed = decide(&doomed, &format!("{holder}.json"), &format!("--next-account {}", highest + 1));
         assert_eq!(proposed["may_reuse_accounts"], true);
+        let approval =
+            doomed.net.folder.command(&format!("recover approve {holder}.json --member 3")).output();
+        let shown = String::from_utf8(approval.unwrap().stderr).unwrap();
+        let next = format!("below {}", proposed["undone"]["next_account"]);
+        assert!(shown.lines().any(|line| line.starts_with("numbers ") && line.ends_with(&next)), "{shown}");
         let key = doomed.run(&format!("keygen --out {holder}.key")).done()["public_key"].clone();
         let opened =
             doomed.run(&format!("account open --member 1 --public-key {}", key.as_str().unwrap())).done();

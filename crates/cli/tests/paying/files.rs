@@ -347,6 +347,21 @@ fn pay_a_list_by_program_and_as_a_file(file_begins_first: bool) {
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
 }
 
+/// A known issue. The chain keeps the results of such a list with its first payer alone.
+#[test]
+#[should_panic(expected = "the chain keeps no results for this one's lines")]
+fn known_bug_a_further_payers_refused_line_of_a_programs_list_cannot_be_sent_again() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 100), (3, 777777, 700)];
+    write_file(folder, lines);
+    pay_wages_as_one_submission(folder, action_of(lines));
+    folder.run("submit pay.csv --name wages --key firm.key --results results.csv");
+    folder.write("mended.csv", &folder.read("results.csv").replace(",777777,", ",4,"));
+    folder.run("submit mended.csv --only-refused --name wages+refused --key firm.key").done();
+    assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
+}
+
 #[test]
 fn a_name_that_a_program_has_used_for_several_payers_binds_each_of_them() {
     let Net { folder, processes: _running } = &Net::start(OPENING);

@@ -74,6 +74,7 @@ pub struct Fake {
     conduct: Mutex<Conduct>,
     submissions: Mutex<usize>,
     reads: Mutex<usize>,
+    always_attests: Mutex<bool>,
 }
 
 pub struct Fakes {
@@ -99,6 +100,7 @@ impl Fakes {
                 conduct,
                 submissions: Mutex::new(0),
                 reads: Mutex::new(0),
+                always_attests: Mutex::new(false),
             });
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
             let api = incoming.local_addr().unwrap().to_string();
@@ -113,6 +115,11 @@ impl Fakes {
 
     pub fn set(&self, validator: usize, conduct: Conduct) {
         *self.validators[validator].conduct.lock() = conduct;
+    }
+
+    /// From now on each says that the chain stands, and otherwise behaves as before.
+    pub fn let_all_attest(&self) {
+        self.validators.iter().for_each(|fake| *fake.always_attests.lock() = true);
     }
 
     /// How many submissions each validator has received.
@@ -381,7 +388,8 @@ impl Validator for Service {
         }
         // One that has pruned a receipt still knows its chain.
         let has_pruned = matches!(*self.0.conduct.lock(), Conduct::Refuses(Cause::Used | Cause::Pruned));
-        let unconfirmed = !has_pruned && self.0.admit_read().await? == Conduct::Unsure;
+        let attests = has_pruned || *self.0.always_attests.lock();
+        let unconfirmed = !attests && self.0.admit_read().await? == Conduct::Unsure;
         let height = self.0.chain.lock().blocks.len() as u64;
         Ok(Response::new(HandoffsReply { epoch: 1, height, unconfirmed, ..HandoffsReply::default() }))
     }

@@ -6,13 +6,16 @@ use switchyard_client::{Cause, Client, Error, Holder, Options};
 use switchyard_types::*;
 use tokio::time::timeout;
 
+use crate::clock::tick_while_idle;
 use crate::fake::Conduct::{self, *};
 use crate::fake::Fakes;
 use crate::ledger::VALIDATORS;
 use crate::reads::three_blocks;
 
-/// The junk would be good for 30 s at least.
-const HELD: Duration = Duration::from_secs(20);
+/// Beyond a call's timeout. The junk would be good for 30 s at least.
+const SLACK: Duration = Duration::from_millis(100);
+/// The least time that validators have to answer a roll call, since on a full line that takes seconds.
+const ROLL_CALL: Duration = Duration::from_secs(5);
 
 fn babbling_among(honest: Conduct) -> Fakes {
     let mut conducts = [honest; VALIDATORS];
@@ -30,18 +33,21 @@ async fn assert_calls_end(honest: Conduct) {
             client.movements(Holder::Account(AccountId(0)), Height(1)..=Height(3), |_| {}),
         )
     };
-    let ends = timeout(HELD, calls).await.unwrap_or_else(|_| panic!("held among {honest:?}"));
+    let limit = if honest == Frozen { ROLL_CALL } else { Duration::from_secs(1) };
+    let ends = timeout(limit + SLACK, calls).await.unwrap_or_else(|_| panic!("held among {honest:?}"));
     assert!(matches!(ends, (Err(Error::Unknown { .. }), Err(_), Err(_))), "{ends:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn junk_at_the_rate_of_a_slow_line_prolongs_no_wait() {
+    tick_while_idle();
     let honest = [Down, Frozen, Refuses(Cause::Busy), Refuses(Cause::Behind)];
     futures_util::future::join_all(honest.map(assert_calls_end)).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn nor_does_it_once_the_honest_have_pruned_the_block_or_in_a_survey() {
+    tick_while_idle();
     let net = babbling_among(Lacks(1));
     let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
     let client = Client::new(net.client.network().clone(), options).unwrap();
@@ -49,7 +55,7 @@ async fn nor_does_it_once_the_honest_have_pruned_the_block_or_in_a_survey() {
     let reads =
         async { tokio::join!(client.block(Height(1)), client.header_held_by(ValidatorId(0), Height(1))) };
     tokio::select! {
-        ends = timeout(HELD, reads) => assert!(matches!(ends, Ok((Err(_), Err(_)))), "{ends:?}"),
+        ends = timeout(Duration::from_secs(3) + SLACK, reads) => assert!(matches!(ends, Ok((Err(_), Err(_)))), "{ends:?}"),
         end = liar.submit_in_order(&parts, None, drop) => panic!("a validator that the user has chosen is waited for: {end:?}"),
     }
 }

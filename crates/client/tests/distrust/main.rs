@@ -1,5 +1,6 @@
 //! The client against validators that fail and lie.
 
+mod clock;
 mod fake;
 mod ledger;
 mod lines;

@@ -7,6 +7,7 @@ use futures_util::future::join_all;
 use switchyard_client::{Cause, Client, Error, Holder, Options};
 use switchyard_types::*;
 
+use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
 use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
@@ -47,6 +48,20 @@ async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
     cast_doubt(&net);
     tokio::time::sleep(Duration::from_millis(1_100)).await;
     assert!(matches!(follower.next().await, Err(Error::Unavailable { .. })));
+}
+
+/// A known issue. The witnesses' word serves a follower for a second.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it hands out a block that was undone")]
+async fn known_bug_a_running_follower_hands_out_a_block_that_was_just_undone() {
+    tick_while_idle();
+    let net = three_blocks(&[]);
+    let mut follower = net.client.follow(Height(1));
+    // The witnesses must be asked after it began, and this clock stands still during work.
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    follower.next().await.unwrap();
+    net.chain.lock().give_up_all();
+    assert!(follower.next().await.is_err(), "it hands out a block that was undone");
 }
 
 /// To a client whose clock is slow, a block that was given up looks new.

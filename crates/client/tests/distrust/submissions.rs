@@ -190,6 +190,14 @@ async fn a_network_that_is_stalled_or_busy_everywhere_gets_few_copies() {
     }
 }
 
+/// For a payment of 1. The receipt of bytes that have been sent before takes witnesses.
+async fn assert_settles_when_sent_again(net: &Fakes, payment: &Submission, prefer: Option<ValidatorId>) {
+    net.let_all_attest();
+    let receipt = net.client.submit(payment, prefer).await.unwrap();
+    assert_eq!((receipt.id(), receipt.outcomes()), (payment.content.id, &[Outcome::Settled][..]));
+    assert_eq!(net.chain.lock().balance(0), TEST.opening_balance - 1);
+}
+
 #[tokio::test]
 async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_behind_stuck_ones() {
     const OLD: usize = 26_000;
@@ -210,7 +218,7 @@ async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_b
         assert_eq!(matches!(error, Error::Unavailable { .. }), holds_back, "{cause:?}: {error}");
         old.shutdown().await;
         net.set(0, Honest);
-        net.client.submit(&net.payment(1, None), None).await.unwrap();
+        assert_settles_when_sent_again(&net, &payment, None).await;
     }
 }
 
@@ -238,7 +246,7 @@ async fn a_client_that_is_full_sends_nothing_more_until_it_has_room() {
     assert!(matches!(net.hasty().submit(&payment, None).await, Err(Error::Unavailable { .. })));
     drop(in_flight);
     net.set(6, Honest);
-    net.client.submit(&net.payment(1, None), Some(ValidatorId(6))).await.unwrap();
+    assert_settles_when_sent_again(&net, &payment, Some(ValidatorId(6))).await;
 }
 
 #[tokio::test]

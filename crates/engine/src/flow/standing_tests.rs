@@ -161,6 +161,22 @@ fn a_validator_that_remembers_nothing_copies_a_lone_peer_only_for_a_decision_tha
     assert!(core.is_guided_by(PEERS[0]) && !core.is_chain_confirmed());
 }
 
+/// A known issue. One peer has missed the recovery. Another has sealed it, and lies. The third is away.
+#[test]
+#[should_panic(expected = "a liar's word made it copy")]
+fn known_bug_a_liar_that_attests_a_given_up_chain_has_a_new_machine_copy_it() {
+    let mut core = laggard(Height(1));
+    core.now = LATER;
+    core.follow("its disk is empty".into());
+    let given_up = block(&core, 1, 1);
+    for (peer, failure) in [(PEERS[0], "a lone peer made it copy"), (PEERS[1], "a liar's word made it copy")]
+    {
+        hear_attestation(&mut core, peer, true);
+        push(&mut core, Vec::new(), given_up.clone());
+        assert_eq!(wanted(&core), [], "{failure}");
+    }
+}
+
 #[test]
 fn a_start_that_has_voted_is_not_handed_on() {
     let mut core = survivor();

@@ -69,12 +69,13 @@ fn a_retry_repeats_an_earlier_submission_and_refusals_take_their_shares() {
     let mishaps = Mishaps { retried: 0.5, retry_after, overdrawn: 0.2, forged: 0.1 };
     let planned = draw(Shape { mishaps, ..reference(1) }, 0..49);
     assert!(planned.is_sorted_by_key(|planned| planned.due));
+    assert!(planned.iter().all(|one| one.is_retry == (one.due != one.first_due)));
     let (firsts, retries): (Vec<_>, Vec<_>) = planned.into_iter().partition(|one| one.due == one.first_due);
     assert_near(retries.len() as f64, 40_000.0);
     assert_near(firsts.iter().filter(|first| first.forged).count() as f64, 10_000.0);
     assert_near(firsts.iter().filter(|first| first.transfers[0].amount == u64::MAX).count() as f64, 20_000.0);
     let firsts: HashMap<_, _> = firsts.into_iter().map(|first| (first.serial, first)).collect();
     for retry in retries {
-        assert_eq!(firsts[&retry.serial], Planned { due: retry.due - retry_after, ..retry });
+        assert_eq!(firsts[&retry.serial], Planned { due: retry.due - retry_after, is_retry: false, ..retry });
     }
 }

@@ -384,7 +384,7 @@ fn a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final() {
         let slow_votes = cluster
             .impose(Rule::between(&everyone, &everyone, Effect::Lose).only(&[Topic::Vote, Topic::Seal]));
         everyone.iter().for_each(|&machine| cluster.restart(machine));
-        cluster.expect("they vote", SOON, |cluster| honest.iter().all(|&its| cluster.is_voting(its)));
+        cluster.expect_voting(&honest, SOON);
         let batch = batch_of(&cluster.payment(1));
         let after = |last: &Proposal| Some(entry(acknowledgement(last), 6, last.time, &batch));
         let first = entry(base, 6, cluster.true_wall_clock(), &batch);

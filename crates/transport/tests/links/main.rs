@@ -132,6 +132,24 @@ fn the_keys_of_a_recovery_displace_those_of_a_longer_chain_that_it_gave_up() {
     link(&mut nodes);
 }
 
+/// A known issue. Only over a link does a validator hear of the recovery, and halt.
+#[test]
+#[should_panic(expected = "it never hears of the recovery")]
+fn known_bug_a_machine_that_returns_with_undone_keys_gets_no_link() {
+    let network = Network::new(2);
+    let options = |me, epochs: EpochChain| Options {
+        key_seed: key_seed(me, epochs.current().epoch.0),
+        epochs,
+        ..network.options(me)
+    };
+    let standing = network.epochs_ended_in(Round(1 << 63), 2);
+    let mut nodes = [options(0, network.epochs(3)), options(1, standing)].map(Node::start);
+    run_until(&mut nodes, |[a, _]| a.is_linked(1) || a.fails_with(1, "not its key in epoch 3"));
+    let redialled_by = Instant::now() + Duration::from_secs(3);
+    run_until(&mut nodes, |[a, _]| a.is_linked(1) || Instant::now() > redialled_by);
+    assert!(nodes[0].is_linked(1), "it never hears of the recovery");
+}
+
 #[test]
 fn an_oversized_frame_ends_the_link_after_the_good_ones() {
     let network = Network::new(2);

@@ -128,6 +128,13 @@ impl Business for Decision {
 
     fn confirm(&self) -> Result<(), Failure> {
         note!("You are about to approve the motion to {}.", self.describe());
+        if self.accepts_loss {
+            // An approver may be offline, and so cannot know whether the validators bear that number out.
+            let next = self.undone.next_account;
+            note!(
+                "numbers     approve only if every account number that you were ever given is below {next}"
+            );
+        }
         let is_risky = self.accepts_loss || self.trusts_answers;
         if !(is_risky && stdin().is_terminal() && stderr().is_terminal()) {
             return Ok(());
