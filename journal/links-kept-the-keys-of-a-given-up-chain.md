@@ -16,6 +16,7 @@ no proof of a later epoch for 10 s after each delivery. `propose` leaves out and
 **Tests.** `the_keys_of_a_recovery_displace_those_of_a_longer_chain_that_it_gave_up`, `the_members_recover_from_a_standstill_that_lies_before_new_keys`.
 
 **What is left.** A machine that comes back with undone keys may get no link, and then never learns that it should halt. It serves nothing. If the chain that it holds has replaced nearly all keys, it can
-keep an empty disk from linking to any true peer. So the runbook has its member stop it.
+keep an empty disk from linking to any true peer. So the runbook has its member stop it. `known_bug_a_machine_that_returns_with_undone_keys_gets_no_link` is expected to fail.
+A cure would have the handshake prove a recovery to a peer whose key it refuses, and has not been tried.
 
 **Cost.** None on the path of a transfer.

@@ -12,6 +12,7 @@ use crate::fake::Fakes;
 use crate::ledger::VALIDATORS;
 use crate::reads::three_blocks;
 
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// Beyond a call's timeout. The junk would be good for 30 s at least.
 const SLACK: Duration = Duration::from_millis(100);
 /// The least time that validators have to answer a roll call, since on a full line that takes seconds.
@@ -25,17 +26,15 @@ fn babbling_among(honest: Conduct) -> Fakes {
 
 async fn assert_calls_end(honest: Conduct) {
     let net = babbling_among(honest);
-    let (client, parts) = (net.hasty(), [net.payment(1, None)]);
-    let calls = async {
-        tokio::join!(
-            client.submit_in_order(&parts, None, drop),
-            client.block(Height(1)),
-            client.movements(Holder::Account(AccountId(0)), Height(1)..=Height(3), |_| {}),
-        )
-    };
-    let limit = if honest == Frozen { ROLL_CALL } else { Duration::from_secs(1) };
-    let ends = timeout(limit + SLACK, calls).await.unwrap_or_else(|_| panic!("held among {honest:?}"));
-    assert!(matches!(ends, (Err(Error::Unknown { .. }), Err(_), Err(_))), "{ends:?}");
+    let (client, parts) = (net.client.with_timeout(TIMEOUT), [net.payment(1, None)]);
+    let waits = |count: u32| if honest == Frozen { ROLL_CALL + SLACK } else { (TIMEOUT + SLACK) * count };
+    let ends = tokio::join!(
+        timeout(waits(1), client.submit_in_order(&parts, None, drop)),
+        timeout(waits(1), client.block(Height(1))),
+        // It tries again if the first attempt has not outlasted the timeout.
+        timeout(waits(2), client.movements(Holder::Account(AccountId(0)), Height(1)..=Height(3), |_| {})),
+    );
+    assert!(matches!(ends, (Ok(Err(Error::Unknown { .. })), Ok(Err(_)), Ok(Err(_)))), "{honest:?}: {ends:?}");
 }
 
 #[tokio::test(start_paused = true)]
