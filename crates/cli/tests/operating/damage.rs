@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -91,4 +91,47 @@ fn the_members_recover_from_a_standstill_that_lies_before_new_keys() {
 #[test]
 fn new_machines_copy_from_a_standstill_before_they_go_back_to_old_keys() {
     recover_from_a_standstill_before_new_keys(6, true);
+}
+
+/// The others have lost their disks. Validator 1 runs with a key that the only log lacks, and validator 2 has no link.
+#[test]
+fn propose_says_what_keeps_each_validator_from_copying_a_standstill() {
+    let net = &mut Net::start(100);
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --validator 0").done();
+    net.folder.run("transfer --from 0 --to 1 --amount 2 --reference rotten --validator 0").done();
+    replace_key(net, ValidatorId(2));
+    net.processes.kill_all();
+    rot(net, ValidatorId(0), "rotten");
+    (1..3).for_each(|n| fs::remove_dir_all(net.folder.path(format!("validator-{n}/data"))).unwrap());
+    fs::rename(net.folder.path("validator-1/validator.key"), net.folder.path("old-1.key")).unwrap();
+    net.folder.run("keygen --out validator-1/validator.key").done();
+    cut_links(net, 2);
+    (0..3).for_each(|validator| net.processes.start(ValidatorId(validator)).unwrap());
+    net.folder.await_status(|status| (0..3).all(|n| status["validators"][n]["state"] == "following"));
+    let propose = "recover propose decision.json --accept-loss --next-account 100";
+    let refused = net.folder.run(&format!("{propose} --timeout 1"));
+    refused.fails(3, "with the validator key that it had in epoch 2");
+    refused.fails(3, "no link to it: 2. Mend their links to validator 0");
+    assert_eq!((&refused.json["other_key"], &refused.json["cut_off"]), (&json!([1]), &json!([2])));
+
+    net.processes.kill(ValidatorId(1));
+    fs::rename(net.folder.path("old-1.key"), net.folder.path("validator-1/validator.key")).unwrap();
+    net.processes.start(ValidatorId(1)).unwrap();
+    net.folder.await_status(|status| {
+        net.folder.run(&format!("{propose} --timeout 1"));
+        status["validators"][1]["height"].as_u64() > Some(0)
+    });
+}
+
+/// Whoever dials to or from `cut` reaches itself.
+fn cut_links(net: &Net, cut: usize) {
+    for validator in ALL.map(usize::from) {
+        let path = format!("validator-{validator}/config.toml");
+        let mut config: toml::Table = net.folder.read(&path).parse().unwrap();
+        let peers = config["peers"].as_array_mut().unwrap();
+        for peer in (0..peers.len()).filter(|peer| validator == cut || *peer == cut) {
+            peers[peer] = peers[validator].clone();
+        }
+        net.folder.write(&path, &config.to_string());
+    }
 }

@@ -189,11 +189,11 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
         Step::Propose { file, accept_loss, next_account, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client).await?;
-            if accept_loss && !findings.has_quorum() {
-                let (draft, height) = (findings.draft(true, 0), findings.certified.height);
-                if standstill::copy_from(&client, &asking, draft, height).await? {
-                    findings = asking.findings(&client).await?;
-                }
+            if accept_loss
+                && !findings.has_quorum()
+                && standstill::copy_from(&client, &asking, &findings).await?
+            {
+                findings = asking.findings(&client).await?;
             }
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;

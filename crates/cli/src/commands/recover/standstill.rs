@@ -11,20 +11,16 @@ use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
-use super::findings::list;
+use super::findings::{Findings, list};
 use super::{Asking, DELIVERY_INTERVAL};
 use crate::failure::Failure;
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// Shows the `draft` to the validators that lack `height`, if only a standstill holds that, and waits until they have it.
-/// False if there was no need.
-pub async fn copy_from(
-    client: &Client,
-    asking: &Asking,
-    draft: Decision,
-    height: Height,
-) -> Result<bool, Failure> {
+/// Shows a draft to the validators that lack the certified block, if only a standstill holds that, and waits until they have
+/// it. False if there was no need.
+pub async fn copy_from(client: &Client, asking: &Asking, findings: &Findings) -> Result<bool, Failure> {
+    let (draft, height) = (findings.draft(true, 0), findings.certified.height);
     let (hasty, deadline) = (client.with_timeout(DELIVERY_INTERVAL), Instant::now() + asking.net.timeout);
     let named: Vec<_> = draft.starts.iter().map(|(validator, _)| *validator).collect();
     let draft = Approved { motion: draft, approvals: Vec::new() };
@@ -32,25 +28,68 @@ pub async fn copy_from(
     loop {
         let mut views: Vec<_> = survey(client, ANSWER_WAIT_MAX).await.into_iter().flatten().collect();
         views.retain(|view| named.contains(&view.validator));
-        let has_source = views.iter().any(|view| view.engine.stands_still && view.engine.height >= height);
-        let movers = views.into_iter().filter(|view| !view.engine.stands_still);
-        let (holders, laggards): (Vec<View>, _) = movers.partition(|view| view.engine.height >= height);
-        let laggards: Vec<_> = laggards.iter().map(|view| view.validator).collect();
+        let (mut sources, movers): (Vec<View>, _) =
+            views.into_iter().partition(|view| view.engine.stands_still);
+        sources.retain(|view| view.engine.height >= height);
+        let (holders, laggards): (Vec<View>, _) =
+            movers.into_iter().partition(|view| view.engine.height >= height);
         // Once one has the block, the rest can still get it from that one.
         let may_go_on = !holders.is_empty() && (!has_begun || Instant::now() > deadline);
-        if !has_source || laggards.is_empty() || may_go_on {
+        if sources.is_empty() || laggards.is_empty() || may_go_on {
             return Ok(has_begun);
         }
         if Instant::now() > deadline {
-            let message = format!(
-                "only a validator in a standstill holds block {height}, and these have yet to copy it: {}. Leave each \
-                 running with its newest key, and propose again",
-                list(&laggards)
-            );
-            return Err(Failure::not_now("not_enough_validators", message).with("behind", laggards));
+            return Err(not_copied(findings, &sources, &laggards));
         }
         has_begun = true;
-        join_all(laggards.iter().map(|laggard| hasty.recover(*laggard, &draft))).await;
+        join_all(laggards.iter().map(|laggard| hasty.recover(laggard.validator, &draft))).await;
         sleep(DELIVERY_INTERVAL).await;
     }
+}
+
+/// Says what keeps the `laggards` from the `sources`, whose links take the keys of the last epoch in their logs.
+fn not_copied(findings: &Findings, sources: &[View], laggards: &[View]) -> Failure {
+    let numbers = |views: &[View]| views.iter().map(|view| view.validator).collect::<Vec<_>>();
+    let (height, newest, behind) = (findings.certified.height, findings.epochs.current(), numbers(laggards));
+    let hears_a_source = |view: &View| {
+        sources.iter().any(|source| {
+            view.engine.peers.iter().any(|peer| peer.live && peer.validator == source.validator)
+        })
+    };
+    let has_other_key =
+        |view: &&View| view.engine.key.is_some_and(|key| key != newest.keys[view.validator.index()]);
+    let mut other_key: Vec<_> =
+        sources.iter().chain(laggards).filter(has_other_key).map(|view| view.validator).collect();
+    other_key.sort();
+    let mut cut_off = behind.clone();
+    cut_off.retain(|laggard| !other_key.contains(laggard));
+    let mut message = format!(
+        "only a validator in a standstill holds block {height}, and these have yet to copy it: {}",
+        list(&behind)
+    );
+    if laggards.iter().any(hears_a_source) {
+        message += ". Leave each running as it is, and propose again";
+        return Failure::not_now("not_enough_validators", message).with("behind", behind);
+    }
+    if !other_key.is_empty() {
+        message += &format!(
+            "\nThese run with a key that its log does not end with, as when a backup is older than their keys: {}. Start \
+             each with the validator key that it had in epoch {}, and replace that again afterwards",
+            list(&other_key),
+            newest.epoch
+        );
+    }
+    // A source with another key has no link to mend.
+    if numbers(sources).iter().all(|source| other_key.contains(source)) {
+        cut_off.clear();
+    }
+    if !cut_off.is_empty() {
+        message += &format!(
+            "\nThese have no link to it: {}. Mend their links to validator {}",
+            list(&cut_off),
+            list(&numbers(sources))
+        );
+    }
+    let failure = Failure::not_now("not_enough_validators", message).with("behind", behind);
+    failure.with("other_key", other_key).with("cut_off", cut_off).with("height", height)
 }
