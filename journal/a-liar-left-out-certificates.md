@@ -25,5 +25,11 @@ the fix. `a_long_commit_is_taken_if_no_peer_has_shorter_ones` and `peers_that_st
 **Wrong guesses.** Ending a patch where the validator's own history is sound does nothing for gaps. My first version excused a silent peer after 30 s, for each hole. Holes
 and peers both take turns, and fell into step, so that one hole was never offered to the silent peers and never mended. The last of those tests found it.
 
+**A second hole**, from a model's lead. The two minutes were counted as six repeated overruns, between which the liar was shunned for ever longer. But a peer that proves a commit is forgiven, and the count
+was carried on to the next commit. A liar that sent one short commit after each overrun thus had no limit after some 15 s, while the honest peers were still shunned for their silence.
+`a_liar_cannot_hurry_the_wait_for_silent_peers` stored 146 steps as one commit. The wait is now two minutes by the clock, for one commit, and the silent peers then get a last turn however they have failed.
+This was shown on the replica with mock peers, not on processes. The lead also doubted that peers which lack one commit stay excused for the next. That gives a liar nothing: it could have sent its long
+commit at the first.
+
 **Cost.** History that every peer holds in long commits is sent several times over before it is kept. If at most f peers hold it and others are down, each hole waits
-from two minutes up. A commit that really is overlong, as after a long spell without seals, comes up to 1.25 s later.
+from three minutes up. A commit that really is overlong, as after a long spell without seals, comes up to 1.25 s later.

@@ -5,13 +5,13 @@
 //! too, or nobody is left who might send less.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use switchyard_store::Point;
 use switchyard_types::*;
 
-/// Silent peers are waited for until another has overrun the same allowance again so often. That takes two minutes at
-/// least, and each time the turn passes to every peer that has not failed lately.
-const REPEATS_MAX: u32 = 6;
+/// So long after a peer first overran, silent ones get a last turn, and are then done without.
+const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 /// How often the first allowance is doubled. None is no limit but that of every commit.
 pub(super) type Doublings = Option<u32>;
@@ -21,9 +21,21 @@ pub(super) type Doublings = Option<u32>;
 struct Contest {
     /// How many allowances each has overrun.
     overruns: BTreeMap<ValidatorId, u32>,
-    repeats: BTreeMap<ValidatorId, u32>,
+    first_overrun: BTreeMap<ValidatorId, Time>,
+    /// Those that have waited long enough for the others.
+    unrivalled: ValidatorSet,
     /// Those that lack this history, or have sent it wrong.
     excused: ValidatorSet,
+}
+
+pub(super) enum Overrun {
+    New,
+    /// The peer has overrun as much before.
+    Repeated,
+    /// The same, and it has no limit from now on, unless one of the `silent` proves this commit first.
+    LastCall {
+        silent: ValidatorSet,
+    },
 }
 
 pub(super) struct Lengths {
@@ -39,8 +51,10 @@ impl Lengths {
     }
 
     pub fn allowed(&self, after: Point, peer: ValidatorId) -> Doublings {
-        let Some(Contest { overruns, repeats, excused }) = self.contests.get(&after) else { return Some(0) };
-        if repeats.get(&peer).is_some_and(|&count| count >= REPEATS_MAX) {
+        let Some(Contest { overruns, unrivalled, excused, .. }) = self.contests.get(&after) else {
+            return Some(0);
+        };
+        if unrivalled.contains(peer) {
             return None;
         }
         let of = |validator| overruns.get(&validator).copied().unwrap_or(0);
@@ -56,12 +70,19 @@ impl Lengths {
         Some(shortest_rival.max(honest))
     }
 
-    /// False if the peer has overrun as much before.
-    pub fn overrun(&mut self, after: Point, peer: ValidatorId, doublings: u32) -> bool {
-        let Contest { overruns, repeats, .. } = self.contests.entry(after).or_default();
-        let is_new = overruns.insert(peer, doublings + 1).is_none_or(|before| before <= doublings);
-        *repeats.entry(peer).or_default() += u32::from(!is_new);
-        is_new
+    pub fn overrun(&mut self, now: Time, after: Point, peer: ValidatorId, doublings: u32) -> Overrun {
+        let Contest { overruns, first_overrun, unrivalled, excused } =
+            self.contests.entry(after).or_default();
+        let waited = now - *first_overrun.entry(peer).or_insert(now);
+        if overruns.insert(peer, doublings + 1).is_none_or(|before| before <= doublings) {
+            Overrun::New
+        } else if waited < SILENCE_MAX {
+            Overrun::Repeated
+        } else {
+            unrivalled.insert(peer);
+            let is_silent = |its: &ValidatorId| !overruns.contains_key(its) && !excused.contains(*its);
+            Overrun::LastCall { silent: self.committee.validators().filter(is_silent).collect() }
+        }
     }
 
     /// The peer has answered, and with nothing of use.
@@ -76,7 +97,8 @@ impl Lengths {
     pub fn advance(&mut self, after: Point, end: Point, peer: ValidatorId) {
         let Some(mut contest) = self.contests.remove(&after) else { return };
         contest.overruns.clear();
-        contest.repeats.retain(|its, _| *its == peer);
+        contest.first_overrun.clear();
+        contest.unrivalled = contest.unrivalled.iter().filter(|its| *its == peer).collect();
         contest.excused.remove(peer);
         self.contests.retain(|point, _| !(after..end).contains(point));
         self.contests.insert(end, contest);

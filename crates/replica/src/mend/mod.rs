@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use anchor::{Anchor, Anchorer};
-use lengths::Lengths;
+use lengths::{Lengths, Overrun};
 pub(crate) use page::{Page, PageAsk};
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
@@ -297,13 +297,17 @@ impl Mender {
             Ok(()) if after == before => self.job = Some(job),
             Ok(()) => self.advance(now, job)?,
             Err(Flaw::Store(error)) => return Err(error),
-            Err(Flaw::Overrun { doublings }) => {
-                if !self.lengths.overrun(after, peer, doublings) {
-                    return self.fail(now, job);
+            Err(Flaw::Overrun { doublings }) => match self.lengths.overrun(now, after, peer, doublings) {
+                Overrun::New => {
+                    self.sources.put_off(now, peer, job.turn.wasted(now));
+                    self.pass_turn(now, job)?;
                 }
-                self.sources.put_off(now, peer, job.turn.wasted(now));
-                self.pass_turn(now, job)?;
-            }
+                Overrun::Repeated => self.fail(now, job)?,
+                Overrun::LastCall { silent } => {
+                    silent.iter().for_each(|peer| self.sources.recall(peer));
+                    self.fail(now, job)?;
+                }
+            },
             Err(Flaw::Missing) => {
                 match self.gaps().into_iter().find(|gap| gap.start.point == after) {
                     // The peer may hold a later part of the gap.

@@ -55,6 +55,11 @@ impl Sources {
         source.failures = SHUN_DOUBLINGS_MAX.min(source.failures + 1);
     }
 
+    /// Gives it a turn, however it has failed.
+    pub fn recall(&mut self, peer: ValidatorId) {
+        self.sources[peer.index()].shunned_until = Time(0);
+    }
+
     pub fn forgive(&mut self, peer: ValidatorId) {
         self.sources[peer.index()].failures = 0;
     }

@@ -1,5 +1,6 @@
 //! Damaged and skipped history, fetched again from peers that hold other certificates, lie or lack it.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -294,6 +295,21 @@ fn a_liar_that_leaves_out_certificates_gets_no_long_commit_stored() {
         run(&mut process, [liar, (&HOLDER, LIES[0]), (&HOLDER, TRUTH)], 60).unwrap();
         assert_eq!(longest_commit(&process), 3);
     }
+}
+
+/// Each short commit that it proves ends its shunning, so it can overrun again and again within seconds.
+#[test]
+fn a_liar_cannot_hurry_the_wait_for_silent_peers() {
+    static PAGES: AtomicUsize = AtomicUsize::new(0);
+    let now_and_then_true: Lie = |page| match PAGES.fetch_add(1, Relaxed) % 13 {
+        12 => page.truncate(page.iter().position(|passage| passage.end.is_some()).map_or(0, |end| end + 1)),
+        _ => ONE_COMMIT(page),
+    };
+    let [_, machine] = with_holes();
+    let mut process = machine.start().unwrap();
+    run_with_one_peer(&mut process, (&HOLDER, now_and_then_true), 45);
+    run(&mut process, [(&HOLDER, ONE_COMMIT), (&HOLDER, TRUTH), (&HOLDER, TRUTH)], 120).unwrap();
+    assert_eq!(longest_commit(&process), 3);
 }
 
 #[test]
