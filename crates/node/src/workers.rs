@@ -35,13 +35,19 @@ type Job<T> = (Instant, T);
 type Shared<T> = std::sync::Mutex<Receiver<T>>;
 type Check = (u64, Vec<Batch>);
 
+enum Write {
+    Records { records: Vec<Record>, ticket: Option<u64> },
+    Epochs(Box<EpochChain>),
+}
+
 pub struct Workers {
     checks: Sender<Job<Check>>,
     ledger: Sender<Job<LedgerJob>>,
-    log: Sender<Job<(Vec<Record>, Option<u64>)>>,
+    log: Sender<Job<Write>>,
     history: Sender<(ValidatorId, Request)>,
     chores: Sender<DownloadInput>,
-    memory: Sender<EpochChain>,
+    /// Its thread ends when it is dropped.
+    counting: Sender<()>,
     replies: Arc<Mutex<ReplyRoom>>,
     log_backlog_bytes: Arc<AtomicUsize>,
     /// Disconnected once every thread has ended.
@@ -73,7 +79,7 @@ impl Workers {
         monitor: Arc<Monitor>,
     ) -> io::Result<Self> {
         let Storage { executor, writer, reader, chores, memory } = storage;
-        let counter = reader.clone();
+        let (counter, counted) = (reader.clone(), memory.clone());
         let (_running, running) = channel();
         let worker = Worker { mailbox, monitor, _running };
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
@@ -83,10 +89,10 @@ impl Workers {
             checks: worker
                 .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
             ledger: worker.spawn("executor", move |worker, jobs| worker.execute(executor, jobs))?,
-            log: worker.spawn("log", move |worker, jobs| worker.write(writer, &backlog, jobs))?,
+            log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
             chores: worker.spawn("chores", move |worker, jobs| worker.do_chores(chores, &room, jobs))?,
-            memory: worker.spawn("memory", move |_, epochs| remember(&memory, &counter, epochs))?,
+            counting: worker.spawn("memory", move |_, stop| note_accounts(&counted, &counter, stop))?,
             replies,
             log_backlog_bytes,
             running,
@@ -105,7 +111,7 @@ impl Workers {
 
     pub fn write(&self, records: Vec<Record>, ticket: Option<u64>) {
         self.log_backlog_bytes.fetch_add(weigh(&records), Relaxed);
-        self.log.send((Instant::now(), (records, ticket))).ok();
+        self.log.send((Instant::now(), Write::Records { records, ticket })).ok();
     }
 
     pub fn serve(&self, peer: ValidatorId, request: Request) {
@@ -117,8 +123,9 @@ impl Workers {
         self.chores.send(DownloadInput::Wanted { peers }).ok();
     }
 
+    /// No later write counts as durable before this one. So whoever has voted in an epoch remembers it without its data.
     pub fn remember(&self, epochs: EpochChain) {
-        self.memory.send(epochs).ok();
+        self.log.send((Instant::now(), Write::Epochs(epochs.into()))).ok();
     }
 
     pub fn note_behind(&self) {
@@ -146,7 +153,7 @@ impl Workers {
 
     /// Lets the threads finish what they were given. Returns whether they did so within `patience`.
     pub fn stop(self, patience: Duration) -> bool {
-        drop((self.checks, self.ledger, self.log, self.history, self.chores, self.memory));
+        drop((self.checks, self.ledger, self.log, self.history, self.chores, self.counting));
         self.running.recv_timeout(patience) == Err(RecvTimeoutError::Disconnected)
     }
 }
@@ -220,17 +227,29 @@ impl Worker {
     fn write(
         &self,
         mut writer: Writer,
+        memory: &Memory,
         backlog_bytes: &AtomicUsize,
-        jobs: Receiver<Job<(Vec<Record>, Option<u64>)>>,
+        jobs: Receiver<Job<Write>>,
     ) -> Result<(), NodeError> {
         let mut allocations = self.monitor.allocations("log");
         for first in &jobs {
-            let (mut bytes, mut first_asked) = (0, None);
+            let (mut bytes, mut first_asked, mut has_epochs) = (0, None, false);
             let waiting: Vec<_> = jobs.try_iter().collect();
-            for (asked, (records, ticket)) in [first].into_iter().chain(waiting) {
-                writer.append(&records, ticket)?;
-                bytes += weigh(&records);
-                first_asked = first_asked.or(ticket.map(|_| asked));
+            for (asked, write) in [first].into_iter().chain(waiting) {
+                match write {
+                    Write::Records { records, ticket } => {
+                        writer.append(&records, ticket)?;
+                        bytes += weigh(&records);
+                        first_asked = first_asked.or(ticket.map(|_| asked));
+                    }
+                    Write::Epochs(epochs) => {
+                        memory.note_epochs(*epochs);
+                        has_epochs = true;
+                    }
+                }
+            }
+            if has_epochs {
+                memory.save()?;
             }
             if let Some((ticket, asked)) = writer.finish()?.zip(first_asked) {
                 self.answer(Input::Durable { ticket }, Stage::Fsync, asked);
@@ -286,22 +305,14 @@ impl Worker {
     }
 }
 
-/// The file only makes a recovery safer, so the validator goes on if it cannot be written.
-fn remember(memory: &Memory, reader: &Reader, epochs: Receiver<EpochChain>) -> Result<(), NodeError> {
-    let mut was_failing = false;
+fn note_accounts(memory: &Memory, reader: &Reader, stop: Receiver<()>) -> Result<(), NodeError> {
     loop {
-        match epochs.recv_timeout(COUNT_INTERVAL) {
-            Ok(epochs) => memory.note_epochs(epochs),
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
-        }
         let accounts = reader.ledger().read().accounts();
         memory.note_accounts(accounts);
-        let saved = memory.save();
-        if let (Err(error), false) = (&saved, was_failing) {
-            tracing::warn!(%error, "cannot note its epochs beside the mark");
+        memory.save()?;
+        if stop.recv_timeout(COUNT_INTERVAL) == Err(RecvTimeoutError::Disconnected) {
+            return Ok(());
         }
-        was_failing = saved.is_err();
     }
 }
 
@@ -312,3 +323,7 @@ fn weigh(records: &[Record]) -> usize {
     };
     records.iter().map(|record| RECORD_BYTES + batch_bytes(record)).sum()
 }
+
+#[cfg(test)]
+#[path = "workers_tests.rs"]
+mod tests;

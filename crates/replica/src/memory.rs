@@ -33,13 +33,20 @@ pub struct Memory {
     disk: Arc<dyn Disk>,
     network: NetworkId,
     kept: Mutex<Kept>,
+    /// Whether the last write failed. It is locked while the file is written.
+    is_failing: Mutex<bool>,
 }
 
 impl Memory {
     /// A file that cannot be read counts as none.
     pub fn open(disks: &Disks, genesis: &Genesis) -> Self {
         let kept = read(&*disks.mark, genesis).unwrap_or_default();
-        Self { disk: disks.mark.clone(), network: genesis.id(), kept: Mutex::new(kept) }
+        Self {
+            disk: disks.mark.clone(),
+            network: genesis.id(),
+            kept: Mutex::new(kept),
+            is_failing: Mutex::default(),
+        }
     }
 
     /// The furthest that this validator has been on the chain with the latest recovery.
@@ -88,8 +95,10 @@ impl Memory {
         }
     }
 
-    /// Writes whatever is new, and waits for the disk. After a failure the next call tries again.
+    /// On success the disk has all that was noted, or no file. An old one would vouch for a chain that may have been given
+    /// up since, so it goes if it cannot be replaced. The next call then tries again.
     pub fn save(&self) -> Result<(), StoreError> {
+        let mut is_failing = self.is_failing.lock();
         let stored = {
             let mut kept = self.kept.lock();
             if kept.epochs.is_none() || !std::mem::take(&mut kept.is_unsaved) {
@@ -105,11 +114,15 @@ impl Memory {
             )?;
             self.disk.publish(&*file, DRAFT, FILE)
         };
-        write().inspect_err(|_| {
-            self.kept.lock().is_unsaved = true;
-            // An old file would vouch for a chain that may have been given up since.
-            self.disk.remove(FILE).ok();
-        })
+        let written = write();
+        let was_failing = std::mem::replace(&mut *is_failing, written.is_err());
+        let Err(error) = written else { return Ok(()) };
+        if !was_failing {
+            tracing::warn!(%error, "cannot note its epochs beside the mark");
+        }
+        self.kept.lock().is_unsaved = true;
+        self.disk.remove(FILE)?;
+        self.disk.sync()
     }
 }
 

@@ -1,0 +1,93 @@
+//! The file `epochs` is never behind a vote.
+
+use switchyard_replica::{Disks, MemoryDisk, Replica, Settings, StoreError};
+use switchyard_store::{Disk, File};
+
+use super::*;
+use crate::{Config, Listen};
+
+const KEYS: TestNetwork = TestNetwork { seed: 1, accounts: 1, opening_balance: 0 };
+
+/// Takes its time to replace a file.
+struct Slow(MemoryDisk);
+
+impl Disk for Slow {
+    fn list(&self) -> Result<Vec<String>, StoreError> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> Result<Option<Box<dyn File>>, StoreError> {
+        self.0.open(name)
+    }
+
+    fn create(&self, name: &str) -> Result<Box<dyn File>, StoreError> {
+        self.0.create(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<(), StoreError> {
+        std::thread::sleep(Duration::from_millis(200));
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> Result<(), StoreError> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> Result<(), StoreError> {
+        self.0.sync()
+    }
+}
+
+fn genesis() -> Arc<Genesis> {
+    KEYS.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(0)).into()
+}
+
+/// Has the workers remember an epoch on `disk`, and then write what a vote would wait for. Returns their first answer.
+fn vote_in_a_new_epoch(disk: &MemoryDisk) -> Letter {
+    let (genesis, disks) = (genesis(), Disks::memory(&MemoryDisk::new(), &MemoryDisk::new()));
+    let accounts = || genesis.account(AccountId(0)).into_iter();
+    let Replica { executor, writer, reader, chores, recovered } =
+        switchyard_replica::open(&disks, &genesis, accounts, &crate::start::protocols(), Settings::default())
+            .unwrap();
+    let memory = Memory::open(&Disks { mark: Arc::new(Slow(disk.clone())), ..disks }, &genesis).into();
+    let (mut poll, address) = (mio::Poll::new().unwrap(), "127.0.0.1:0".parse().unwrap());
+    let mailbox = Mailbox::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap().into());
+    let listen = Listen { peer: address, api: address, http: address };
+    let monitor =
+        Monitor::new(&Config::new(ValidatorId(0), "genesis.json".into(), Vec::new(), listen), &genesis);
+    let storage = Storage { executor, writer, reader, chores, memory };
+    let workers = Workers::start(&genesis, 1, storage, mailbox.clone(), monitor.into()).unwrap();
+    workers.remember(recovered.epochs);
+    workers.write(Vec::new(), Some(1));
+    let mut letters = Vec::new();
+    while letters.is_empty() {
+        poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
+        mailbox.collect(&mut letters);
+    }
+    letters.remove(0)
+}
+
+#[test]
+fn no_vote_leaves_before_its_epoch_is_noted_beside_the_mark() {
+    let disk = MemoryDisk::new();
+    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Input(Input::Durable { ticket: 1 })));
+    disk.crash(None);
+    assert!(Memory::open(&Disks::memory(&MemoryDisk::new(), &disk), &genesis()).epochs().is_some());
+}
+
+#[test]
+fn a_file_that_cannot_be_replaced_is_gone_for_good_before_a_vote_leaves() {
+    let disk = MemoryDisk::new();
+    disk.create("epochs").and_then(|_| disk.sync()).unwrap();
+    disk.set_capacity(Some(0));
+    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Input(Input::Durable { ticket: 1 })));
+    disk.crash(None);
+    assert!(disk.open("epochs").unwrap().is_none());
+}
+
+#[test]
+fn a_validator_stops_if_it_can_neither_replace_nor_remove_the_file() {
+    let disk = MemoryDisk::new();
+    disk.fail_after(Some(0));
+    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Failed(_)));
+}
