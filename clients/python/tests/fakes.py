@@ -21,6 +21,8 @@ Stance = bytes | str | None
 
 FIRST_USE_HEIGHT = 12
 OTHER_USE = "pruned, and it knows each name only with other contents"
+NEW_PAYER = 9
+"""It has used no name."""
 SUBMITTED_TO: list[int] = []
 """The fakes whose streams have had a submission."""
 RUNNING: list["Fake"] = []
@@ -59,7 +61,7 @@ class Fake(rpc.ValidatorServicer):
             mark = bytes(8) if self.stance == OTHER_USE else digest("job memo", question.get_names.job)[:8]
             result = b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
             first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
-            first_uses = [first_use] * len(question.get_names.parts)
+            first_uses = [first_use * (part.account != NEW_PAYER) for part in question.get_names.parts]
             upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0
             reply = api.NamesReply(first_uses=first_uses, upgrade_height=upgrade_height)
         elif self.stance is not None and question.HasField("get_old_names"):

@@ -11,17 +11,19 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from fakes import FIRST_USE_HEIGHT, OTHER_USE, RUNNING, SIFTED, SUBMITTED_TO, Stance, fakes
+from fakes import FIRST_USE_HEIGHT, NEW_PAYER, OTHER_USE, RUNNING, SIFTED, SUBMITTED_TO, Stance, fakes
 from test_vectors import GENESIS, vectors
 
 from switchyard import (
     AlreadyFinal,
     AsyncClient,
     Client,
+    Content,
     Genesis,
     Name,
     Network,
     Refused,
+    Submission,
     Transfer,
     Unanswered,
     UsedBeforeUpgrade,
@@ -172,6 +174,19 @@ def test_a_list_that_version_1_paid_payer_by_payer_gets_every_payers_result(
             client.submit(client.sign(key, lines, "wages"))
     assert lapsed.value.outcomes == final.value.outcomes == ("settled", "settled")
     assert not SUBMITTED_TO
+
+
+@pytest.mark.parametrize("part", [0, 1])
+def test_no_liar_is_given_a_list_whose_further_payer_has_used_the_name_in_version_1(part: int) -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    content = Content(
+        new_id(), Name("wages", part, bytes(16)), (Transfer(NEW_PAYER, 3, 5), Transfer(2, 3, 7))
+    )
+    submission = Submission.sign(genesis.network_id, genesis.test_account_key(2), content)
+    with fakes(genesis, ["expired"] * 4) as network, Client(network, 0) as client:
+        with pytest.raises(Refused) as refusal:
+            client.submit(submission)
+        assert (SUBMITTED_TO, refusal.value.cause) == ([], "conflict")
 
 
 def test_names_share_their_question_and_each_gets_its_own_answer() -> None:

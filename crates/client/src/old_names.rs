@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use switchyard_api::Cause;
@@ -36,12 +37,56 @@ impl Client {
         Self { has_new_names: true, ..self.clone() }
     }
 
-    /// A later part is always safe to send, since the ledger takes it only after the one before.
     pub(crate) async fn past_of(&self, content: &Content) -> Result<Past, Error> {
-        match content.name.as_ref().filter(|_| self.may_meet_old_names()) {
-            Some(name @ Name { part: 0, .. }) => Box::pin(self.look_up_old_name(content, name)).await,
-            Some(_) => Ok(Past::Unknown),
-            None => Ok(Past::New),
+        let Some(name) = content.name.as_ref().filter(|_| self.may_meet_old_names()) else {
+            return Ok(Past::New);
+        };
+        let past = match name.part {
+            0 => Box::pin(self.look_up_old_name(content, name)).await?,
+            // The ledger takes the first payer's later part only after the one before.
+            _ => Past::Unknown,
+        };
+        if !matches!(past, Past::Paid(_)) {
+            Box::pin(self.require_free_at_further_payers(content, name)).await?;
+        }
+        Ok(past)
+    }
+
+    async fn require_free_at_further_payers(&self, content: &Content, name: &Name) -> Result<(), Error> {
+        let sift = async |(payer, part)| {
+            let place = (Scope::Account(payer), part);
+            let may_be_old = self.patiently(|client| client.may_be_old(&name.label, place)).await?;
+            Ok::<_, Error>(may_be_old.then_some(place))
+        };
+        let sifted = try_join_all(content.further_parts().into_iter().map(sift)).await?;
+        let parts: &Vec<_> =
+            &[(content.scope(), name.part)].into_iter().chain(sifted.into_iter().flatten()).collect();
+        if parts.len() == 1 {
+            return Ok(());
+        }
+        let uses = |client: Self| async move { client.witnessed_uses(&name.label, &name.job, parts).await };
+        let found = self.patiently(uses).await.map_err(|error| match error {
+            Error::Pruned { detail } | Error::MaybePruned { detail } => {
+                Error::Unknown { last: Some(Cause::Pruned), detail }
+            }
+            error => error,
+        })?;
+        let is_own = |first: &FirstUse| first.job == job_mark(&name.job);
+        // An earlier release may have paid it despite a further payer's use, and a rerun must get that receipt.
+        if found.uses[0].as_ref().is_some_and(is_own) {
+            return Ok(());
+        }
+        let mut used = parts
+            .iter()
+            .zip(&found.uses)
+            .skip(1)
+            .filter_map(|((_, part), first)| Some((part, first.as_ref()?)));
+        match used.find(|(part, first)| found.is_old(first) && (**part == name.part || !is_own(first))) {
+            Some((_, first)) => Err(Error::Refused {
+                cause: Cause::Conflict,
+                detail: format!("a further payer has used this name, in block {}", first.height),
+            }),
+            None => Ok(()),
         }
     }
 
@@ -55,7 +100,7 @@ impl Client {
 
     async fn look_up_old_name(&self, content: &Content, name: &Name) -> Result<Past, Error> {
         let (scope, by_name) = (content.scope(), Lookup::Name { label: name.label.clone(), part: 0 });
-        if !self.patiently(|client| client.may_be_old(scope, name)).await? {
+        if !self.patiently(|client| client.may_be_old(&name.label, (scope, 0))).await? {
             return Ok(Past::New);
         }
         let uses =

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use switchyard_api::question::Call;
 use switchyard_api::{OldName, OldNamesReply, OldNamesRequest};
-use switchyard_types::{Name, Scope};
+use switchyard_types::Scope;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -48,7 +48,7 @@ impl Sieve {
 }
 
 impl Client {
-    pub(crate) async fn may_be_old(self, scope: Scope, name: &Name) -> Result<bool, Error> {
+    pub(crate) async fn may_be_old(self, label: &str, part: (Scope, u32)) -> Result<bool, Error> {
         let (waiter, answer) = oneshot::channel();
         {
             let mut unasked = self.shared.sieve.unasked.lock();
@@ -57,9 +57,7 @@ impl Client {
                 tokio::spawn(Self { is_bulk: false, ..self.clone() }.ask_oldest_question());
             }
             let question = unasked.back_mut().expect("there is one with room");
-            question
-                .names
-                .push(OldName { name: name.label.clone(), part: Some(name_part(&(scope, name.part))) });
+            question.names.push(OldName { name: label.into(), part: Some(name_part(&part)) });
             question.waiters.push(waiter);
         }
         timeout(self.timeout, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| {

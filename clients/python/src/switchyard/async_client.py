@@ -18,7 +18,7 @@ from .follow import block_hash
 from .founding import Founders
 from .genesis import Account
 from .network import Network
-from .old_names import may_have_forgotten_names, receipt_of_old_name
+from .old_names import may_have_forgotten_names, receipt_of_old_name, require_free_at_further_payers
 from .proved import Proved
 from .race import Race, in_tasks
 from .receipt import Confirmation
@@ -164,14 +164,14 @@ class AsyncClient:
         self._enter_loop()
         name, payer = submission.content.name, submission.content.payer()
         may_be_old = name is not None and may_have_forgotten_names(self._genesis, self._proved.epochs)
-        # A later part is safe to send, since the ledger takes it only after the one before.
-        if may_be_old and self._cross_check and name and name.part == 0 and payer is not None:
+        if may_be_old and self._cross_check and name and payer is not None:
             sieve = self._sieve = self._sieve or Sieve(self._reader(payer))
-            may_be_old = await sieve.may_be_old(payer, name.label)
-            if may_be_old:
+            # The ledger takes the first payer's later part only after the one before.
+            if name.part == 0 and (may_be_old := await sieve.may_be_old(payer, name.label)):
                 first = await receipt_of_old_name(sieve.reads, payer, name, submission.content)
                 if first is not None:
                     return first
+            await require_free_at_further_payers(sieve, payer, name, submission.content)
         self._submitter = self._submitter or Submitter(self._connect(payer))
         return await self._submitter.submit(submission, may_be_old)
 

@@ -4,7 +4,9 @@ The ledger does not know such a name, so only the validator that is given its re
 could have it ordered. It is therefore not sent.
 """
 
+import asyncio
 from contextlib import suppress
+from itertools import compress
 
 from .epochs import Epochs
 from .errors import MaybePruned, Refused, Unanswered
@@ -25,6 +27,7 @@ from .results import (
     witnesses_needed,
 )
 from .setback import Word
+from .sieve import Sieve
 from .submission import Content, Name
 from .v1 import validator_pb2 as api
 from .validators import Validators
@@ -66,6 +69,29 @@ async def receipt_of_old_name(
     with suppress(Refused, MaybePruned):
         return await find(api.ReceiptRequest(id=first.id.bytes))
     raise await rerun_without_receipt(reads, payer, name, content.id)
+
+
+async def require_free_at_further_payers(sieve: Sieve, payer: int, name: Name, content: Content) -> None:
+    lines = () if isinstance(content.action, bytes) else content.action
+    places = sorted({(line.payer, part) for line in lines if line.payer != payer for part in (0, name.part)})
+    sifted = await asyncio.gather(*(sieve.may_be_old(other, name.label, part) for other, part in places))
+    doubtful = list(compress(places, sifted))
+    if not doubtful:
+        return
+    try:
+        # An earlier release may have paid it despite a further payer's use. A rerun must get that receipt.
+        own, _ = await name_use(sieve.reads, payer, name.label, name.part, name.job)
+        if own is not None and own.is_by(name.job):
+            return
+        for other, part in doubtful:
+            first, is_old = await name_use(sieve.reads, other, name.label, part, name.job)
+            if first is not None and is_old and (part == name.part or not first.is_by(name.job)):
+                break
+        else:
+            return
+    except (Refused, MaybePruned) as doubt:
+        raise Unanswered(f"this call has sent nothing: {doubt}") from None
+    raise Refused("conflict", f"a further payer has used this name, in block {first.height}")
 
 
 async def _receipt_of_lost_use(

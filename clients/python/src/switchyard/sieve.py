@@ -35,7 +35,7 @@ class Sieve:
         self._began = self._next_at = 0.0
         self._unasked: tuple[api.OldNamesRequest, asyncio.Task[list[bool]]] | None = None
 
-    async def may_be_old(self, payer: int, label: str) -> bool:
+    async def may_be_old(self, payer: int, label: str, part: int = 0) -> bool:
         now = monotonic()
         if (
             self._unasked is None
@@ -48,7 +48,7 @@ class Sieve:
             self._unasked[1].add_done_callback(lambda task: task.cancelled() or task.exception())
         request, answers = self._unasked
         place = len(request.names)
-        request.names.add(name=label).part.account = payer
+        request.names.add(name=label, part=api.NamePart(account=payer, part=part))
         return (await asyncio.shield(answers))[place]
 
     async def _ask(self, request: api.OldNamesRequest, began: float) -> list[bool]:

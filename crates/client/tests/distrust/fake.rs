@@ -350,15 +350,20 @@ impl Validator for Service {
         Ok(Response::new(testimony))
     }
 
-    /// Whatever the name, it is one of version 1 that block 1 has, unless the validator omits things.
-    async fn get_names(&self, _: Request<NamesRequest>) -> Reply<NamesReply> {
+    /// Whatever the name, it is one of version 1 that block 1 has for its payer, unless the validator omits things.
+    async fn get_names(&self, request: Request<NamesRequest>) -> Reply<NamesReply> {
         let conduct = self.0.admit_read().await?;
         let (_, Inclusion { height, entry, .. }) = self.0.chain.lock().receipt(Height(1));
+        let Scope::Account(payer) = entry.submission.content.scope() else { panic!("block 1 has a payment") };
         let Content { id, name, .. } = entry.submission.content;
         let (job, result) = (job_mark(&name.unwrap().job), Some(FirstResult::new(id, 0, &entry.outcomes)));
         let job = if conduct == Conduct::KnowsOtherUse { [9; 8] } else { job };
         let first = bytes(&FirstUse { height, time: id.time(), job, result });
-        let first_uses = vec![if conduct == Conduct::Omits { Bytes::new() } else { first }];
+        let is_used = |part: &NamePart| {
+            conduct != Conduct::Omits && part.scope == Some(name_part::Scope::Account(payer.0))
+        };
+        let use_of = |part| if is_used(part) { first.clone() } else { Bytes::new() };
+        let first_uses = request.get_ref().parts.iter().map(use_of).collect();
         Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2 }))
     }
 

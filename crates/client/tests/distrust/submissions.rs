@@ -77,6 +77,25 @@ async fn no_liar_is_given_the_rerun_of_a_name_that_the_ledger_may_have_forgotten
 }
 
 #[tokio::test]
+async fn no_liar_is_given_a_list_whose_further_payer_has_used_the_name_in_version_1() {
+    let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Omits; LIARS_MAX]);
+    net.chain.lock().order(net.payment(5, name(0))).unwrap();
+    let line =
+        |from| Transfer { from: AccountId(from), to: AccountId(1), amount: 5, reference: String::new() };
+    for part in [0, 1] {
+        let name = name(part).map(|name| Name { job: [8; 16], ..name });
+        let list = net.client.sign(
+            &TEST.key(TestKey::Account(AccountId(0))),
+            name,
+            Action::Transfers([2, 0].map(line).into()),
+        );
+        let end = net.client.submit(&list, None).await;
+        assert_eq!(net.received(), [0; VALIDATORS]);
+        assert!(end.unwrap_err().is_refusal(Cause::Conflict));
+    }
+}
+
+#[tokio::test]
 async fn names_share_their_question_and_each_gets_its_own_answer() {
     let net = Fakes::on(Chain::in_version(FormatVersion::V1), &[Omits, Invents]);
     let first = net.payment(5, name(0));

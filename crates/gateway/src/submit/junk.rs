@@ -93,7 +93,7 @@ fn fate(
     Ok(duplicate.or(fate).or(by_name).map(|fate| (fate, height)))
 }
 
-/// A part that follows one which the ledger holds is the ledger's to judge, whatever other jobs once had the name.
+/// A part that follows one which the ledger holds is the ledger's to judge, whatever other jobs of its first payer once had the name.
 /// It can never be ordered once the ledger has forgotten the part before, so that is a conflict too.
 fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Result<Option<Fate>, NameError> {
     let (reader, scope) = (&context.sources.reader, submission.content.scope());
@@ -103,13 +103,10 @@ fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Resu
     };
     let before = name.part.checked_sub(1);
     let previous = before.map(in_ledger).transpose()?.flatten();
-    if previous.as_ref().is_some_and(|previous| previous.first.job == job_mark(&name.job))
-        && in_ledger(name.part)?.is_none()
-    {
-        return Ok(None);
-    }
+    let goes_on = previous.as_ref().is_some_and(|previous| previous.first.job == job_mark(&name.job))
+        && in_ledger(name.part)?.is_none();
     let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
-    if let Some(used) = reader.name_record(scope, &name.label, name.part, is_repeated)? {
+    if !goes_on && let Some(used) = reader.name_record(scope, &name.label, name.part, is_repeated)? {
         let first = used.first.height;
         return Ok(Some(if is_repeated(&used) {
             Fate::Duplicate { first }
