@@ -25,6 +25,20 @@ Times are in ms.
 The fixes were not timed one by one. Those on a transfer's path are the check of every message, the ranks of batches, the charge for long turns, the meter's charge for
 requests, and the date of a proposal.
 
+**The second group of fixes** was timed in the same way, on 028c935. It adds the limit for narrow lines, and the clients' witnesses for each call. The 10 ms did not show again.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Calm: p50 | 193, 187, 181 | 187, 194, 187 |
+| Calm: p99 | 221, 216, 212 | 216, 217, 212 |
+| Beside the file: p50 | 182, 187, 186 | 186, 199, 179 |
+| The same: p99 | 253, 231, 237 | 244, 236, 236 |
+| The file itself | 532, 559, 602 | 612, 766, 517 |
+| Leader killed: p50 | 185, 185, 181 | 190, 186, 181 |
+| The same: p99 | 645, 672, 643 | 657, 659, 643 |
+| The same: longest wait | 788, 858, 809 | 786, 836, 809 |
+| Cores of one validator, calm | 1.01, 1.23, 1.47 | 1.29, 1.26, 1.31 |
+
 **A first try said nothing.** With 49 validators and 20,000 transfers/s, such a machine is overloaded under both builds, and most transfers got no receipt in 10 s. Receipts a second, for 0.5.0 and 563b2b6:
 
 | | 0.5.0 | With the fixes |
