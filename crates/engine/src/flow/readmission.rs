@@ -89,10 +89,16 @@ impl Core {
         self.timers.heartbeat = self.now;
     }
 
+    /// Voters in a later epoch do not count. What has ended this one may readmit the validator, and a request cannot be
+    /// taken back, so it would end another epoch for nothing.
     pub(super) fn ask_to_rejoin(&mut self) {
-        let listed = self.guard.is_listed_in(self.chain.epochs.current());
-        let in_touch = self.peers.voters(self.now) >= self.chain.epochs.current().quorum();
-        let can_rejoin = listed && in_touch && !self.is_behind() && !self.chain.tip.epoch_ending;
+        let epoch = self.chain.epochs.current();
+        let votes_here = |peer: &ValidatorId| {
+            self.peers.is_voter(self.now, *peer) && self.peers[*peer].position.epoch == epoch.config.number
+        };
+        let in_touch = self.peers.others().filter(votes_here).count() >= epoch.quorum();
+        let can_rejoin =
+            self.guard.is_listed_in(epoch) && in_touch && !self.is_behind() && !self.chain.tip.epoch_ending;
         if can_rejoin && self.recovery.take_turn_to_rejoin(self.now) {
             let random = self.config.nonce.to_le_bytes();
             let id =
@@ -118,6 +124,7 @@ impl Core {
     pub(super) fn readmit(&mut self) {
         self.epoch.opened_by = None;
         self.pass_serial(self.peers.network_time(self.now).0);
+        self.recovery.readmitted_at = Some(self.mark);
         self.start_voting();
         self.outbox.want_checkpoint();
     }
@@ -194,10 +201,18 @@ impl Core {
         self.chain.frontier(self.guard.high_water().into_iter().find(|signed| signed.slot.kind == SEAL))
     }
 
+    fn is_saving_readmission(&self) -> bool {
+        self.recovery.readmitted_at.is_some_and(|at| self.outbox.mark.is_none_or(|saved| saved.mark <= at))
+    }
+
     pub(super) fn phase(&self) -> Phase {
         match self.recovery.phase(self.now, self.chain.epochs.current(), self.chain.position()) {
             Phase::Voting if !self.may_sign() => {
                 Phase::Following { reason: "this epoch does not list its key".into() }
+            }
+            // An operator may restart a validator that says it votes, and until this write that would take a rejoin.
+            Phase::Voting if self.is_saving_readmission() => {
+                Phase::Following { reason: "it is readmitted, and is saving that".into() }
             }
             Phase::Following { reason } if self.is_lost() => Phase::Following {
                 reason: format!(

@@ -26,6 +26,8 @@ pub struct Recovery {
     has_suggested_vouching: bool,
     /// How far the log reached at the start.
     pub logged: Mark,
+    /// Only checkpoints beyond this mark know that it has been readmitted.
+    pub readmitted_at: Option<Mark>,
     /// The position of each peer that has reported with its own disk intact.
     reports: Vec<Option<Position>>,
     /// What each had saved, and where it was then.
@@ -58,6 +60,7 @@ impl Recovery {
             vouched,
             has_suggested_vouching,
             logged,
+            readmitted_at: None,
             reports,
             reported: vec![None; committee.size()],
             next_rejoin,
