@@ -63,6 +63,11 @@ pub struct Tip {
     pub anchor: Anchor,
 }
 
+/// The amnesia of a validator that began with nothing. Until it is readmitted, all that it holds is a copy of its peers'.
+pub const EMPTY_DISK: &str = "the data folder was empty";
+/// How the amnesia begins if the log is sound and the validator's own, but ends early.
+pub const SHORT_OF_MARK: &str = "the log is older than the mark";
+
 /// What a validator's disk held at a start.
 #[derive(Clone, Debug)]
 pub struct Recovered {
