@@ -26,9 +26,4 @@ those links. So where only a standstill holds the newest block, `propose --accep
 **Cost.** A lone validator can no longer be audited. If most machines are new, nothing is served until the members have recovered, and those machines may begin to catch up only at `submit`.
 
 **What is left.** A liar that sealed the recovery can still attest the old chain. A validator that missed the recovery may then serve that chain, so one validator's word is not enough for a client.
-Such a liar, or an admitted client with a false decision, can also still have a newcomer copy that chain.
-`known_bug_a_decision_without_approvals_has_a_new_machine_copy_a_given_up_chain` shows the second, and is expected to fail. To check approvals, the request would have to carry handoffs, and the copy
-from a standstill would have to wait for them too. Today `propose` itself sends an unapproved draft for that copy, so the validator cannot tell the two apart.
-
-`known_bug_a_liar_that_attests_a_given_up_chain_has_a_new_machine_copy_it` shows the first. The cure would be to wait for as many attesters as a client does, 33 of 49. That changes when every new disk may
-catch up, and has not been tried.
+Such a liar, or an admitted client with a false decision, can also have a newcomer copy that chain. It then [discards the copy by itself](a-copy-of-a-given-up-chain.md).

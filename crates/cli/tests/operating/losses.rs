@@ -206,6 +206,23 @@ fn new_machines_take_part_in_a_recovery_after_an_operator_key_was_replaced() {
 }
 
 #[test]
+fn no_guess_of_the_next_account_uses_up_the_ledger() {
+    let mut doomed = Doomed::start();
+    doomed.await_height(&doomed.pay(2)["height"]);
+    doomed.net.processes.kill_all();
+    doomed.restore(&ALL);
+    await_stall_from(&doomed.net.folder, &ALL, &json!(1));
+    let propose =
+        |flags: &str| doomed.run(&format!("recover propose d.json --accept-loss --next-account {flags}"));
+    propose("100000000").fails(2, "--next-account");
+    propose("20000000").fails(2, "used up for good");
+    propose("20000000 --highest-account 5000").fails(2, "used up for good");
+    propose("20000000 --highest-account 19999000").done();
+    doomed.run("recover show d.json").fails(2, "used up for good");
+    doomed.run("recover show d.json --highest-account 19999000").done();
+}
+
+#[test]
 fn a_decision_names_the_protocol_that_it_goes_back_to() {
     let mut doomed = Doomed::start();
     doomed.run("switch now --to hotstuff --in-blocks 3").done();

@@ -14,7 +14,7 @@ use crate::report::Report;
 
 /// So many account numbers are retired beyond the highest that a validator remembers, for those of its last moments.
 const ACCOUNTS_UNSEEN: u32 = 1 << 16;
-/// The word of fewer validators than can lie retires no more than this.
+/// The word of fewer validators than can lie, or a drafter's guess, retires no more than this.
 const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
 /// What a rank has beyond a multiple of this is [`stretch_of`] its decision.
 const RANK_STEP: u64 = 1 << 10;
@@ -207,6 +207,21 @@ impl Findings {
              and propose with --next-account above all of those"
         );
         Err(Failure::not_now("may_reuse_accounts", message).with("no_answer", self.silent()))
+    }
+
+    /// Refuses a decision that retires numbers far beyond those that the validators know of, or the user's `highest`.
+    pub fn require_numbers_spared(&self, decision: &Decision, highest: Option<u32>) -> Result<(), Failure> {
+        let (known, next) =
+            (self.undone().next_account.max(highest.unwrap_or_default()), decision.undone.next_account);
+        if next <= known.saturating_add(ACCOUNTS_ON_HEARSAY_MAX) {
+            return Ok(());
+        }
+        let message = format!(
+            "the next account would be number {next}, and none above {known} is known to have been given out. Those \
+             between would be used up for good, and fill every validator's memory. Propose with a --next-account just \
+             above the members' highest number. If that really is so high, name it with --highest-account"
+        );
+        Err(Failure::input("wastes_accounts", message))
     }
 
     fn undone(&self) -> Undone {

@@ -22,6 +22,8 @@ use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 
 /// Validators may first have to catch up, so the decision is given to them again this often.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// What an account was measured to take of a validator's memory, retired or not.
+const ACCOUNT_BYTES: u64 = 105;
 
 /// Go on in a new epoch after more disks are lost than the network can spare, by a decision that members approve
 #[derive(clap::Args)]
@@ -40,15 +42,22 @@ enum Step {
         /// they accept it
         #[arg(long)]
         accept_loss: bool,
-        /// A number above every account number that any member has ever been given. It is needed if too few validators
-        /// remember those
-        #[arg(long, value_name = "N", requires = "accept_loss")]
+        /// A number just above every account number that any member has ever been given. It is needed if too few
+        /// validators remember those. All below it are used up for good
+        #[arg(long, value_name = "N", requires = "accept_loss", value_parser = clap::value_parser!(u32).range(..i64::from(ACCOUNTS_MAX)))]
         next_account: Option<u32>,
+        #[command(flatten)]
+        retiring: Retiring,
         #[command(flatten)]
         asking: Asking,
     },
     /// Check a decision against what the validators say now. Do this before you approve it
-    Show(Copies),
+    Show {
+        #[command(flatten)]
+        retiring: Retiring,
+        #[command(flatten)]
+        copies: Copies,
+    },
     Approve(ApproveArgs),
     /// Give an approved decision to every validator, and wait until they vote in the new epoch. It takes no key
     Submit {
@@ -59,6 +68,14 @@ enum Step {
         #[command(flatten)]
         copies: Copies,
     },
+}
+
+#[derive(clap::Args)]
+struct Retiring {
+    /// Your word that a member has really been given this account number. It allows a next number that is far beyond
+    /// all that the validators remember
+    #[arg(long, value_name = "N")]
+    highest_account: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -161,8 +178,11 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
     if !accepts_loss {
         return String::new();
     }
+    let (left, mib) =
+        (ACCOUNTS_MAX.saturating_sub(*next_account), (u64::from(*next_account) * ACCOUNT_BYTES) >> 20);
     let mut text = format!(
         "\naccounts    any that were opened later are gone, and their numbers pay nobody. The next is number {next_account}\n\
+         room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay"
     );
     for (kind, members) in [("validator", validator_keys), ("operator", operator_keys)] {
@@ -186,7 +206,7 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
     match args.step {
-        Step::Propose { file, accept_loss, next_account, asking } => {
+        Step::Propose { file, accept_loss, next_account, retiring, asking } => {
             let client = asking.net.connect()?;
             let mut findings = asking.findings(&client).await?;
             if accept_loss
@@ -198,6 +218,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let decision = findings.draft(accept_loss, next_account.unwrap_or_default());
             findings.require_sound(&decision)?;
             findings.require_risk_taken(&decision)?;
+            findings.require_numbers_spared(&decision, retiring.highest_account)?;
             if next_account.is_none() {
                 findings.require_numbers_known(&decision)?;
             }
@@ -206,13 +227,14 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
             Ok(report.followed_by(found))
         }
-        Step::Show(Copies { files, asking }) => {
+        Step::Show { retiring, copies: Copies { files, asking } } => {
             let client = asking.net.connect()?;
             let genesis = &client.network().genesis;
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
             findings.require_risk_taken(&file.motion)?;
+            findings.require_numbers_spared(&file.motion, retiring.highest_account)?;
             let opening = "the validators bear out the motion to".into();
             Ok(file.report(opening, genesis).followed_by(findings.report(&file.motion)))
         }
