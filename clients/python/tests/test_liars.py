@@ -57,6 +57,24 @@ def test_only_its_first_sending_spares_a_submission_the_witnesses(network: Netwo
             payer.submit(payment)
 
 
+def test_a_word_without_a_promise_serves_no_further_credit(
+    network: Network, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Validators that have been given a decision to recover answer as they do here."""
+    request = api.HandoffsRequest
+    monkeypatch.setattr(api, "HandoffsRequest", lambda **fields: request(**fields | {"asks_promise": False}))
+    payment = client.sign(network.genesis.test_account_key(40), [Transfer(40, 41, 1)] * 2)
+    height = client.submit(payment).height
+    hooks: dict[int, Hooks] = {validator: {} for validator in HONEST}
+    with fronted(network, hooks) as misled, Client(misled, LIAR, timeout_seconds=3) as reader:
+        feed = reader.credits(height, account=41)
+        next(feed)
+        for its_hooks in hooks.values():
+            its_hooks["Witness"] = refusing(api.CAUSE_BEHIND)
+        with pytest.raises(Unanswered):
+            next(feed)
+
+
 def test_the_rest_of_a_blocks_credits_are_not_handed_out_on_an_old_word(
     network: Network, client: Client
 ) -> None:

@@ -3,13 +3,16 @@
 //!
 //! So nothing is shown unless enough validators, asked after the call began, have said which recoveries there are. The
 //! answer then stood at some moment of the call. Neither a block's time nor this machine's clock spares that question.
+//!
+//! A follower cannot wait a round trip for each block. It relies on the validators' promise to seal no recovery for
+//! [`WORD_LIFE`] after they have spoken.
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use switchyard_api::question::Call;
-use switchyard_api::{Cause, HandoffsReply, HandoffsRequest};
+use switchyard_api::{Cause, HandoffsReply, HandoffsRequest, WORD_LIFE};
 use switchyard_types::*;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -19,8 +22,6 @@ use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::{Client, Error};
 
-/// A long call, such as a follower's, asks again this often, so that it soon learns of a recovery in its course.
-const WORD_AGE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Of a call's timeout. Were the whole spent waiting for a turn, thousands of calls would each ask as they gave up.
 const TURN_WAIT_SHARE: f64 = 0.9;
@@ -29,9 +30,31 @@ const TURN_WAIT_SHARE: f64 = 0.9;
 #[derive(Default)]
 pub(crate) struct Witnessed {
     turn: Mutex<()>,
-    /// When the witnesses were last asked, and a height that an honest one had reached. It wakes all that wait at
-    /// once, since a lock passes on only once in each round of a busy runtime.
-    word: watch::Sender<Option<(Instant, Height)>>,
+    /// It wakes all that wait at once, since a lock passes on only once in each round of a busy runtime.
+    word: watch::Sender<Option<Word>>,
+}
+
+/// What the witnesses said last.
+#[derive(Clone, Copy)]
+struct Word {
+    /// By both clocks, since the steady one stops while the machine sleeps.
+    asked_at: (Instant, SystemTime),
+    /// A height that an honest one had reached.
+    reached: Height,
+    /// Enough of them have promised to seal no recovery for [`WORD_LIFE`].
+    lasts: bool,
+}
+
+impl Word {
+    fn clocks() -> (Instant, SystemTime) {
+        (Instant::now(), SystemTime::now())
+    }
+
+    /// Whether it shows that no recovery had come about by the time of these clocks.
+    fn holds_at(self, (steady, wall): (Instant, SystemTime)) -> bool {
+        let (asked_at, by_wall) = self.asked_at;
+        asked_at >= steady || (self.lasts && asked_at + WORD_LIFE >= steady && by_wall + WORD_LIFE >= wall)
+    }
 }
 
 /// When a call began, and the newest recovery that the client knew when it asked for a proof.
@@ -91,10 +114,9 @@ impl Client {
 
     async fn hear_witnesses(&self, height: Height, asking: Asking) -> Result<bool, Error> {
         let has_news = || self.has_news(asking);
-        let (began, deadline) = (Instant::now(), Instant::now() + self.timeout);
-        let covers = |(asked_at, reached)| {
-            asked_at > asking.since && asked_at + WORD_AGE_MAX >= began && reached >= height
-        };
+        let (began, deadline) = (Word::clocks(), Instant::now() + self.timeout);
+        let covers =
+            |word: Word| word.asked_at.0 > asking.since && word.holds_at(began) && word.reached >= height;
         let unconfirmed = |cause: &dyn Display| Error::Unavailable {
             detail: format!("too few validators say that no recovery has undone block {height}: {cause}"),
         };
@@ -109,44 +131,61 @@ impl Client {
         };
         while !has_news() && !word.borrow().is_some_and(covers) {
             let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
-            let plan = Plan { kind: Kind::Read, prefer: None, width: self.attesters(), queues: false };
-            let (asked_at, mut reached) = (Instant::now(), Vec::new());
-            let judge = |its_height| {
-                reached.push(its_height);
-                match self.attesters().saturating_sub(reached.len()) {
-                    0 => {
-                        // With the lowest, a liar could have every block cost a question of its own.
-                        reached.sort_unstable();
-                        Verdict::Done(reached[reached.len() - self.witnesses()])
-                    }
-                    more => Verdict::Needs(more),
-                }
-            };
-            match client.race(plan, |validator| witness(client.link(validator).clone(), height), judge).await
-            {
-                Ok(reached) => _ = word.send_replace(Some((asked_at, reached))),
+            match client.ask_witnesses(height).await {
+                Ok(said) => _ = word.send_replace(Some(said)),
                 Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
                 Err(error) => return Err(unconfirmed(&error)),
             }
         }
         Ok(!has_news())
     }
+
+    /// It tries for a word that lasts, unless an honest validator promises nothing. A liar could otherwise have every block
+    /// cost a question of its own, and so it could if the lowest height counted.
+    async fn ask_witnesses(&self, height: Height) -> Result<Word, Error> {
+        let (attesters, asked_at) = (self.attesters(), Word::clocks());
+        let (mut heights, mut promises) = (Vec::new(), 0);
+        let judge = |reply: HandoffsReply| {
+            heights.push(Height(reply.height));
+            promises += usize::from(reply.promises);
+            let counted = if heights.len() - promises >= self.witnesses() { heights.len() } else { promises };
+            match attesters.saturating_sub(counted) {
+                0 => Verdict::Done(()),
+                more => Verdict::Needs(more),
+            }
+        };
+        let plan = Plan { kind: Kind::Read, prefer: None, width: attesters, queues: false };
+        let end = self.race(plan, |validator| witness(self.link(validator).clone(), height), judge).await;
+        if heights.len() < attesters {
+            end?;
+        }
+        heights.sort_unstable();
+        Ok(Word {
+            asked_at,
+            reached: heights[heights.len() - self.witnesses()],
+            lasts: promises >= attesters,
+        })
+    }
 }
 
-/// The validator's height, if that is at least `height`.
-async fn witness(link: Arc<Link>, height: Height) -> Result<Height, Setback> {
-    let reply = link.recoveries_known().await?;
+/// The validator's word, if it has reached `height`.
+async fn witness(link: Arc<Link>, height: Height) -> Result<HandoffsReply, Setback> {
+    let reply = link.recoveries_known(true).await?;
     if reply.unconfirmed || reply.height < height.0 {
         return Err(Setback::refused(Cause::Behind, "it does not know that block to stand"));
     }
-    Ok(Height(reply.height))
+    Ok(reply)
 }
 
 impl Link {
     /// The validator's signed word. The client then knows every recovery that it does.
-    async fn recoveries_known(&self) -> Result<HandoffsReply, Setback> {
+    async fn recoveries_known(&self, asks_promise: bool) -> Result<HandoffsReply, Setback> {
         let reply: HandoffsReply = self
-            .witness(Call::GetHandoffs(HandoffsRequest { known_epoch: u64::MAX, ..Default::default() }))
+            .witness(Call::GetHandoffs(HandoffsRequest {
+                known_epoch: u64::MAX,
+                asks_promise,
+                ..Default::default()
+            }))
             .await?;
         let is_known = || {
             let is_it = |known: &Header| known.hash().0 == *reply.newest_recovery;
@@ -165,7 +204,7 @@ impl Link {
     /// that of the chain which was given up, and so make the liars' word enough.
     pub(crate) async fn require_newest_recovery(&self) -> Result<(), Setback> {
         if self.chain.newest_recovery().is_some() {
-            let named = self.recoveries_known().await?.newest_recovery;
+            let named = self.recoveries_known(false).await?.newest_recovery;
             if self.chain.recoveries().last().is_some_and(|newest| newest.hash().0 != *named) {
                 return Err(Setback::refused(Cause::Behind, "it has not heard of the last recovery"));
             }

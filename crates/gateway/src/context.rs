@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::allowance::Allowance;
 use crate::limits::SUBMIT_STREAMS_MAX;
+use crate::notice::Notice;
 use crate::read::{Freshness, Turns};
 use crate::room::Room;
 use crate::submit::{Door, Pending};
@@ -23,8 +24,9 @@ pub struct Context {
     pub sources: Sources,
     pub network: NetworkId,
     pub view: View,
-    /// When the chain on this disk was last found to stand.
-    pub confirmed: Mutex<Option<Instant>>,
+    /// When the chain on this disk was last found to stand, and whether a decision had been sealed then.
+    pub confirmed: Mutex<Option<(Instant, bool)>>,
+    pub notice: Notice,
     /// Covers each submission from its arrival until its answer is sent.
     pub allowance: Arc<Allowance>,
     pub room: Arc<Room>,
@@ -43,6 +45,7 @@ impl Context {
             network: sources.genesis.id(),
             view: View::new(history.tip().height, history.handoffs()),
             confirmed: Mutex::default(),
+            notice: Notice::new(),
             allowance: Allowance::new(CLIENT_BYTES_MAX),
             room: Room::new(config.connections_bytes, config.sockets_max),
             submit_streams: Arc::new(Semaphore::new(SUBMIT_STREAMS_MAX)),

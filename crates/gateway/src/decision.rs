@@ -1,19 +1,30 @@
 //! Takes the members' decision to recover to the engine, which judges it against this validator's own seals.
 
+use std::sync::Arc;
+
 use switchyard_api::{Cause, RecoverReply, RecoverRequest, Refusal};
 use switchyard_engine::Input;
 use switchyard_types::*;
 
 use crate::context::Context;
 
-pub async fn recover(context: &Context, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
+pub async fn recover(context: &Arc<Context>, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
     let _turn = context.turns.decisions.turn(context, 1).await?;
+    // The decision is delivered even if its sender does not wait out the notice.
+    let delivery = tokio::spawn(deliver(context.clone(), request));
+    delivery.await.unwrap_or_else(|_| Err(context.refusal(Cause::Busy, "this validator is stopping")))
+}
+
+async fn deliver(context: Arc<Context>, request: RecoverRequest) -> Result<RecoverReply, Refusal> {
     let approved: Approved<Decision> = borsh::from_slice(&request.decision)
         .map_err(|error| context.refusal(Cause::Malformed, error.to_string()))?;
     let (handoffs, Decision { epoch, base, .. }) = (context.view.handoffs(), &approved.motion);
-    let is_past = context.view.height() > base.height;
+    let height = context.view.height();
     let decision =
         approved.clone().into_verified(&context.network, &handoffs.operators(&context.sources.genesis));
+    if decision.is_ok() {
+        context.notice.give(&approved.motion, (handoffs.epoch(), height)).await;
+    }
     // It serves a laggard too, which may be holding back from that chain, and one that has just seen it certified.
     let taken = decision.map(|decision| {
         context.sources.memory.note_decision(approved.clone());
@@ -24,7 +35,7 @@ pub async fn recover(context: &Context, request: RecoverRequest) -> Result<Recov
     if handoffs.epoch() < *epoch {
         return Err(context.refusal(Cause::Behind, format!("this validator has yet to reach epoch {epoch}")));
     }
-    if is_past {
+    if height > base.height {
         return Err(context.refusal(Cause::Conflict, "this validator holds a higher certificate"));
     }
     let unapproved =

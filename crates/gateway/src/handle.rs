@@ -57,6 +57,8 @@ pub struct Health {
     pub hung: bool,
     /// It hears too few peers to know that no recovery has given up its chain.
     pub unconfirmed: bool,
+    /// It has sealed the members' decision to recover, perhaps before a restart, and has seen no certificate for it.
+    pub has_sealed_decision: bool,
     /// Why clients should not use this validator. It is ready if there is none.
     pub problems: Vec<String>,
     /// What else its operator should see to.

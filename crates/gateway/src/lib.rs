@@ -17,6 +17,7 @@ mod framed;
 mod handle;
 mod limits;
 mod meter;
+mod notice;
 mod outlet;
 mod read;
 mod room;

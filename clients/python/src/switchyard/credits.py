@@ -4,7 +4,6 @@ from collections import deque
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing
 from dataclasses import dataclass
-from time import monotonic
 from uuid import UUID
 
 from .accounts import read_account
@@ -14,7 +13,7 @@ from .errors import Refused
 from .follow import Block, Follower
 from .founding import Founders
 from .genesis import Genesis
-from .standing import WORD_AGE_MAX_SECONDS, Standing
+from .standing import Said, Standing, clocks
 from .submission import Transfer
 from .validators import Validators
 
@@ -32,8 +31,10 @@ class Credit:
     """Its block's hash and the recoveries before it, which `credits` takes as `last_block`."""
 
 
-def _until(end: float, credits: deque[Credit]) -> Iterator[Credit]:
-    while credits and monotonic() < end:
+def _while_it_holds(said: Said, credits: deque[Credit]) -> Iterator[Credit]:
+    """The first answers the call that has just had the block confirmed."""
+    yield credits.popleft()
+    while credits and said.holds_at(clocks()):
         yield credits.popleft()
 
 
@@ -77,7 +78,7 @@ class Feed:
                 # Looking up payees may outlast a recovery, and so may the caller's work on earlier credits.
                 while credits:
                     await follower.confirm(block)
-                    yield _until(monotonic() + WORD_AGE_MAX_SECONDS, credits)
+                    yield _while_it_holds(self._standing.said, credits)
 
     async def _credits_in(self, block: Block) -> list[Credit]:
         header, bookmark, credits = block.header, block.bookmark().encode(), []

@@ -6,11 +6,16 @@ client that has not heard of that recovery.
 So nothing is shown unless enough validators, asked after the call began, have said which recoveries there
 are. The answer then stood at some moment of the call. Neither a block's time nor this machine's clock spares
 that question.
+
+A follower cannot wait a round trip for each credit. It relies on the validators' promise to seal no recovery
+for a second after they have spoken.
 """
 
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
 from math import inf
 from typing import TypeVar
 
@@ -26,10 +31,34 @@ from .validators import Validators
 
 T = TypeVar("T")
 
-# A long call, such as a follower's, asks again this often, so that it soon learns of a later recovery.
-WORD_AGE_MAX_SECONDS = 1.0
+# For how long a validator that promises it seals no recovery.
+WORD_LIFE_SECONDS = 1.0
 # Of a call's timeout. Were the whole spent waiting for a turn, thousands would each ask as they gave up.
 TURN_WAIT_SHARE = 0.9
+
+
+Clocks = tuple[float, float]
+"""The steady clock, which stops while the machine sleeps, and the wall clock."""
+
+
+def clocks() -> Clocks:
+    return time.monotonic(), time.time()
+
+
+@dataclass(frozen=True)
+class Said:
+    """What the witnesses said last."""
+
+    asked_at: Clocks
+    reached: int
+    """A height that an honest one had reached."""
+    lasts: bool
+    """Enough of them have promised to seal no recovery for a while."""
+
+    def holds_at(self, then: Clocks) -> bool:
+        """Whether it shows that no recovery had come about by then."""
+        age, age_by_wall = then[0] - self.asked_at[0], then[1] - self.asked_at[1]
+        return age <= 0 or (self.lasts and max(age, age_by_wall) <= WORD_LIFE_SECONDS)
 
 
 class Standing:
@@ -39,7 +68,7 @@ class Standing:
         self._reads, self._proved = reads, reads.home.proved
         self.is_needed = cross_check and reads.witnesses > 1
         self._question_ended: asyncio.Event | None = None
-        self._heard_at, self._height = -inf, 0
+        self.said = Said((-inf, -inf) if self.is_needed else (inf, inf), 0, lasts=False)
 
     async def checked(
         self, ask: Callable[[], Awaitable[T]], height_of: Callable[[T], int], since: float | None = None
@@ -55,38 +84,54 @@ class Standing:
         """Whether a block stands that was proved after `recovery`. If not, there is news, so ask again."""
         if not self.is_needed or height == 0:
             return True
-        began = time.monotonic()
+        began = clocks()
 
         def is_covered() -> bool:
-            return self._heard_at > max(since, began - WORD_AGE_MAX_SECONDS) and height <= self._height
+            said = self.said
+            return said.asked_at[0] > since and said.holds_at(began) and height <= said.reached
 
         def has_news() -> bool:
             return self._proved.recovery_round != recovery
 
-        async def attempt(link: Link, _: bool) -> int:
-            reply = await self._learn_from(link)
-            if not has_news() and (reply.unconfirmed or reply.height < height):
-                raise Word("behind", f"it does not know that block {height} stands", is_signed=True)
-            return reply.height
-
-        def judge(heights: list[int], _: int) -> int:
-            return 0 if has_news() else max(0, self._attesters() - len(heights))
-
         while not has_news() and not is_covered():
             if self._question_ended is not None:
-                await self._await_turn(self._question_ended, height, began)
+                await self._await_turn(self._question_ended, height, began[0])
                 continue
             ended = self._question_ended = asyncio.Event()
             try:
-                asked_at, race = time.monotonic(), Race(self._reads, in_tasks(attempt), judge, is_short=True)
-                heights = await race.run(width=self._attesters(), began=began)
-                if not has_news():
-                    # With the lowest, a liar could have every block cost a question of its own.
-                    self._heard_at, self._height = asked_at, sorted(heights)[-self._reads.witnesses]
+                await self._ask(height, has_news, began[0])
             finally:
                 self._question_ended = None
                 ended.set()
         return not has_news()
+
+    async def _ask(self, height: int, has_news: Callable[[], bool], began: float) -> None:
+        """It tries for a word that lasts, unless an honest validator promises nothing.
+
+        A liar could otherwise have every block cost a question, and so it could if the lowest height counted.
+        """
+        reads, attesters, asked_at = self._reads, self._attesters(), clocks()
+        heard: list[api.HandoffsReply] = []
+
+        async def attempt(link: Link, _: bool) -> api.HandoffsReply:
+            reply = await self._learn_from(link)
+            if not has_news() and (reply.unconfirmed or reply.height < height):
+                raise Word("behind", f"it does not know that block {height} stands", is_signed=True)
+            return reply
+
+        def judge(replies: list[api.HandoffsReply], witnesses: int) -> int:
+            heard[:], promises = replies, sum(reply.promises for reply in replies)
+            counted = len(replies) if len(replies) - promises >= witnesses else promises
+            if counted < attesters <= len(replies) and limit.when() is None:
+                limit.reschedule(reads.loop.time() + reads.patience)
+            return 0 if has_news() else max(0, attesters - counted)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None) as limit:
+                await Race(reads, in_tasks(attempt), judge, is_short=True).run(width=attesters, began=began)
+        if not has_news() and len(heard) >= attesters:
+            reached = sorted(reply.height for reply in heard)[-reads.witnesses]
+            self.said = Said(asked_at, reached, sum(reply.promises for reply in heard) >= attesters)
 
     def _attesters(self) -> int:
         """Among so many is an honest one that has sealed any recovery.
@@ -110,7 +155,7 @@ class Standing:
             raise Unanswered(f"too few validators say that no recovery has undone block {height}") from None
 
     async def _learn_from(self, link: Link) -> api.HandoffsReply:
-        request = api.HandoffsRequest(known_epoch=ALL_EPOCHS)
+        request = api.HandoffsRequest(known_epoch=ALL_EPOCHS, asks_promise=True)
         reply = await link.ask("GetHandoffs", request, api.HandoffsReply, signed=True)
 
         def check() -> None:

@@ -66,6 +66,8 @@ pub enum Conduct {
     KnowsOtherUse,
     /// Has heard of no recovery, and its chain has other balances.
     MissedRecovery,
+    /// Has been given a decision to recover, and so does not promise to seal none.
+    Deciding,
 }
 
 pub struct Fake {
@@ -391,7 +393,14 @@ impl Validator for Service {
         let attests = has_pruned || *self.0.always_attests.lock();
         let unconfirmed = !attests && self.0.admit_read().await? == Conduct::Unsure;
         let height = self.0.chain.lock().blocks.len() as u64;
-        Ok(Response::new(HandoffsReply { epoch: 1, height, unconfirmed, ..HandoffsReply::default() }))
+        let promises = request.get_ref().asks_promise && *self.0.conduct.lock() != Conduct::Deciding;
+        Ok(Response::new(HandoffsReply {
+            epoch: 1,
+            height,
+            unconfirmed,
+            promises,
+            ..HandoffsReply::default()
+        }))
     }
 
     async fn get_height_at(&self, request: Request<HeightAtRequest>) -> Reply<HeightAtReply> {

@@ -50,18 +50,35 @@ async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
     assert!(matches!(follower.next().await, Err(Error::Unavailable { .. })));
 }
 
-/// A known issue. The witnesses' word serves a follower for a second.
+/// The liars and those that miss the recovery promise that there will be none. The rest have been given the decision.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it hands out a block that was undone")]
-async fn known_bug_a_running_follower_hands_out_a_block_that_was_just_undone() {
+async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
     tick_while_idle();
-    let net = three_blocks(&[]);
+    let net = three_blocks(&[Deciding; VALIDATORS - 2 * LIARS_MAX]);
     let mut follower = net.client.follow(Height(1));
     // The witnesses must be asked after it began, and this clock stands still during work.
     tokio::time::sleep(Duration::from_millis(1)).await;
     follower.next().await.unwrap();
     net.chain.lock().give_up_all();
     assert!(follower.next().await.is_err(), "it hands out a block that was undone");
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_that_promise_nothing_do_not_cost_a_follower_a_question_for_each_block() {
+    tick_while_idle();
+    let net = three_blocks(&[Deciding; LIARS_MAX]);
+    let mut follower = net.client.follow(Height(1));
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    let (began, _) = (std::time::Instant::now(), follower.next().await.unwrap());
+    cast_doubt(&net);
+    // The word also ages by the wall clock, which a test cannot stop.
+    assert!(follower.next().await.is_ok() || began.elapsed() >= switchyard_api::WORD_LIFE);
+}
+
+#[tokio::test]
+async fn a_validator_that_promises_nothing_is_still_a_witness() {
+    let net = three_blocks(&[Deciding, Down, Down]);
+    net.client.block(Height(1)).await.unwrap();
 }
 
 /// To a client whose clock is slow, a block that was given up looks new.

@@ -40,8 +40,11 @@ pub async fn handoffs(
     request: HandoffsRequest,
 ) -> Result<HandoffsReply, Refusal> {
     let _turn = context.turns.handoffs.turn(context, 1).await?;
+    let has_sealed = context.has_sealed_decision();
     // In this order, the handoffs reach as far as the height.
     let (height, kept) = (context.view.height(), context.view.handoffs());
+    let promises =
+        request.asks_promise && has_sealed == Some(false) && context.notice.promise((kept.epoch(), height));
     let memory = &context.sources.memory;
     let kept = if request.remembered { Arc::new(memory.handoffs()) } else { kept };
     let count = |context: &Context| Ok(context.sources.reader.ledger().read().accounts());
@@ -72,7 +75,8 @@ pub async fn handoffs(
         epoch: kept.epoch().0,
         height: height.0,
         newest_recovery: newest_recovery.unwrap_or_default().into(),
-        unconfirmed: !context.is_confirmed(),
+        unconfirmed: has_sealed.is_none(),
+        promises,
         decision: decision.into(),
         approvals: approvals.into(),
         finality,

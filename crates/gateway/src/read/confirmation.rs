@@ -13,11 +13,17 @@ pub(crate) const UNCONFIRMED: &str = "this validator hears too few peers to know
 
 impl Context {
     pub(crate) fn is_confirmed(&self) -> bool {
+        self.has_sealed_decision().is_some()
+    }
+
+    /// None while the chain is unconfirmed.
+    pub(crate) fn has_sealed_decision(&self) -> Option<bool> {
         let mut confirmed = self.confirmed.lock();
-        if confirmed.is_none_or(|last| last.elapsed() > POLL_INTERVAL) {
-            *confirmed = (!(self.sources.health)().unconfirmed).then(Instant::now);
+        if confirmed.is_none_or(|(last, _)| last.elapsed() > POLL_INTERVAL) {
+            let health = (self.sources.health)();
+            *confirmed = (!health.unconfirmed).then(|| (Instant::now(), health.has_sealed_decision));
         }
-        confirmed.is_some()
+        confirmed.map(|(_, has_sealed)| has_sealed)
     }
 
     pub(crate) async fn require_confirmed(&self) -> Result<(), Refusal> {

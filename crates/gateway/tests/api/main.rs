@@ -4,6 +4,7 @@ mod chain;
 mod crowds;
 mod epochs;
 mod guards;
+mod notice;
 mod pruning;
 mod reads;
 mod submit;

@@ -40,7 +40,8 @@ async fn ask(client: &Client, validator: ValidatorId, request: HandoffsRequest) 
 async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Option<Pages> {
     let mut all = Pages::default();
     for _ in 0..PAGES_MAX {
-        let request = HandoffsRequest { known_epoch: all.handoffs.epoch().0, remembered, header: None };
+        let request =
+            HandoffsRequest { known_epoch: all.handoffs.epoch().0, remembered, ..Default::default() };
         let page = ask(client, validator, request).await?;
         for handoff in &page.handoffs {
             all.handoffs.extend([borsh::from_slice(handoff).ok()?]);
@@ -92,7 +93,7 @@ pub async fn header(
     if height == Height(0) {
         return Some((client.network().genesis.header(), None));
     }
-    let request = HandoffsRequest { known_epoch: u64::MAX, remembered: false, header: Some(height.0) };
+    let request = HandoffsRequest { known_epoch: u64::MAX, header: Some(height.0), ..Default::default() };
     let finality: Finality = borsh::from_slice(&ask(client, validator, request).await?.finality).ok()?;
     let Finality { headers, certificate } = finality.check(chain).ok()?.into_inner();
     let header = headers.into_iter().find(|header| header.height == height)?;
