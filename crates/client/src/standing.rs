@@ -53,7 +53,7 @@ impl Word {
     /// Whether it shows that no recovery had come about by the time of these clocks.
     fn holds_at(self, (steady, wall): (Instant, SystemTime)) -> bool {
         let (asked_at, by_wall) = self.asked_at;
-        asked_at >= steady || (self.lasts && asked_at + WORD_LIFE >= steady && by_wall + WORD_LIFE >= wall)
+        asked_at > steady || (self.lasts && asked_at + WORD_LIFE >= steady && by_wall + WORD_LIFE >= wall)
     }
 }
 

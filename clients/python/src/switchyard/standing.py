@@ -58,7 +58,7 @@ class Said:
     def holds_at(self, then: Clocks) -> bool:
         """Whether it shows that no recovery had come about by then."""
         age, age_by_wall = then[0] - self.asked_at[0], then[1] - self.asked_at[1]
-        return age <= 0 or (self.lasts and max(age, age_by_wall) <= WORD_LIFE_SECONDS)
+        return age < 0 or (self.lasts and max(age, age_by_wall) <= WORD_LIFE_SECONDS)
 
 
 class Standing:
