@@ -23,7 +23,7 @@ through a single validator, which is the very case of the bug. Their fakes now a
   whole recovery follows, within a second of the signing. It would double every payment's wait, and no payer could work through one validator.
 - A question for every `next` of a follower allows one block a round trip, which is slower than the chain. Whatever is read ahead can be undone before it is handed out,
   just as it can a moment after. So a follower counts as one call, and takes its blocks back with `GivenUp`. Rust's `confirm` asks anew.
-  That is a cost and no proof, so it stays a known issue: `known_bug_a_running_follower_hands_out_a_block_that_was_just_undone`.
+  That was a cost and no proof, and [a lease](a-follower-just-after-a-recovery.md) has since closed the gap.
 
 **Why the promise says "when its call began".** Take a run in which a client shows a true answer. Take a second that is the same until the last message to that client has been sent, in which the network then
 holds that message back, or the client's process is paused, while the members undo the block. The client gets the same bytes in both, and so shows the same answer. Only a clock could tell them apart, and a pause

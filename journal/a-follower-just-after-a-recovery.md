@@ -1,0 +1,30 @@
+# A follower handed out a block that had just been undone
+
+**Found by** the model that [took the clocks out](clocks-vouched-for-undone-payments.md) of single calls.
+
+**How it showed.** Slow readers followed a chain that a liar's old machine and a stale validator held. Just after a recovery, `credits` printed three undone credits and
+exited with 0. Python's feed did the same, for up to two seconds.
+
+**Cause.** A follower reused the witnesses' word for a second, and nothing kept a recovery out of that second. Python then gave a block's credits a second of their own.
+
+**What I weighed.**
+
+| Option | Verdict |
+|---|---|
+| A question for each `next` | One block for each round trip is slower than the chain, and Python would need one for each credit. |
+| A new call that hands out many blocks after one question | It mends no program that exists. |
+| No decision in a validator's first second | Only a restored disk gives up a block. But a laggard can be a witness and a sealer without a restart. |
+| A validator that has a decision stops being a witness | A failed decision would then stop every read. |
+| **The word is a lease** | Chosen. |
+
+**Fix.** With its word, a validator promises to seal no recovery for a second. Once it has an approved decision that it could still seal, it promises nothing, and gives the decision to its engine 1.25 s
+after its last promise or its start. Any 33 witnesses include an honest sealer, so no recovery comes about within a second of a question that 33 have answered with promises. Without so many, the word serves
+only the calls that were waiting for it. A client goes on asking for promises unless 17 withhold them, so liars cannot slow a follower that way. The second is measured from before the question,
+by the steady clock and the wall clock, since the first stops while a machine sleeps.
+
+**What it assumes.** A client's clocks run at no less than four fifths of a validator's rate. Their readings do not matter. Single calls still rest on no clock.
+
+**Tests.** `a_running_follower_hands_out_no_block_that_was_just_undone` is the former known bug, with three of its seven fakes given the decision first, as a real sealer now is.
+`notice.rs` in the gateway's tests shows that side, and `test_a_word_without_a_promise_serves_no_further_credit` Python's.
+
+**Cost.** A recovery takes up to 1.25 s longer. While a decision is pending, a follower waits a round trip for each block, and Python's for each credit. Two fields in `GetHandoffs`. Payments pay nothing.
