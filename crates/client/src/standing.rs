@@ -74,6 +74,12 @@ impl Client {
         Asking { since, recovery: self.shared.chain.newest_recovery() }
     }
 
+    /// Whether `validator` signs that it knows the last recovery. This client then knows any later one that it does.
+    pub async fn knows_last_recovery(&self, validator: ValidatorId) -> Result<bool, Error> {
+        self.checked_link(validator)?;
+        self.surveying(validator).read(None, |link| async move { link.knows_last_recovery().await }).await
+    }
+
     pub(crate) fn has_news(&self, asking: Asking) -> bool {
         self.shared.chain.newest_recovery() != asking.recovery
     }
@@ -132,7 +138,10 @@ impl Client {
         while !has_news() && !word.borrow().is_some_and(covers) {
             let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
             match client.ask_witnesses(height).await {
-                Ok(said) => _ = word.send_replace(Some(said)),
+                Ok(said) => {
+                    word.send_replace(Some(said));
+                    break;
+                }
                 Err(_) if has_news() || Instant::now() + RETRY_PAUSE < deadline => sleep(RETRY_PAUSE).await,
                 Err(error) => return Err(unconfirmed(&error)),
             }
@@ -203,12 +212,14 @@ impl Link {
     /// For a word about the past that comes without a proof. An honest validator that has missed a recovery would give
     /// that of the chain which was given up, and so make the liars' word enough.
     pub(crate) async fn require_newest_recovery(&self) -> Result<(), Setback> {
-        if self.chain.newest_recovery().is_some() {
-            let named = self.recoveries_known(false).await?.newest_recovery;
-            if self.chain.recoveries().last().is_some_and(|newest| newest.hash().0 != *named) {
-                return Err(Setback::refused(Cause::Behind, "it has not heard of the last recovery"));
-            }
+        if self.chain.newest_recovery().is_some() && !self.knows_last_recovery().await? {
+            return Err(Setback::refused(Cause::Behind, "it has not heard of the last recovery"));
         }
         Ok(())
+    }
+
+    async fn knows_last_recovery(&self) -> Result<bool, Setback> {
+        let named = self.recoveries_known(false).await?.newest_recovery;
+        Ok(self.chain.recoveries().last().is_none_or(|newest| newest.hash().0 == *named))
     }
 }

@@ -394,11 +394,8 @@ fn a_feed_goes_back_to_the_first_recovery_if_newer_backups_give_that_up() {
 }
 
 /// A copy of the network that never hears of the recovery plays the liar, at validator 0's address.
-#[test]
-fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
-    let mut doomed = Doomed::start();
-    let undone = doomed.pay(500);
-    doomed.await_height(&doomed.pay_each(1..4)["height"]);
+/// The chain that is given up goes on running, and clients are `shown` it in place of these validators.
+fn recover_beside_old_machines(doomed: &mut Doomed, shown: &[usize]) -> Net {
     doomed.net.processes.kill_all();
     let mut spec = Spec::local(4, 100, "pbft", FaultModel::Byzantine).unwrap();
     spec.test = Network::load(&doomed.net.folder.path("")).unwrap().genesis.test.unwrap();
@@ -412,10 +409,31 @@ fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
     std::fs::copy(doomed.net.folder.path("genesis.json"), old.folder.path("genesis.json")).unwrap();
     old.start_all();
     doomed.restore_and_recover(&ALL);
-    let apis =
-        [&doomed.net, &old].map(|net| Network::load(&net.folder.path("")).unwrap().validators.remove(0).api);
-    let addresses = doomed.net.folder.read("network.toml");
-    doomed.net.folder.write("network.toml", &addresses.replace(&apis[0], &apis[1]));
+    let [new_apis, old_apis] =
+        [&doomed.net, &old].map(|net| Network::load(&net.folder.path("")).unwrap().validators);
+    let swap = |addresses: String, its: &usize| addresses.replace(&new_apis[*its].api, &old_apis[*its].api);
+    doomed.net.folder.write("network.toml", &shown.iter().fold(doomed.net.folder.read("network.toml"), swap));
+    old
+}
+
+#[test]
+fn a_liar_and_a_validator_that_has_missed_a_recovery_do_not_fail_an_audit() {
+    let mut doomed = Doomed::start();
+    doomed.await_height(&doomed.pay_each(2..6)["height"]);
+    let _old = recover_beside_old_machines(&mut doomed, &[0, 1]);
+    for validator in ALL {
+        doomed.run(&format!("balance 1 --validator {validator}")).done();
+    }
+    let audit = doomed.run("audit").done();
+    assert_eq!((&audit["valid"], &audit["agreeing"]), (&json!(true), &json!([2, 3])));
+}
+
+#[test]
+fn a_liar_cannot_show_a_new_client_what_a_recovery_has_undone() {
+    let mut doomed = Doomed::start();
+    let undone = doomed.pay(500);
+    doomed.await_height(&doomed.pay_each(1..4)["height"]);
+    let _old = recover_beside_old_machines(&mut doomed, &[0]);
 
     // Blocks of the last second need no witnesses, since members take longer to decide than this test.
     std::thread::sleep(Duration::from_secs(1));

@@ -55,7 +55,7 @@ async fn a_running_follower_asks_again_about_blocks_made_since_it_began() {
 async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
     tick_while_idle();
     let net = three_blocks(&[Deciding; VALIDATORS - 2 * LIARS_MAX]);
-    let mut follower = net.client.follow(Height(1));
+    let mut follower = net.hasty().follow(Height(1));
     // The witnesses must be asked after it began, and this clock stands still during work.
     tokio::time::sleep(Duration::from_millis(1)).await;
     follower.next().await.unwrap();

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use switchyard_client::{Client, Error};
@@ -13,7 +14,7 @@ use switchyard_harness::survey::{View, survey};
 use switchyard_types::*;
 use tokio::time::timeout;
 
-use self::auditor::{Auditor, Totals};
+use self::auditor::{Auditor, Flaw, Totals};
 use self::replay::replay;
 use self::sources::{Ends, Stop, Turn, go_round};
 use crate::failure::{Exit, Failure};
@@ -23,6 +24,7 @@ use crate::report::Report;
 /// A validator that takes longer is left out of the comparison.
 const PATIENCE_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const STALE: &str = "it does not sign that it knows the last recovery";
 
 /// Execute the whole chain again, check every signature, certificate and root, and compare the validators
 #[derive(clap::Args)]
@@ -86,32 +88,41 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
 pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duration) -> Result<Audit, Failure> {
     let genesis = client.whole_genesis().await?;
     crate::protocols::check_genesis(&genesis)?;
-    let views: Vec<_> = match only {
-        Some(validator) => vec![View::of(client, validator).await?],
-        None => survey(client, patience.min(PATIENCE_MAX)).await.into_iter().flatten().collect(),
+    let hasty = &client.with_timeout(patience.min(PATIENCE_MAX));
+    let views = async {
+        Ok::<Vec<_>, Error>(match only {
+            Some(validator) => vec![View::of(client, validator).await?],
+            None => survey(client, patience.min(PATIENCE_MAX)).await.into_iter().flatten().collect(),
+        })
     };
+    // Without a quorum, nothing else would tell the client which chain stands.
+    let recoveries = join_all(client.validators().map(|validator| hasty.knows_last_recovery(validator)));
+    let views = tokio::join!(views, recoveries).0?;
     if views.is_empty() {
         return Err(Failure::not_now("unavailable", "no validator answers"));
     }
     // Without a quorum, nobody can say how far the chain reaches.
     let latest = once_caught_up(async || client.latest_header().await).await.ok();
     let epochs = client.epochs();
+    let recovery = epochs.newest_recovery();
     let handoffs = epochs.handoffs().iter().map(|handoff| &handoff.header);
     let mut auditor = Auditor::new(&genesis, handoffs.chain(&latest));
     drop(genesis);
     let target = latest.map(|latest| latest.height);
     let ends = replay_from_all(client, patience, &views, target, &mut auditor).await;
     let reached = auditor.newest().height;
+    require_no_recovery_since(client, recovery)?;
     if !ends.is_flawed && target.is_some_and(|target| reached < target) {
         return Err(unserved(client, reached.next(), ends).await);
     }
     let end = target.map_or(reached, |target| target.min(reached));
-    let Comparison { agreeing, forks: mut problems, mut lies } =
-        compare(&client.with_timeout(patience.min(PATIENCE_MAX)), &views, end, &auditor).await;
+    let Comparison { agreeing, forks: mut problems, mut lies, stale } =
+        compare(hasty, &views, end, &auditor).await;
+    require_no_recovery_since(client, recovery)?;
     if lies.len() >= client.witnesses() {
         problems.append(&mut lies);
     }
-    let mut warnings = lies;
+    let mut warnings = [lies, stale].concat();
     if ends.is_flawed { &mut problems } else { &mut warnings }.splice(..0, ends.flaws);
     let (is_whole, newest) = (target.is_some() && agreeing.len() >= client.witnesses(), auditor.newest());
     Ok(Audit {
@@ -126,6 +137,20 @@ pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duratio
         problems,
         warnings,
     })
+}
+
+/// The audit would otherwise hold the chain that stands against the one that was given up.
+fn require_no_recovery_since(client: &Client, newest: Option<Round>) -> Result<(), Failure> {
+    let message = "there was a recovery during the audit: run it again";
+    (client.epochs().newest_recovery() == newest)
+        .then_some(())
+        .ok_or_else(|| Failure::not_now("unavailable", message))
+}
+
+/// Whether what `validator` has shown may count against the chain. An honest one that has missed a recovery shows the
+/// chain that was given up, and would make the liars' word enough.
+async fn may_accuse(client: &Client, validator: ValidatorId) -> bool {
+    client.knows_last_recovery(validator).await.unwrap_or(false)
 }
 
 /// An honest validator may be a moment behind.
@@ -168,6 +193,11 @@ async fn replay_from_all(
         let stop = match replay(&client, source, target.unwrap_or(claimed), commit_wait_max, auditor).await {
             Ok(()) if target.is_some() => Stop::Done,
             Ok(()) => Stop::Unserved("it has no more".into()),
+            Err(Stop::Flaw(_, flaw))
+                if !matches!(flaw, Flaw::Diverged { .. }) && !may_accuse(&client, source).await =>
+            {
+                Stop::Unserved(format!("{STALE}, and {flaw}"))
+            }
             Err(stop) => stop,
         };
         let has_gained = auditor.newest().height > before;
@@ -209,6 +239,8 @@ struct Comparison {
     /// Each is proved by a certificate.
     forks: Vec<String>,
     lies: Vec<String>,
+    /// The differing answers of validators that may have missed a recovery.
+    stale: Vec<String>,
 }
 
 /// A block's hash covers every block before it and the state after it, so one block from each validator will do. One
@@ -230,22 +262,34 @@ async fn compare(client: &Client, views: &[View], end: Height, auditor: &Auditor
         proved.is_some_and(|proved| proved.header(header.height) == Some(header))
     };
     let mut all = Comparison::default();
-    let mut asked: FuturesUnordered<_> =
-        views.iter().map(async |view| (view.validator, ask(view).await)).collect();
+    let is_ours = |header: &Header, height: Height| header.hash() == auditor.hashes[height.0 as usize];
+    let hear = async |view: &View| {
+        let (height, answer) = ask(view).await;
+        let differs = answer.as_ref().map_or_else(
+            |error| matches!(error, Error::Wrong { .. }),
+            |(header, _)| !is_ours(header, height),
+        );
+        (view.validator, height, answer, differs && !may_accuse(client, view.validator).await)
+    };
+    let mut asked: FuturesUnordered<_> = views.iter().map(hear).collect();
     // A liar can draw its answer out for minutes, so once enough agree, the rest get only a little longer.
     let mut left = Duration::MAX;
-    while let (began, Ok(Some((validator, (height, answer))))) =
+    while let (began, Ok(Some((validator, height, answer, is_stale)))) =
         (Instant::now(), timeout(left, asked.next()).await)
     {
         left = left.saturating_sub(began.elapsed());
         match answer {
-            Ok((header, _)) if header.hash() == auditor.hashes[height.0 as usize] => {
+            Ok((header, _)) if is_ours(&header, height) => {
                 all.agreeing.extend((height == end).then_some(validator))
             }
             Ok((header, finality)) if header.height == height && is_certified(&header, &finality) => all
                 .forks
                 .push(format!("validator {validator} has another certified block at height {height}")),
+            Ok(_) if is_stale => all
+                .stale
+                .push(format!("validator {validator} has another block at height {height}, and {STALE}")),
             Ok(_) => all.lies.push(format!("validator {validator} has another block at height {height}")),
+            Err(error) if is_stale => all.stale.push(error.to_string()),
             Err(error @ Error::Wrong { .. }) => all.lies.push(error.to_string()),
             Err(_) => {}
         }
