@@ -6,6 +6,9 @@
 //!
 //! That takes a majority, which may be all the voters that there are. So they hold back their seals of the last block
 //! until enough validators vote or have their answers. Safety does not rest on that.
+//!
+//! The answers go with the epoch, whose keys gave them, and with the engine, which a start from a snapshot replaces. So a
+//! validator says that it has them only once it has caught up with the voter that asks.
 
 use super::*;
 
@@ -35,7 +38,12 @@ impl Exit {
 
 impl Core {
     fn needs_alibi(&self) -> bool {
-        self.is_following() && self.chain.epochs.current().config.model == FaultModel::Crash
+        self.may_be_cleared() && self.chain.epochs.current().config.model == FaultModel::Crash
+    }
+
+    /// Whether nothing but a forgotten vote keeps this validator from voting.
+    fn may_be_cleared(&self) -> bool {
+        self.is_following() && !self.recovery.stands_still() && !self.lineages.lacks_recovery()
     }
 
     pub(super) fn ask_for_alibi(&mut self) {
@@ -61,11 +69,14 @@ impl Core {
         }
     }
 
-    /// Whether this validator has all the answers that a crash epoch can be sure to give.
-    pub(super) fn is_ready_to_second(&self) -> bool {
-        let epoch = self.chain.epochs.current();
+    /// Whether this validator has all the answers that a crash epoch can be sure to give, and will still have them at its end.
+    pub(super) fn is_ready_to_second(&self, asker: ValidatorId) -> bool {
+        let (epoch, own, its) =
+            (self.chain.epochs.current(), self.chain.position(), self.peers[asker].position);
         self.needs_alibi()
             && self.guard.is_listed_in(epoch)
+            && its.epoch == own.epoch
+            && its <= own
             && self.epoch.exit.alibi.iter().flatten().count() >= epoch.quorum()
     }
 
@@ -96,7 +107,7 @@ impl Core {
 
     pub(super) fn review_held_seals(&mut self) {
         let held = self.chain.due_seals();
-        if !held.is_empty() && self.chain.epochs.current().config.model == FaultModel::Crash {
+        if held.iter().any(|seal| self.chain.is_exit(seal.claim)) {
             held.into_iter().for_each(|seal| self.seal_if_executed(seal.subject));
             self.probe(|core, peer| !core.is_ready_for_exit(peer));
         }
@@ -106,9 +117,7 @@ impl Core {
     /// The members' decision says for itself whom it readmits.
     pub(super) fn is_cleared(&self, exit: &Exit, last: &Commit) -> bool {
         let Ok(ended) = self.chain.epochs.signers(last.epoch) else { return false };
-        self.is_following()
-            && !self.recovery.stands_still()
-            && !self.lineages.lacks_recovery()
+        self.may_be_cleared()
             && !last.certificate.statement.slot.round.is_decided()
             && ended.model < self.chain.epochs.current().config.model
             && exit.has_alibi(&ended, self.chain.tip.height)

@@ -89,7 +89,7 @@ impl Core {
             Message::Hello { nonce } => self.on_hello(from, nonce),
             Message::Recovery(handoffs) => self.on_recovery(from, &handoffs),
             Message::Report(report) => self.on_report(from, *report),
-            Message::Probe { nonce } if self.is_ready_to_second() => self.offer_to_second(from, nonce),
+            Message::Probe { nonce } if self.is_ready_to_second(from) => self.offer_to_second(from, nonce),
             Message::Probe { nonce } => self.on_probe(from, nonce),
             Message::Sealed { nonce, height, era } if nonce == self.config.nonce => {
                 self.on_exit_answer(from, height, era)

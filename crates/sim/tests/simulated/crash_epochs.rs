@@ -407,8 +407,7 @@ fn a_false_log_cannot_stall_a_switch_after_a_power_cut_just_as_it_is_final() {
 }
 
 /// Takes the chain to the last block of its pilot without the `absent`, who lose their disks meanwhile.
-fn lose_disks_at_the_switch(setup: Setup, absent: &[MachineId]) -> Cluster {
-    let mut cluster = quiet(setup);
+fn lose_disks_at_the_switch(mut cluster: Cluster, absent: &[MachineId]) -> Cluster {
     cluster.settle(1, &cluster.everyone(), SOON);
     let order = cluster.switch_order("pbft", 20);
     cluster.submit(0, &order);
@@ -423,8 +422,8 @@ fn lose_disks_at_the_switch(setup: Setup, absent: &[MachineId]) -> Cluster {
 fn a_switch_out_of_raft_is_made_with_a_bare_majority_of_disks() {
     for (validators, gap) in [(5, 0), (7, 0), (7, 2000), (13, 0)] {
         let absent: Vec<_> = (validators / 2 + 1..validators).collect();
-        let mut cluster =
-            lose_disks_at_the_switch(Setup { seed: seed(), ..Setup::new("raft", validators) }, &absent);
+        let pilot = quiet(Setup { seed: seed(), ..Setup::new("raft", validators) });
+        let mut cluster = lose_disks_at_the_switch(pilot, &absent);
         for &machine in &absent {
             cluster.restart(machine);
             cluster.run_for(millis(gap));
@@ -435,6 +434,53 @@ fn a_switch_out_of_raft_is_made_with_a_bare_majority_of_disks() {
         all_settle(&mut cluster, &everyone);
         cluster.audit();
     }
+}
+
+/// Two of five start empty and far away, so they have all their answers long before they have the pilot's blocks.
+/// `on_the_way` befalls them a second later.
+fn catch_up_with_a_switch(setup: Setup, rejoins: bool, on_the_way: impl Fn(&mut Cluster, MachineId)) {
+    let (mut pilot, absent) = (quiet(Setup { seed: seed(), ..setup }), [3, 4]);
+    let everyone = pilot.everyone();
+    for _ in 0..2 {
+        pilot.set_load(Some(millis(5)));
+        pilot.run_for(seconds(3));
+        pilot.set_load(None);
+        if rejoins {
+            pilot.wipe_data(4);
+            pilot.restart(4);
+            pilot.expect_voting(&everyone, seconds(30));
+        }
+    }
+    let mut cluster = lose_disks_at_the_switch(pilot, &absent);
+    cluster.impose(Rule::between(&absent, &everyone, Effect::Delay(millis(100))));
+    absent.iter().for_each(|&machine| cluster.restart(machine));
+    cluster.run_for(seconds(1));
+    for machine in absent {
+        assert!(cluster.height(machine) < cluster.height(0));
+        on_the_way(&mut cluster, machine);
+    }
+    cluster.expect_voting(&everyone, seconds(30));
+    assert_eq!(cluster.epoch().config.protocol, "pbft");
+    all_settle(&mut cluster, &everyone);
+    cluster.audit();
+}
+
+#[test]
+fn new_disks_vote_after_a_switch_out_of_raft_although_they_pass_earlier_epochs() {
+    catch_up_with_a_switch(lean("raft", 5), true, |_, _| ());
+}
+
+#[test]
+fn new_disks_vote_after_a_switch_out_of_raft_although_they_start_from_a_snapshot() {
+    catch_up_with_a_switch(Setup { retain: Some(seconds(1)), ..Setup::new("raft", 5) }, false, |_, _| ());
+}
+
+#[test]
+fn new_disks_vote_after_a_switch_out_of_raft_although_they_restart_on_the_way() {
+    catch_up_with_a_switch(lean("raft", 5), false, |cluster, machine| {
+        cluster.kill(machine);
+        cluster.restart(machine);
+    });
 }
 
 /// Three of seven and two liars go on under PBFT. One other has sealed the pilot's last block, and one has not. The three
