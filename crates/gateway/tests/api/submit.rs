@@ -178,6 +178,28 @@ async fn a_new_key_that_is_only_proposed_gets_nobody_refused() {
     }
 }
 
+/// A lying leader may have shown that proposal to this validator alone, whose junk the payments would then be.
+#[tokio::test]
+async fn a_key_or_an_account_that_is_only_proposed_gets_no_payment_ordered() {
+    let mut validator = Validator::new();
+    let chain = &mut validator.chain;
+    let (stranger, content) = (chain.pay(TEST.accounts, 2, 0), chain.pay(0, 2, 5).content);
+    let rekeyed = chain.sign(&account_key(2), content);
+    let orders = [
+        MemberOrder::OpenAccount { key: stranger.key },
+        MemberOrder::RekeyAccount { account: AccountId(0), key: rekeyed.key },
+    ];
+    let orders = orders.map(|order| chain.order(order));
+    assert!(chain.execute(vec![batch(&orders)]).execution.fates.iter().all(|fate| *fate == Fate::Included));
+    let mut stream = validator.stream().await;
+    for (payment, cause) in [(stranger, Cause::UnknownPayer), (rekeyed, Cause::Unauthorised)] {
+        stream.send(&[payment]);
+        let token = validator.next_read().await;
+        validator.gateway.read_settled(token, Some(Height(0)));
+        assert_eq!(stream.answers(1).await, [Err(cause)]);
+    }
+}
+
 #[tokio::test]
 async fn a_lagging_validator_takes_a_payment_from_an_account_that_another_has_seen_opened() {
     let mut validator = Validator::new();

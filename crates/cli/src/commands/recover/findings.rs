@@ -43,8 +43,9 @@ pub struct Findings {
     lost: Option<EpochChain>,
     /// The most accounts that each validator has known of, the highest first.
     accounts: Vec<u32>,
-    /// So many remember their chains that an honest one of them was in every quorum, also on a chain that was given up.
-    is_past_remembered: bool,
+    /// The fault models under which so many remember their chains that an honest one of them was in every quorum, also on
+    /// a chain that was given up.
+    past_remembered_under: Vec<FaultModel>,
     /// The blocks of the user's receipts that are not known to lie at or before `certified`.
     receipted: Vec<Header>,
 }
@@ -87,7 +88,8 @@ impl Findings {
             let known = answers.iter().flat_map(|answer| [&answer.chain, &answer.remembered]);
             let mut accounts: Vec<_> = answers.iter().map(|answer| answer.accounts).collect();
             accounts.sort_unstable_by(|a, b| b.cmp(a));
-            let is_past_remembered = chains::is_past_remembered(&answers, checkpoint, signers.model);
+            let mut past_remembered_under = vec![FaultModel::Crash, FaultModel::Byzantine];
+            past_remembered_under.retain(|model| chains::is_past_remembered(&answers, checkpoint, *model));
             return Ok(Self {
                 certified,
                 slot,
@@ -100,7 +102,7 @@ impl Findings {
                 strays: strays.into_iter().collect(),
                 lost: chains::lost(chain, known.chain(checkpoint)),
                 accounts,
-                is_past_remembered,
+                past_remembered_under,
                 receipted: Vec::new(),
             });
         }
@@ -187,7 +189,7 @@ impl Findings {
     /// Why only the members can know which account numbers the lost blocks have given out, if that is so.
     fn doubt_of_numbers(&self, decision: &Decision) -> Option<String> {
         let most = self.accounts.first().copied().unwrap_or_default();
-        let doubt = if !self.is_past_remembered {
+        let doubt = if !self.past_remembered_under.contains(&self.model_after(decision.base)) {
             "too few validators have their own disks or their files `epochs` to know which account numbers were given out"
                 .into()
         } else if most > self.accounts_believed() {
@@ -273,10 +275,15 @@ impl Findings {
         }
     }
 
+    /// The stricter of the fault models before and after a decision on `base`.
+    fn model_after(&self, base: Frontier) -> FaultModel {
+        let is_turning = self.turns().any(|(frontier, _)| frontier == base);
+        if is_turning { FaultModel::Byzantine } else { self.signers.model }
+    }
+
     /// How many validators must seal a decision on `base`. Too few must be left to bear out a chain that it gives up.
     fn sealers_needed(&self, base: Frontier) -> usize {
-        let is_turning = self.turns().any(|(frontier, _)| frontier == base);
-        let next = if is_turning { FaultModel::Byzantine } else { self.signers.model };
+        let next = self.model_after(base);
         self.signers.sealers_needed(next).max(self.lost.as_ref().map_or(0, EpochChain::least_quorum))
     }
 
@@ -610,7 +617,7 @@ mod tests {
             disputed: Vec::new(),
             lost: None,
             accounts: vec![1],
-            is_past_remembered: true,
+            past_remembered_under: vec![FaultModel::Crash, FaultModel::Byzantine],
             receipted: Vec::new(),
         }
     }
@@ -748,6 +755,16 @@ mod tests {
         };
         let claims = [[500, 100, 100], [9_000_000, 100, 100], [9_000_000, 9_000_000, 100]];
         assert_eq!(claims.map(is_known), [true, false, true]);
+    }
+
+    #[test]
+    fn account_numbers_are_not_taken_on_trust_where_the_decision_leaves_raft() {
+        let is_known = |turn| {
+            let mut findings = findings(7, FaultModel::Crash, vec![view(0, 9, 2, 10)]);
+            (findings.views[0].engine.turn, findings.past_remembered_under) = (turn, vec![FaultModel::Crash]);
+            findings.require_numbers_known(&findings.draft(true, 0)).is_ok()
+        };
+        assert_eq!([None, Some(Turn::Next), Some(Turn::Sealed)].map(is_known), [true, false, false]);
     }
 
     #[test]
