@@ -68,7 +68,9 @@ fn the_cores_largest_messages_fit_their_frames() {
     for committee in committees() {
         let (epoch, quorum, all) = (EpochNumber(1), fullest_quorum(committee), committee.validators());
         let stretch = Stretch { proposals: vec![fullest_proposal(); 7], certificate: quorum.clone() };
-        Message::of_stretch(epoch, stretch).iter().for_each(|its| assert_fits(committee, "a stretch", its));
+        Message::of_stretch(epoch, stretch, None)
+            .iter()
+            .for_each(|its| assert_fits(committee, "a stretch", its));
         assert_fits(committee, "a quorum", &Message::Quorum { epoch, quorum });
 
         let circles = all.clone().map(|lone| Circle { relays: vec![lone], rest: Vec::new() }).collect();

@@ -36,7 +36,7 @@ fn samples() -> Vec<Message> {
         Message::Note { epoch, note, mark: Some(mark) },
         Message::Batch(batch.clone(), Rank { number: 40, after: Some(batch.id()) }),
         heartbeat(position, mark, batch.id()),
-        Message::Request(Request::Stretch { epoch, after: sequence }),
+        Message::Request(Request::Stretch { epoch, after: sequence, gap: Some(Sequence(15)) }),
         Message::Request(Request::Batches { epoch, sequence, batches: vec![batch.id()] }),
         Message::Request(Request::NewestSnapshot { epoch }),
         Message::Request(Request::SnapshotPiece { height: Height(14), number: 15 }),

@@ -32,7 +32,7 @@ impl Reader {
     fn frames(&self, request: &Request, meter: &Meter) -> Vec<Bytes> {
         let stored = |reply: Reply| Ok(vec![Message::Stored(encode(&reply))]);
         let messages = match *request {
-            Request::Stretch { epoch, after } => self.stretch(Point { epoch, sequence: after }),
+            Request::Stretch { epoch, after, gap } => self.stretch(Point { epoch, sequence: after }, gap),
             Request::Batches { epoch, sequence, ref batches } => {
                 self.batches(Point { epoch, sequence }, batches)
             }
@@ -73,7 +73,7 @@ impl Reader {
         messages.iter().map(Message::encode).collect()
     }
 
-    fn stretch(&self, after: Point) -> Result<Vec<Message>, ReadError> {
+    fn stretch(&self, after: Point, gap: Option<Sequence>) -> Result<Vec<Message>, ReadError> {
         let (mut batch_bytes, mut own_bytes) = (0, 0);
         let stretch = self.history.stretch(after, |proposal| {
             batch_bytes += proposal.batch_bytes();
@@ -83,7 +83,7 @@ impl Reader {
                 || batch_bytes > STRETCH_BATCH_BYTES
                 || own_bytes > STRETCH_PROPOSAL_BYTES
         })?;
-        Ok(stretch.map(|stretch| Message::of_stretch(after.epoch, stretch)).unwrap_or_default())
+        Ok(stretch.map(|stretch| Message::of_stretch(after.epoch, stretch, gap)).unwrap_or_default())
     }
 
     fn batches(&self, point: Point, asked: &[BatchId]) -> Result<Vec<Message>, ReadError> {

@@ -62,16 +62,20 @@ impl CatchUp {
         }
         let after = if stuck { position.sequence } else { reach };
         // A peer is often a moment ahead; it matters once that lasts, or a certificate names a gap.
-        let gap = tree.wants.values().any(|want| want.is_final() && now - want.since >= context.grace());
+        let has_gap = tree.wants.values().any(|want| want.is_final() && now - want.since >= context.grace());
         let peers = &*context.peers;
         let has_led =
             |peer: ValidatorId| peers[peer].ahead_since.is_some_and(|since| now - since >= patience(peers));
-        let holders: ValidatorSet =
-            context.reached(after.next()).filter(|&peer| gap || has_just_started || has_led(peer)).collect();
+        let holders: ValidatorSet = context
+            .reached(after.next())
+            .filter(|&peer| has_gap || has_just_started || has_led(peer))
+            .collect();
         // While batches are being gathered, the request may only be waiting behind them in the peer's queue.
         let far = self.asked_near_after.is_some_and(|last| stuck || !has_ample_after(tree, last));
         let sources = Sources { holders, far, blames: !gathering, ..Sources::default() };
-        let request = Request::Stretch { epoch: position.epoch, after };
+        let missing = tree.wants.values().filter(|want| want.is_final()).map(|want| want.sequence);
+        let request =
+            Request::Stretch { epoch: position.epoch, after, gap: missing.filter(|its| *its > after).min() };
         if !holders.is_empty() && context.ask(requester, &[Item::Stretch(reach)], sources, request) {
             self.asked_near_after = (!far).then_some(after);
             self.moved = if stuck { now } else { self.moved };
@@ -86,7 +90,7 @@ impl CatchUp {
         let Position { epoch, sequence: after, .. } = context.chain.position();
         let holders: ValidatorSet = context.reached(after.next()).collect();
         for peer in holders.iter().filter(|&peer| self.asked_for_nearer.insert(peer)) {
-            context.outbox.send_to(peer, &Message::Request(Request::Stretch { epoch, after }));
+            context.outbox.send_to(peer, &Message::Request(Request::Stretch { epoch, after, gap: None }));
         }
     }
 
@@ -106,7 +110,7 @@ impl CatchUp {
         let item = Item::Stretch(after);
         if requester.is_due(now, item) {
             let sources = Sources { holders, ..Sources::default() };
-            context.ask(requester, &[item], sources, Request::Stretch { epoch, after });
+            context.ask(requester, &[item], sources, Request::Stretch { epoch, after, gap: None });
         }
         let (began, end, grew) = self.trail.get_or_insert((now, after, now));
         if std::mem::replace(end, after) != after {

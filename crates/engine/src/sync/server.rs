@@ -49,9 +49,9 @@ pub fn answer_from_memory(request: &Request, chain: &Chain, mempool: &Mempool) -
             Some(held.map(|batches| Message::FetchedManifest { origin, batches }).into_iter().collect())
         }
         Request::Recovery { era } => Some(vec![Message::Recovery(proof_of_recovery(&chain.epochs, era))]),
-        Request::Stretch { epoch, after } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
+        Request::Stretch { epoch, after, .. } if (epoch, after) >= (own_epoch, certified) => Some(Vec::new()),
         // A decision has ended the epoch short of where the asker is, which the certificate shows it.
-        Request::Stretch { epoch, after } => {
+        Request::Stretch { epoch, after, .. } => {
             let Handoff { header, certificate } = chain.epochs.handoffs().after(epoch).first()?;
             let Slot { round, sequence, .. } = certificate.statement.slot;
             let proof = || Message::Proposals {

@@ -226,7 +226,8 @@ fn a_peer_that_catches_up_from_a_standstill_gets_every_block_before_the_hole() {
     let (machine, _) = Machine::at_tip(&CHAIN, QUIET);
     spoil_block(&machine, 3);
     let Replica { recovered, reader, .. } = machine.start_alone().unwrap().replica;
-    let frames = reader.serve(&Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) }).frames;
+    let frames =
+        reader.serve(&Request::Stretch { epoch: EpochNumber(1), after: Sequence(0), gap: None }).frames;
     let Ok(Message::Proposals { certificate, .. }) = Message::decode(&frames[0]) else {
         panic!("no stretch")
     };

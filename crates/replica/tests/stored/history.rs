@@ -92,7 +92,10 @@ fn a_peer_gets_the_rest_of_the_epoch_and_each_proposals_batches() {
             let proposals = steps.clone().skip(done).map(|step| step.proposal.clone()).collect();
             let stretch =
                 Message::Proposals { epoch, proposals, certificate: Some(last.certificate.clone()) };
-            assert_eq!(serve(&process, Request::Stretch { epoch, after: Sequence(done as u64) }), [stretch]);
+            assert_eq!(
+                serve(&process, Request::Stretch { epoch, after: Sequence(done as u64), gap: None }),
+                [stretch]
+            );
 
             let unknown = BatchId { digest: Digest::ZERO, bytes: 1 };
             let ids = batches.iter().map(Batch::id).chain([unknown]).collect();
@@ -105,7 +108,7 @@ fn a_peer_gets_the_rest_of_the_epoch_and_each_proposals_batches() {
             );
         }
         for after in [end_of(last).sequence, Sequence(u64::MAX)] {
-            assert_eq!(serve(&process, Request::Stretch { epoch, after }), []);
+            assert_eq!(serve(&process, Request::Stretch { epoch, after, gap: None }), []);
         }
     }
 }

@@ -123,7 +123,7 @@ fn pruning_levels_the_disk_and_keeps_handoffs_evidence_and_the_checkpoint() {
     let Replica { recovered, reader, .. } = &process.replica;
     assert!(recovered.amnesia.is_none() && machine.is_whole(recovered));
     assert_eq!(recovered.evidence, [&evidence[..4], &evidence[9..]].concat());
-    let request = Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) };
+    let request = Request::Stretch { epoch: EpochNumber(1), after: Sequence(0), gap: None };
     assert_eq!(reader.serve(&request).frames, [Message::Pruned.encode()]);
 
     let Err(ReadError::Pruned { oldest }) = process.check_accounts(Height(1)) else { panic!("not pruned") };

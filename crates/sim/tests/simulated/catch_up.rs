@@ -52,23 +52,29 @@ fn a_laggard_catches_up_among_liars_that_boast_trickle_and_alter_blocks() {
     });
 }
 
-/// The liar is near, and sends all that the laggard has missed with the last certificate alone.
-#[test]
-fn a_laggard_stores_no_overlong_commit_from_a_liar_that_leaves_out_certificates() {
+/// Machine 3 is down, and has missed so many `blocks`. Machine 0 lies, and will send them all with the last certificate alone.
+fn offer_one_long_commit(blocks: u64) -> Cluster {
     let mut cluster = quiet(lean("pbft", 4));
     cluster.kill(3);
     cluster.set_load(Some(millis(5)));
-    cluster.expect("it is far behind", seconds(120), |cluster| cluster.newest().height > Height(1500));
+    cluster.expect("it is far behind", seconds(120), |cluster| cluster.newest().height > Height(blocks));
     cluster.set_load(None);
     cluster.run_for(seconds(1));
     let commits: Vec<_> = cluster.history(0).commits_from(Height(1)).map(Result::unwrap).collect();
     let proposals =
         commits.iter().flat_map(|commit| &commit.steps).map(|step| step.proposal.clone()).collect();
     let Commit { epoch, certificate, .. } = commits.last().unwrap().clone();
-    let stretch = Message::of_stretch(epoch, Stretch { proposals, certificate });
+    let stretch = Message::of_stretch(epoch, Stretch { proposals, certificate }, None);
     lie_with(&mut cluster, 0, move |_, message| {
         matches!(message, Message::Proposals { .. }).then(|| stretch.clone())
     });
+    cluster
+}
+
+/// The liar is near.
+#[test]
+fn a_laggard_stores_no_overlong_commit_from_a_liar_that_leaves_out_certificates() {
+    let mut cluster = offer_one_long_commit(1500);
     cluster.impose(Rule::between(&[3], &[1, 2], Effect::Delay(millis(150))));
     cluster.restart(3);
     cluster.expect_voting(&[3], seconds(10));
@@ -76,6 +82,26 @@ fn a_laggard_stores_no_overlong_commit_from_a_liar_that_leaves_out_certificates(
     let lengths = cluster.history(3).commits_from(Height(1)).map(|commit| commit.unwrap().steps.len());
     let longest = lengths.max().unwrap();
     assert!(longest < 800, "one commit has {longest} steps");
+}
+
+/// The commit's holder has room on its link for one frame of an answer, and so loses the rest, as the transport would.
+#[test]
+fn a_laggard_fetches_a_commit_that_is_longer_than_a_link_has_room_for() {
+    let mut cluster = offer_one_long_commit(2400);
+    let newest = Some(cluster.newest().height);
+    let only_the_liar = cluster.impose(Rule::one_way(&[1, 2], &[3], Effect::Lose).only(&[Topic::Other]));
+    cluster.restart(3);
+    cluster.expect("it stores one commit", seconds(20), |cluster| cluster.height(3) == newest);
+    cluster.lift(only_the_liar);
+
+    let lost = lie_with(&mut cluster, 3, |_, message| {
+        matches!(message, Message::Proposals { certificate: None, .. }).then(Vec::new)
+    });
+    cluster.wipe_data(2);
+    cluster.impose(Rule::one_way(&[0, 1], &[2], Effect::Lose).only(&[Topic::Other]));
+    cluster.restart(2);
+    cluster.expect("the laggard catches up", seconds(20), |cluster| cluster.height(2) >= newest);
+    assert!(lost.get() >= 2, "the commit took only {} frames more", lost.get());
 }
 
 /// From its far peers, each of the six epochs would take two round trips of 300 ms.

@@ -57,7 +57,8 @@ fn a_flood_of_large_batches_and_requests_neither_breaks_the_cap_nor_starves_a_la
         cluster.kill(2);
         all_settle(cluster, &[0, 1]);
         cluster.restart(2);
-        let request = Message::Request(Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) });
+        let request =
+            Message::Request(Request::Stretch { epoch: EpochNumber(1), after: Sequence(0), gap: None });
         let mut sent = 0;
         while sent < 2 * share {
             let payments: Vec<_> = (0..3).map(|_| cluster.payment(SUBMISSION_TRANSFERS_MAX)).collect();
