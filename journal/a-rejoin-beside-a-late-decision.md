@@ -22,8 +22,10 @@ and the request was ordered all the same. In the logs that were read, the extra 
 
 **Fix.** A validator asks only when a quorum votes in the epoch that it is in. The test is unchanged, and 147 of 147 runs then passed under the same load.
 
-Reading found another way to the same end. A readmitted validator said that it voted before its disk knew, and a restart then took a rejoin. It now says so after that write.
+Reading found two more ways to the same end. A readmitted validator said that it voted before its disk knew, and a restart then took a rejoin. It now says so after that write.
+And `recover submit` stopped once a quorum voted, although a slow validator might not have had the decision yet. It now goes on for up to 10 s, until all that it can readmit vote.
 
 **Tests.** `a_validator_whose_certificate_comes_late_does_not_rejoin_beside_the_decision` and `a_validator_that_says_it_votes_needs_no_rejoin_after_a_restart`. Each ends in epoch 3 without its fix.
+`a_decision_is_given_to_all_that_it_may_yet_readmit` covers whom the command waits for.
 
-**Cost.** None that can be measured.
+**Cost.** `recover submit` takes 10 s longer if a validator that the decision names is down, or has far to catch up.

@@ -27,7 +27,8 @@ whether or not that recovery happened, so no rule can find the number. A number 
 
 So `propose` now refuses with `may_reuse_accounts` unless it knows, or the members give `--next-account`. It knows if so many validators remember their chains that an honest one was in every quorum:
 33 of 49, or 41 if any known chain has run `raft`. If the chain goes on under `raft`, which trusts every member, 25 do. The first version asked for 41 there too, and so refused the ordinary recovery of the larger of two sites.
- A checkpoint is not enough, since nothing shows that it is the last. Cutting one validator's high count down to 1,048,576 was a guess too, and
+A model that read that change saw that a decision may itself end the pilot, and the chain then goes on among liars. That takes 41 again (`account_numbers_are_not_taken_on_trust_where_the_decision_leaves_raft`).
+A checkpoint is not enough, since nothing shows that it is the last. Cutting one validator's high count down to 1,048,576 was a guess too, and
 now also leaves the number to the members. `show` tells each member to check it.
 `no_account_number_is_given_out_twice_although_nothing_is_left_of_the_first_recovery` is the test. It used to ask for two different numbers from a drafter that knew nothing, and now asks for the refusal first.
 

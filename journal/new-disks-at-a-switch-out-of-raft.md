@@ -27,3 +27,22 @@ which those 17 and 16 liars have committed blocks under the new protocol. It is 
 real processes. `validators_that_may_have_voted_after_the_switch_are_not_readmitted_on_the_word_of_liars` fails if one answer fewer is enough.
 
 **Cost.** None while 41 vote. A switch that has waited goes on up to a few round trips later.
+
+## The alibi was lost on the way
+
+**Found by** a model that was testing that fix, on real processes. The same stall came back if the pilot had had an earlier epoch, if the new disks started from a snapshot, or if they
+restarted while they caught up. The first tests had pilots of one epoch and 20 blocks.
+
+**Cause.** A new disk said that it had its answers as soon as they came, even at height 0, and the voters released their seals. Each of those three then dropped the answers.
+
+**Fix.** It says so only once it has caught up with the voter that asks, and voters ask only while they hold the last seal. One that stands still or lacks a recovery could not use an alibi, and no longer claims one.
+
+**Weighed** and dropped: keeping the answers from epoch to epoch. An answer belongs to a seat, and an earlier epoch's key for that seat may have been retired since. Within an epoch that cannot be:
+the engine commits only between two polls of the transport, which closes the links of replaced keys before the next. Keeping them on disk would let a restored image pass for a sound one.
+
+**What is left.** A new disk that restarts between the release of the seals and its first vote, about a round trip, counts as lost after the switch. A switch that began to wait under 0.5.0 has released its seals,
+and the changelog says so.
+
+**Tests.** The three `new_disks_vote_after_a_switch_out_of_raft_although_…` in the simulator. Each stalls with three voters without the fix.
+
+**Cost.** The seals wait until the new disks have caught up. Those could not have sealed sooner.

@@ -13,6 +13,7 @@ validators' and operators' keys too. Accounts share 1,024 records, so memory is 
 
 **Test.** `payments_that_lose_a_race_with_a_new_key_use_up_no_ration`.
 
-**What is left,** by reading. A door judges by the newest executed state. So a lying leader could show one validator a new key or account that is never committed, at the price of its lead.
+**A second way,** found by reading. A door judged by the newest executed state, so a lying leader could show one validator a new key or account that is never committed.
+[Doors now judge at the certified height](refused-by-a-proposed-key.md), which every later block builds on. `a_key_or_an_account_that_is_only_proposed_gets_no_payment_ordered` holds them to it.
 
 **Cost.** The engine decodes each committed submission once more. A lying validator that changes keys can have unauthorised submissions ordered without charge, as it could `early` ones.

@@ -336,10 +336,29 @@ impl Findings {
         self.signers.committee().validators().filter(|validator| !answered.contains(validator)).collect()
     }
 
+    fn voters(&self) -> Vec<ValidatorId> {
+        self.those(|view| view.engine.phase == Phase::Voting && view.engine.epoch == self.signers.epoch)
+    }
+
     pub fn has_quorum(&self) -> bool {
-        let votes =
-            |view: &View| view.engine.phase == Phase::Voting && view.engine.epoch == self.signers.epoch;
-        self.those(votes).len() >= self.signers.quorum()
+        self.voters().len() >= self.signers.quorum()
+    }
+
+    /// The validators that have not restarted since `decision` was drafted, and could vote after it.
+    fn readmitted_by(&self, decision: &Decision) -> Vec<ValidatorId> {
+        let unlisted = self.unlisted();
+        self.those(|view| {
+            decision.starts.contains(&(view.validator, view.engine.start))
+                && !unlisted.contains(&view.validator)
+                && !view.engine.stands_still
+        })
+    }
+
+    /// The validators that `decision` may yet readmit. One that does not answer may only be slow.
+    pub fn stragglers(&self, decision: &Decision) -> Vec<ValidatorId> {
+        let (possible, voters) = ([self.readmitted_by(decision), self.silent()].concat(), self.voters());
+        let named = decision.starts.iter().map(|(validator, _)| *validator);
+        named.filter(|its| possible.contains(its) && !voters.contains(its)).collect()
     }
 
     pub fn epoch(&self) -> EpochNumber {
@@ -360,10 +379,8 @@ impl Findings {
         let (height, quorum, base) =
             (self.certified.height, self.sealers_needed(decision.base), decision.base);
         let unlisted = self.unlisted();
-        let is_named = |view: &View| decision.starts.contains(&(view.validator, view.engine.start));
         let standing_still = self.those(|view| view.engine.stands_still);
-        let can_seal = |view: &View| !unlisted.contains(&view.validator) && !view.engine.stands_still;
-        let readmitted = self.those(|view| is_named(view) && can_seal(view)).len();
+        let readmitted = self.readmitted_by(decision).len();
         // Once the decision is under way, its own proposal is the furthest.
         let closing = decision.proposal().id();
         let is_left_out = |its: Frontier| its.proposal != closing && (its > base || its.height > base.height);
@@ -765,6 +782,30 @@ mod tests {
             findings.require_numbers_known(&findings.draft(true, 0)).is_ok()
         };
         assert_eq!([None, Some(Turn::Next), Some(Turn::Sealed)].map(is_known), [true, false, false]);
+    }
+
+    /// Of six that it names, 0 votes, 1 has yet to, 2 is in an earlier epoch, 3 has restarted, 4 has another key, and 5 is silent.
+    #[test]
+    fn a_decision_is_given_to_all_that_it_may_yet_readmit() {
+        let mut findings = findings(7, FaultModel::Byzantine, (0..6).map(|its| view(its, 9, 0, 9)).collect());
+        let decision = findings.draft(true, 0);
+        for view in &mut findings.views {
+            let engine = &mut view.engine;
+            (engine.epoch, engine.key) = (findings.signers.epoch, None);
+            match view.validator.0 {
+                0 => continue,
+                2 => {
+                    engine.epoch = EpochNumber(0);
+                    continue;
+                }
+                3 => engine.start = start_id(77),
+                4 => engine.key = Some(findings.signers.keys[0]),
+                _ => {}
+            }
+            engine.phase = Phase::Following { reason: String::new() };
+        }
+        findings.views.pop();
+        assert_eq!(findings.stragglers(&decision), [1, 2, 5].map(ValidatorId));
     }
 
     #[test]

@@ -22,6 +22,9 @@ use crate::user::motion_file::{ApproveArgs, Business, MotionFile};
 
 /// Validators may first have to catch up, so the decision is given to them again this often.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// Once a quorum votes, the rest are given the decision for this long. One that misses it, or is restarted before it
+/// votes, must end another epoch with a rejoin.
+const STRAGGLERS_WAIT_MAX: Duration = Duration::from_secs(10);
 
 /// Go on in a new epoch after more disks are lost than the network can spare, by a decision that members approve
 #[derive(clap::Args)]
@@ -249,10 +252,21 @@ async fn submit(
             )
         })?;
     }
-    while !(findings.has_carried_out(decision) && findings.has_quorum()) {
+    let mut recovered_at = None;
+    loop {
+        let is_recovered = findings.has_carried_out(decision) && findings.has_quorum();
+        if is_recovered {
+            let patience_ends =
+                deadline.min(*recovered_at.get_or_insert(Instant::now()) + STRAGGLERS_WAIT_MAX);
+            if findings.stragglers(decision).iter().all(|its| asking.without.contains(its))
+                || Instant::now() > patience_ends
+            {
+                return Ok(findings);
+            }
+        }
         let hasty = client.with_timeout(DELIVERY_INTERVAL);
         let answers = join_all(client.validators().map(|validator| hasty.recover(validator, approved))).await;
-        if Instant::now() > deadline {
+        if !is_recovered && Instant::now() > deadline {
             let refusals = answers.iter().enumerate().filter_map(|(validator, answer)| {
                 Some(format!("\nvalidator {validator}: {}", answer.as_ref().err()?))
             });
@@ -266,7 +280,6 @@ async fn submit(
         sleep(DELIVERY_INTERVAL).await;
         findings = Findings::gather(client, &asking.without).await.unwrap_or(findings);
     }
-    Ok(findings)
 }
 
 fn recovered(decision: &Decision, epoch: EpochNumber) -> Report {
