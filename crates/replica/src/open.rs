@@ -48,7 +48,9 @@ fn chain_files(disks: &Disks) -> Result<Vec<String>, StoreError> {
                 && numbers.chars().all(|its| its.is_ascii_digit() || its == '-')
                 && (["log", "patch", "snapshot", "activity"].contains(&kind) || kind.ends_with("-index"))
         }
-        None => name == PAGES_FILE || name.starts_with("old-names") || name.starts_with("scrubbed-"),
+        None => {
+            [PAGES_FILE, "old-names", "further-payers", "scrubbed-"].iter().any(|its| name.starts_with(its))
+        }
     };
     Ok(disks.data.list()?.into_iter().filter(is_of_chain).collect())
 }
