@@ -20,6 +20,9 @@ const GATHERED_SEQUENCES_MAX: u64 = 2048;
 const WANTS_MAX: usize = 1024;
 /// Beyond this, ready proposals are shed. The rest of the room is then always free for those that progress needs.
 const READY_BYTES_MAX: usize = PROPOSALS_BYTES_MAX / 2;
+/// Beyond this, a crash epoch takes only final proposals. Its protocol takes any entry on trust, but members may turn liar
+/// once the others have left it, and a laggard needs room for a commit whatever it has been sent.
+const TRUSTED_BYTES_MAX: usize = PROPOSALS_BYTES_MAX / 4 * 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
@@ -310,13 +313,16 @@ impl Tree {
             );
         }
         self.want(now, id, sequence, backing, backers);
-        while self.proposal_bytes() > PROPOSALS_BYTES_MAX {
+        let undecided_bytes_max =
+            if self.model == FaultModel::Crash { TRUSTED_BYTES_MAX } else { PROPOSALS_BYTES_MAX };
+        while self.proposal_bytes() > undecided_bytes_max {
             let usefulness = |node: &Node| {
                 let round = (!node.is_final()).then_some(node.proposal.round);
                 (node.backing, round, Reverse(node.proposal.sequence))
             };
             let least_useful = self.unready.iter().min_by_key(|(_, id)| usefulness(&self.nodes[id]));
-            let Some(&(_, id)) = least_useful else { break };
+            let must_go = |id| !self.nodes[id].is_final() || self.proposal_bytes() > PROPOSALS_BYTES_MAX;
+            let Some(&(_, id)) = least_useful.filter(|(_, id)| must_go(id)) else { break };
             self.discard(id, pool);
         }
     }

@@ -134,6 +134,50 @@ fn liars_of_a_byzantine_epoch_cannot_fork_the_raft_epoch_before_it_at_49() {
     liars_offer_laggards_a_rival(49, false);
 }
 
+/// The laggard misses the switch. A member then turns liar, sends it more entries than it has room for, and falls silent.
+#[test]
+fn a_liars_forks_do_not_keep_a_laggard_in_the_raft_epoch() {
+    for restarts in [false, true] {
+        let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..lean("raft", 4) });
+        let (laggard, liar, honest) = (2, 3, [0, 1, 2]);
+        cluster.settle(1, &cluster.everyone(), SOON);
+        cluster.run_for(seconds(1));
+        let (before, cut) = (last_seal(&cluster), cluster.isolate(&[laggard]));
+        switch(&mut cluster, "pbft", &[0, 1, liar]);
+        cluster.pause(liar);
+        cluster.impose(Rule::between(&[laggard], &[0, 1], Effect::Lose));
+        cluster.lift(cut);
+        cluster.run_for(millis(300));
+        // The last ones are smaller than any true entry, and fill what the others leave.
+        let memos =
+            [(8000, limits::MEMO_BYTES_MAX), (50, 0)].map(|(count, bytes)| vec![bytes; count]).concat();
+        for (number, memo_bytes) in (0..).zip(memos) {
+            let fork = Proposal::new(ProposalContent {
+                parent: before.subject,
+                sequence: before.slot.sequence.next(),
+                round: Round(100),
+                proposer: id(liar),
+                time: Timestamp(number),
+                memo: vec![0; memo_bytes],
+                batches: Vec::new(),
+            });
+            cluster.give(laggard, Input::Frame { from: id(liar), frame: offer(PILOT, &fork).encode() });
+            if number % 200 == 0 {
+                cluster.run_for(millis(10));
+            }
+        }
+        cluster.run_for(seconds(1));
+        assert!(buffered_bytes(&cluster, laggard) > 5 << 20);
+        cluster.witness.faulty.insert(id(liar));
+        if restarts {
+            cluster.kill(laggard);
+            cluster.restart(laggard);
+        }
+        cluster.heal_network();
+        cluster.settle(0, &honest, seconds(15));
+    }
+}
+
 #[test]
 fn a_validator_without_its_disk_seals_the_last_block_of_a_raft_epoch() {
     run(Setup::new("raft", 7), |cluster| {
