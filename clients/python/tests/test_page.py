@@ -18,6 +18,12 @@ FIRST, SERVICE = re.findall(
 )
 
 
+def stored(folder: Path, column: str) -> list[bytes]:
+    with closing(sqlite3.connect(folder / "payments.db")) as db, suppress(sqlite3.OperationalError):
+        return [row[0] for row in db.execute(f"SELECT {column} FROM payments WHERE {column} NOT NULL")]
+    return []
+
+
 def test_the_first_program_pays_once(folder: Path) -> None:
     for _ in range(2):
         printed = subprocess.check_output([sys.executable, "-c", FIRST], cwd=folder.parent, text=True)
@@ -32,31 +38,26 @@ def test_the_service_pays_each_invoice_once_across_a_crash_and_a_lost_database(c
     (folder / "pay.py").write_text(SERVICE)
     service = [sys.executable, "pay.py", ".", "invoices.csv"]
 
-    def stored(column: str) -> list[bytes]:
-        with closing(sqlite3.connect(folder / "payments.db")) as db, suppress(sqlite3.OperationalError):
-            return [row[0] for row in db.execute(f"SELECT {column} FROM payments WHERE {column} NOT NULL")]
-        return []
-
     with Client(cluster.network) as client:
         client.latest_account(2)
         # Without a quorum, the service has sent payments and heard of none when it is killed.
         for validator in (2, 3):
             cluster.nodes[validator].send_signal(signal.SIGSTOP)
         with subprocess.Popen(service, cwd=folder) as crashing:
-            while not stored("signed"):
+            while not stored(folder, "signed"):
                 assert crashing.poll() is None
                 time.sleep(0.05)
             time.sleep(1)
             crashing.kill()
         for validator in (2, 3):
             cluster.nodes[validator].send_signal(signal.SIGCONT)
-        assert not stored("outcome")
+        assert not stored(folder, "outcome")
 
         for _ in range(2):
             printed = subprocess.check_output(service, cwd=folder, text=True)
             assert printed == f"('settled', {count}, {total}) ('unknown_account', 1, 5)\n"
             assert client.latest_account(2).balance == 10**9 + total
-            assert check_receipt(cluster.network.genesis, stored("receipt")[0])
+            assert check_receipt(cluster.network.genesis, stored(folder, "receipt")[0])
             (folder / "payments.db").unlink()
             # The second run reads two joined files as a spreadsheet saves them, after runs with mistakes.
             for mistake in ("to-nobody,99,-5\n", "n" * 65 + ",2,5\n", "to-nobody\u200b,2,5\n"):
@@ -72,4 +73,20 @@ def test_the_service_pays_once_its_wrong_key_is_mended(cluster: Cluster) -> None
         program = SERVICE.replace("test_account_key(PAYER)", f"test_account_key({key})")
         ran = subprocess.run([sys.executable, "-c", program, ".", "invoices.csv"], cwd=cluster.folder)
         assert ran.returncode == status
+    assert cluster.run("balance 2")["balance"] == 10**9 + 1050
+
+
+def test_the_service_pays_once_its_fast_clock_is_right_again(cluster: Cluster) -> None:
+    folder = cluster.folder
+    (folder / "invoices.csv").write_text("invoice-17,2,1050\n")
+    an_hour_fast = "import time\ntime.time_ns = lambda right=time.time_ns: right() + 3600 * 10**9\n"
+    fast, right = (
+        [sys.executable, "-c", start + SERVICE, ".", "invoices.csv"] for start in (an_hour_fast, "")
+    )
+    with subprocess.Popen(fast, cwd=folder) as early:
+        while not stored(folder, "signed"):
+            assert early.poll() is None
+            time.sleep(0.05)
+        early.kill()
+    subprocess.run(right, cwd=folder, timeout=60, check=True)
     assert cluster.run("balance 2")["balance"] == 10**9 + 1050

@@ -74,7 +74,7 @@ impl SnapshotFile {
 
     pub fn open(disk: &dyn Disk, network: &NetworkId, height: Height) -> Result<Option<Self>, StoreError> {
         let name = Self::name(height);
-        let Some(file) = disk.open(&name)? else { return Ok(None) };
+        let Some(file) = disk.open(&name)?.filter(|_| name != BARRIER_FILE) else { return Ok(None) };
         let mut this = Self { name, file, ends: Vec::new() };
         if !Preamble::check(&this.file.read(0, Preamble::BYTES)?, network, &this.name)? {
             return Err(this.damaged(0));

@@ -115,6 +115,17 @@ fn a_start_shuts_earlier_releases_out_before_it_changes_their_log() {
     }
 }
 
+#[test]
+fn no_peers_request_lets_earlier_releases_in_again() {
+    let chain = Chain::of_earlier_release(FormatVersion::V2, 6, 24);
+    let (data, mark) = disks_of_sample(2);
+    let mut machine = Machine { data, mark, ..Machine::new(&chain, SETTINGS) };
+    let process = machine.run_to(usize::MAX);
+    process.replica.reader.serve(&Request::SnapshotPiece { height: Height(0), number: 0 });
+    let bars = |name: &String| bars_earlier_releases(&contents(&machine.data, name));
+    assert!(machine.files("00000000000000000000.snapshot").iter().any(bars));
+}
+
 fn open_the_sample(version: u32, rules: FormatVersion, tip_hash: &str) {
     let Chain { genesis, accounts, .. } = Chain::new(6, 0);
     let genesis = Genesis { version: rules as u32, ..genesis };
