@@ -112,7 +112,7 @@ fn start<Accounts: Iterator<Item = Account>>(
     let Origin { mut base, snapshot, lacks_names } = origins.choose(&listed, &archive)?;
     let Store { mut recovered, log, history, upkeep } =
         scan.open(settings.me, base.clone(), settings.segment_bytes)?;
-    if was_empty {
+    if was_empty || recovered.is_still_a_copy() {
         recovered.amnesia = Some(EMPTY_DISK.into());
     }
     let (start, handoffs, ledger) = match snapshot {

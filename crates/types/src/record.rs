@@ -85,6 +85,15 @@ pub struct Recovered {
     pub standstill: Option<String>,
 }
 
+impl Recovered {
+    /// Whether nothing is amiss but that the log began empty. It stays short of the mark until the validator is
+    /// readmitted. A checkpoint's state begins with the amnesia that it was saved under.
+    pub fn is_still_a_copy(&self) -> bool {
+        self.amnesia.as_ref().is_some_and(|reason| reason.starts_with(SHORT_OF_MARK))
+            && self.checkpoint.as_ref().is_some_and(|its| its.state.starts_with(&encode(&Some(EMPTY_DISK))))
+    }
+}
+
 /// Consecutive proposals of one epoch and the certificate of the last: the unit of catch-up.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stretch {
