@@ -39,9 +39,8 @@ pub enum Input {
     Link { peer: ValidatorId, up: bool },
     /// This machine's clock, about once a second.
     WallClock(Timestamp),
-    /// Every 100 ms, for each link that is up: how long its frames now take to arrive and be acknowledged, and the bytes
-    /// that have arrived since the last time. Without it, the line counts as wide.
-    Deliveries(Vec<(ValidatorId, std::time::Duration, usize)>),
+    /// Every 100 ms, for each link that is up. Without it, the line counts as wide.
+    Deliveries(Vec<(ValidatorId, link::Delivery)>),
     /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
     /// Asks how high a read of the latest state must be. Tokens must rise.

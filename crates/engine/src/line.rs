@@ -1,51 +1,62 @@
-//! What this validator's line can carry, once the line has been found full.
+//! What this validator's line can carry, once its own traffic has filled it.
 //!
 //! All other intervals and windows assume that bytes cost little. On a full line they would add batches, proposals and
-//! repeats faster than those arrive, and nothing would commit. So while frames queue, the *rate* falls below what got
-//! through, and each kind of traffic keeps to its share of that. The rate climbs while nothing queues, ever faster, and
-//! is then forgotten. A line that has not lately been full limits nothing.
+//! repeats faster than those arrive, and nothing would commit.
 //!
-//! The line counts as full only if no quorum gets its frames in time, so liars alone cannot make it seem so.
+//! Frames are also late after an outage or a loss, and behind another sender's queue, where sending less gains nothing.
+//! So delay only lengthens waits. The evidence for a limit is a *backlog*: bytes that congestion control holds back on
+//! the way to every quorum, while the line carries about as much as it lately has. Each kind of traffic then keeps to
+//! its share of that *peak*, times a *gain*. The gain falls only while a backlog stands, and otherwise doubles every
+//! 1.4 s until it is forgotten. So a limit that leaves the line idle cannot last.
 
 use std::time::Duration;
 
 use switchyard_types::Time;
+use switchyard_types::link::Delivery;
 
 use crate::peers::debt::Debt;
 use crate::tuning::QUEUEING_MAX;
 use crate::{Room, ms};
 
 /// One pause, or one lost packet, holds up fewer samples in a row.
-const QUEUED_SAMPLES_MIN: u32 = 3;
+const STANDING_SAMPLES: usize = 3;
 const DELAY_MAX: Duration = ms(3000);
 const DELAY_MEMORY: Duration = ms(2000);
 const DELIVERY_MEMORY: Duration = ms(400);
-/// What a queue leaves of the rate, and again after each such time in which it has not shrunk.
-const CUT: f64 = 0.8;
-const CUT_INTERVAL: Duration = ms(500);
-/// Only this part of the rate is used until the queue has gone.
-const DRAINING: f64 = 0.25;
-const BYTES_PER_SECOND_MIN: f64 = 32e3;
-/// In a second, the rate's logarithm grows by this much, and by as much again for each second without a queue.
-const GROWTH: f64 = 0.04;
-/// By then the rate has grown a hundredfold.
-const MEMORY: Duration = ms(15_000);
+/// The peak counts for between one and two of these.
+const PEAK_PERIOD: Duration = ms(2000);
+const PEAK_BYTES_PER_SECOND_MIN: f64 = 32e3;
+/// A line that carries less than this part of its peak is failing, and not full.
+const BUSY: f64 = 0.6;
+/// One that carries less than this is out, and gets so long afterwards to clear what has piled up.
+const OUTAGE: (f64, Duration) = (8e3, ms(1500));
+/// The standing backlog, on average, at which the gain is one.
+const BACKLOG_TARGET: Duration = ms(15);
+const BACKLOG_MAX: Duration = ms(1000);
+const BACKLOG_MEMORY: Duration = ms(2000);
+/// The present backlog halves the gain with each such time that it needs.
+const BACKLOG_HALVING: Duration = ms(200);
+const GAIN_MIN: f64 = 0.25;
+/// Past this, nothing is limited.
+const GAIN_MAX: f64 = 30.0;
 /// What the votes on one proposal come to, for each validator that they are sent to.
 const PROPOSAL_BYTES_PER_PEER: usize = 1 << 10;
 const PROPOSAL_INTERVAL_MAX: Duration = ms(250);
-/// New batches are taken this far ahead of the rate. Old ones are sent again further ahead, so they come first.
-const INTAKE_AHEAD: Duration = ms(50);
+/// So much of their share is saved up for new batches. It outlasts the longest time between two of them.
+const INTAKE_BURST: Duration = ms(300);
 const RESENDING_AHEAD: Duration = ms(500);
-/// None is taken while those that wait to be proposed are worth more of the rate than this.
+/// No batch is taken while those that wait to be proposed are worth more of their share than this.
 const WAITING_MAX: Duration = ms(500);
-/// The most that one batch holds up the next, since the rate may have grown by then.
-const BATCH_TIME_MAX: Duration = ms(5000);
+/// The most that one message holds up the next of its kind, since the line may be wide again by then.
+const MESSAGE_TIME_MAX: Duration = ms(3000);
 
-/// The parts of the rate.
+/// The parts of the peak.
 #[derive(Clone, Copy)]
 pub enum Share {
     Batches = 2,
     Proposals = 4,
+    /// Batches that are sent again, and again answers to peers' requests.
+    Copies = 5,
     /// Reports of late batches, and again repeats of votes.
     Repeats = 8,
 }
@@ -55,72 +66,95 @@ pub struct Line {
     sampled: Time,
     /// Bytes a second.
     delivered: f64,
-    rate: Option<f64>,
-    queued_samples: u32,
-    last_full: Time,
-    /// When the rate was last reviewed for a cut, and the delay then.
-    last_cut: (Time, Duration),
-    /// How long frames now queue, if the line is full.
+    /// The most that it has been in the last period and in this one, and when this one began.
+    peaks: ([f64; 2], Time),
+    outage_cleared: Time,
+    /// The last samples' delays, and their backlogs where those count.
+    recent: [(Duration, Duration); STANDING_SAMPLES],
+    /// The longest that frames have lately queued, whatever for.
     delay: Duration,
-    /// The longest that they lately have.
-    recent_delay: Duration,
-    batches: Debt,
+    /// How long the unsent bytes need at the peak.
+    backlog: Duration,
+    /// The average standing backlog, as a multiple of its target.
+    pressure: f64,
+    is_full: bool,
+    intake_bytes: f64,
+    resending: Debt,
 }
 
 impl Line {
-    /// Takes how long frames queue on their way to a quorum, and the bytes that have arrived since the last sample.
-    pub fn sample(&mut self, now: Time, delay: Duration, delivered_bytes: usize) {
+    /// Takes a sample of the whole line, whose time is how long frames queue on their way to a quorum.
+    pub fn sample(&mut self, now: Time, Delivery { time, delivered_bytes, unsent_bytes }: Delivery) {
         let gap = (now - std::mem::replace(&mut self.sampled, now)).max(ms(1));
-        let weight = gap.div_duration_f64(DELIVERY_MEMORY).min(1.0);
-        self.delivered += weight * (delivered_bytes as f64 / gap.as_secs_f64() - self.delivered);
-        self.queued_samples = if delay > QUEUEING_MAX { self.queued_samples.saturating_add(1) } else { 0 };
-        self.delay = if self.queued_samples < QUEUED_SAMPLES_MIN { ms(0) } else { delay.min(DELAY_MAX) };
-        let fading = (-gap.div_duration_f64(DELAY_MEMORY)).exp();
-        self.recent_delay = self.recent_delay.mul_f64(fading).max(self.delay);
-        let calm = now - self.last_full;
-        if !self.delay.is_zero() {
-            if self.rate.is_none() {
-                let (delay_ms, bytes_per_second) = (delay.as_millis() as u64, self.delivered as u64);
-                tracing::info!(
-                    delay_ms,
-                    bytes_per_second,
-                    "the line is full, so this validator takes less load"
-                );
-            }
-            // What gets through shows the line's rate only before the draining has begun.
-            let is_new = self.rate.is_none() || calm > 2 * CUT_INTERVAL;
-            if is_new || now - self.last_cut.0 >= CUT_INTERVAL {
-                let rate = self.rate.unwrap_or(f64::MAX).min(if is_new { self.delivered } else { f64::MAX });
-                let cut = if is_new || self.delay >= self.last_cut.1 { CUT } else { 1.0 };
-                (self.rate, self.last_cut) = (Some(BYTES_PER_SECOND_MIN.max(rate * cut)), (now, self.delay));
-            }
-            self.last_full = now;
-        } else if self.queued_samples == 0 {
-            let growth = (GROWTH * (1.0 + calm.as_secs_f64()) * gap.as_secs_f64()).exp();
-            self.rate = self.rate.filter(|_| calm < MEMORY).map(|rate| rate * growth);
+        let weight = |memory| gap.div_duration_f64(memory).min(1.0);
+        let carried = delivered_bytes as f64 / gap.as_secs_f64();
+        self.delivered += weight(DELIVERY_MEMORY) * (carried - self.delivered);
+        let (peaks, began) = &mut self.peaks;
+        if now - *began >= PEAK_PERIOD {
+            (*peaks, *began) = ([peaks[1], 0.0], now);
         }
+        peaks[1] = peaks[1].max(self.delivered);
+        self.backlog = Duration::from_secs_f64(unsent_bytes as f64 / self.peak());
+
+        let is_busy = self.delivered > BUSY * self.peak();
+        if !is_busy && carried < OUTAGE.0 && self.backlog > QUEUEING_MAX {
+            self.outage_cleared = now + OUTAGE.1;
+        }
+        let evidence = if is_busy && now >= self.outage_cleared { self.backlog } else { Duration::ZERO };
+        self.recent.rotate_left(1);
+        self.recent[STANDING_SAMPLES - 1] = (time, evidence);
+        let is_queued = self.recent.iter().all(|(time, _)| *time > QUEUEING_MAX);
+        let standing = self.recent.iter().map(|(_, backlog)| *backlog).fold(BACKLOG_MAX, Duration::min);
+
+        self.delay = self.delay.mul_f64((-gap.div_duration_f64(DELAY_MEMORY)).exp());
+        if is_queued {
+            self.delay = self.delay.max(time.min(DELAY_MAX));
+        }
+        self.pressure += weight(BACKLOG_MEMORY) * (standing.div_duration_f64(BACKLOG_TARGET) - self.pressure);
+        self.pressure = self.pressure.min(1.0 / GAIN_MIN);
+        if !self.is_full && is_queued && self.pressure > 1.0 {
+            let (delay_ms, bytes_per_second) = (time.as_millis() as u64, self.peak() as u64);
+            tracing::info!(delay_ms, bytes_per_second, "the line is full, so this validator takes less load");
+            (self.is_full, self.intake_bytes) = (true, 0.0);
+        }
+        self.is_full &= self.pressure > 1.0 / GAIN_MAX;
+        if let Some(rate) = self.bytes_per_second(Share::Batches) {
+            let saved = self.intake_bytes + rate * gap.as_secs_f64();
+            self.intake_bytes = saved.clamp(-self.peak(), rate * INTAKE_BURST.as_secs_f64());
+        }
+    }
+
+    fn peak(&self) -> f64 {
+        self.peaks.0.into_iter().fold(PEAK_BYTES_PER_SECOND_MIN, f64::max)
     }
 
     /// What every wait for the others must allow for.
     pub fn delay(&self) -> Duration {
-        if self.rate.is_some() { self.recent_delay } else { Duration::ZERO }
+        self.delay
     }
 
     /// What a leader is allowed on top, since the others' lines are probably as narrow, and its own is the busiest.
     pub fn patience(&self) -> Duration {
-        let left = 1.0 - (self.sampled - self.last_full).div_duration_f64(MEMORY).min(1.0);
-        self.rate.map_or(Duration::ZERO, |_| WAITING_MAX.mul_f64(left))
+        if self.is_full { WAITING_MAX } else { Duration::ZERO }
     }
 
-    /// Unless the line is wide.
+    /// Unless the line is wide. Only batches and copies go beyond their share, to find out whether it has widened.
     pub fn bytes_per_second(&self, share: Share) -> Option<f64> {
-        let usable = if self.delay.is_zero() { 1.0 } else { DRAINING };
-        self.rate.map(|rate| rate * usable / f64::from(share as u8))
+        let gain_max = if matches!(share, Share::Batches | Share::Copies) { GAIN_MAX } else { 1.0 };
+        self.is_full.then(|| {
+            let gain = (-self.backlog.div_duration_f64(BACKLOG_HALVING)).exp2() / self.pressure;
+            self.peak() * gain.clamp(GAIN_MIN, gain_max) / f64::from(share as u8)
+        })
     }
 
-    /// How long `bytes` take at their share of the rate.
+    /// How long `bytes` take at their share.
     pub fn time_for(&self, share: Share, bytes: usize) -> Duration {
         Duration::from_secs_f64(self.bytes_per_second(share).map_or(0.0, |rate| bytes as f64 / rate))
+    }
+
+    /// How long a copy of so many `bytes` holds up the next.
+    pub fn copy_time(&self, bytes: usize) -> Duration {
+        self.time_for(Share::Copies, bytes).min(MESSAGE_TIME_MAX)
     }
 
     /// The least time between two proposals whose votes go to so many `peers`.
@@ -128,16 +162,17 @@ impl Line {
         self.time_for(Share::Proposals, peers * PROPOSAL_BYTES_PER_PEER).min(PROPOSAL_INTERVAL_MAX)
     }
 
-    /// For what a batch of this validator's puts on the line.
-    pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.batches.charge(now, self.time_for(Share::Batches, bytes).min(BATCH_TIME_MAX));
+    /// For what a new batch of this validator's puts on the line.
+    pub fn charge(&mut self, bytes: usize) {
+        self.intake_bytes -= bytes as f64;
     }
 
-    /// Whether a batch may be sent once more, which is then charged. While frames queue, its last copy is among them.
+    /// Whether a batch may be sent once more, which is then charged. In a backlog, its last copy is still there.
     pub fn afford_resending(&mut self, now: Time, bytes: usize) -> bool {
-        let is_affordable = self.delay.is_zero() && self.batches.owed(now) < RESENDING_AHEAD;
+        let is_affordable =
+            !self.is_full || self.backlog < QUEUEING_MAX && self.resending.owed(now) < RESENDING_AHEAD;
         if is_affordable {
-            self.charge(now, bytes);
+            self.resending.charge(now, self.copy_time(bytes));
         }
         is_affordable
     }
@@ -146,13 +181,11 @@ impl Line {
     /// yet to be proposed. Those show a queue that is elsewhere, such as at the leader's line.
     pub fn narrow(&self, now: Time, room: Room, copies: usize, waiting_bytes: usize) -> Room {
         let Some(rate) = self.bytes_per_second(Share::Batches) else { return room };
-        if self.batches.owed(now) > INTAKE_AHEAD
-            || self.time_for(Share::Batches, waiting_bytes * copies) > WAITING_MAX
-        {
+        let bytes = self.intake_bytes + rate * (now - self.sampled).as_secs_f64();
+        if bytes <= 0.0 || self.time_for(Share::Batches, waiting_bytes * copies) > WAITING_MAX {
             return Room::default();
         }
-        let bytes = rate * QUEUEING_MAX.as_secs_f64() / copies as f64;
-        Room { line_bytes: bytes.ceil() as usize, ..room }
+        Room { line_bytes: (bytes / copies as f64).ceil() as usize, ..room }
     }
 }
 
@@ -162,12 +195,19 @@ mod tests {
 
     const WIDE: Room = Room { bytes: 1 << 20, window_bytes: 1 << 20, line_bytes: usize::MAX };
     const STEP: Duration = ms(100);
+    /// In each step.
+    const LOAD_BYTES: usize = 50_000;
 
-    /// A line whose frames queue for each of these times in turn, while 500 KB a second get through.
-    fn after(delays_ms: impl IntoIterator<Item = u64>) -> Line {
+    /// A delay in milliseconds, and what is delivered and what is unsent, in steps' loads.
+    type Step = (u64, usize, usize);
+    const CALM: Step = (0, 1, 0);
+    const FULL: Step = (500, 1, 5);
+
+    fn after(steps: impl IntoIterator<Item = Step>) -> Line {
         let mut line = Line::default();
-        for delay in [0; 30].into_iter().chain(delays_ms) {
-            line.sample(line.sampled + STEP, ms(delay), 50_000);
+        for (delay, delivered, unsent) in [CALM; 30].into_iter().chain(steps) {
+            let [delivered_bytes, unsent_bytes] = [delivered, unsent].map(|loads| loads * LOAD_BYTES);
+            line.sample(line.sampled + STEP, Delivery { time: ms(delay), delivered_bytes, unsent_bytes });
         }
         line
     }
@@ -176,43 +216,76 @@ mod tests {
         let now = line.sampled;
         line.afford_resending(now, 1 << 30)
             && line.narrow(now, WIDE, 48, 1 << 30) == WIDE
-            && (line.delay() + line.patience() + line.proposal_interval(49)).is_zero()
+            && (line.patience() + line.proposal_interval(49) + line.copy_time(1 << 30)).is_zero()
     }
 
     #[test]
     fn pauses_limit_nothing_and_a_queue_is_forgotten() {
-        assert!(limits_nothing(after([2000, 2000, 0].repeat(20))));
-        assert!(!limits_nothing(after([200; 3])));
-        assert!(limits_nothing(after([2000; 100].into_iter().chain([0; 150]))));
+        let paused = after([(2000, 1, 20), (2000, 1, 20), CALM].repeat(20));
+        assert!(paused.delay().is_zero() && limits_nothing(paused));
+        assert!(!limits_nothing(after([FULL; 3])));
+        assert!(limits_nothing(after([(2000, 1, 20); 100].into_iter().chain([CALM; 100]))));
+        assert!(after([(2000, 1, 20); 100].into_iter().chain([CALM; 150])).delay() < ms(2));
+    }
+
+    #[test]
+    fn an_outage_limits_nothing() {
+        for length in [4, 7, 15, 28] {
+            let out = (1..=length).map(|step| (100 * step as u64, 0, step));
+            // TCP takes some round trips to clear what has piled up.
+            let clearing = (0..length).rev().step_by(2).map(|left| (100 * left as u64, 3, left));
+            let steps: Vec<_> = out.chain(clearing).collect();
+            assert!((0..=steps.len()).all(|end| limits_nothing(after(steps[..end].to_vec()))), "{length}");
+        }
+    }
+
+    #[test]
+    fn another_senders_queue_only_lengthens_waits() {
+        let line = after([(500, 1, 0); 100]);
+        assert_eq!(line.delay(), ms(500));
+        assert!(limits_nothing(line));
     }
 
     #[test]
     fn no_batch_is_sent_again_while_frames_queue() {
         let affords = |mut line: Line| line.afford_resending(line.sampled, 100);
-        assert_eq!([after([200; 3]), after([200, 200, 200, 0])].map(affords), [false, true]);
+        assert_eq!([after([FULL; 3]), after([FULL, FULL, FULL, CALM])].map(affords), [false, true]);
+    }
+
+    /// Clients without end, before a line that carries each of these numbers of bytes in a step. Returns what each step
+    /// delivered, and how long its queue was.
+    fn carry(capacities: &[usize]) -> Vec<(usize, Duration)> {
+        const COPIES: usize = 6;
+        let (mut line, mut queue) = (Line::default(), capacities[0] * 10);
+        let step = |&capacity: &usize| {
+            let start = line.sampled;
+            for now in (0..10).map(|tick| start + ms(10) * tick) {
+                let bytes = line.narrow(now, WIDE, COPIES, 0).line_bytes.min(capacity / 30) * COPIES;
+                line.charge(bytes);
+                queue += bytes;
+            }
+            let delivered_bytes = queue.min(capacity);
+            queue -= delivered_bytes;
+            let time = STEP.mul_f64(queue as f64 / capacity as f64);
+            line.sample(start + STEP, Delivery { time, delivered_bytes, unsent_bytes: queue });
+            (delivered_bytes, time)
+        };
+        capacities.iter().map(step).collect()
     }
 
     #[test]
     fn clients_without_end_keep_a_line_busy_and_its_queue_short() {
-        const COPIES: usize = 6;
         for capacity in [12_000, 50_000, 5_000_000] {
-            let (mut line, mut queue, mut carried, mut longest) = (Line::default(), capacity * 10, 0, ms(0));
-            for step in 1..=1200 {
-                let start = Time(0) + STEP * step;
-                for now in (0..10).map(|tick| start + ms(10) * tick) {
-                    let bytes = line.narrow(now, WIDE, COPIES, 0).line_bytes.min(capacity / 30) * COPIES;
-                    line.charge(now, bytes);
-                    queue += bytes;
-                }
-                let delivered = queue.min(capacity);
-                queue -= delivered;
-                let delay = STEP.mul_f64(queue as f64 / capacity as f64);
-                line.sample(start + STEP, delay, delivered);
-                if step > 200 {
-                    (carried, longest) = (carried + delivered, longest.max(delay));
-                }
-            }
+            let steps = carry(&[capacity; 1200]).split_off(200);
+            let carried: usize = steps.iter().map(|(bytes, _)| bytes).sum();
+            let longest = steps.iter().map(|(_, queue)| *queue).max().unwrap();
             assert!(carried > capacity * 500 && longest < ms(500), "{capacity}: {carried}, {longest:?}");
         }
+    }
+
+    #[test]
+    fn a_line_that_widens_a_hundredfold_is_used_within_five_seconds() {
+        let steps = carry(&[[12_000; 200].as_slice(), &[1_200_000; 50]].concat());
+        assert_eq!(steps[249].0, 1_200_000);
     }
 }

@@ -1,9 +1,10 @@
 //! How long bytes wait in a TCP connection, most of which they spend in the kernel.
 
 use std::collections::VecDeque;
-use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Instant;
+
+use switchyard_types::link::Delivery;
 
 /// More than a link's patience with a deaf peer takes.
 const MARKS_MAX: usize = 128;
@@ -18,15 +19,15 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// Returns the oldest sample at which something was waiting that still is, and the bytes delivered since the last.
+    /// Its time runs from the oldest sample at which something was waiting that still is, until the peer was `heard`.
     pub fn sample(
         &mut self,
-        now: Instant,
+        [now, heard]: [Instant; 2],
         socket: impl AsFd,
         unwritten_bytes: usize,
-    ) -> (Option<Instant>, usize) {
+    ) -> Delivery {
         let is_quiet = self.delivered_bytes == self.written_bytes;
-        let in_kernel = if is_quiet { 0 } else { unacknowledged_bytes(socket).unwrap_or(0) };
+        let [in_kernel, unsent] = if is_quiet { [0; 2] } else { kernel_bytes(socket) };
         let delivered = self.written_bytes.saturating_sub(in_kernel).max(self.delivered_bytes);
         let end = self.written_bytes + unwritten_bytes as u64;
         // What is unwritten is an estimate, so a mark may lie beyond the end.
@@ -35,24 +36,30 @@ impl Backlog {
         if end > delivered && self.marks.len() < MARKS_MAX {
             self.marks.push_back((now, end));
         }
-        (oldest, (delivered - std::mem::replace(&mut self.delivered_bytes, delivered)) as usize)
+        Delivery {
+            time: oldest.map(|oldest| heard - oldest).unwrap_or_default(),
+            delivered_bytes: (delivered - std::mem::replace(&mut self.delivered_bytes, delivered)) as usize,
+            unsent_bytes: unwritten_bytes + unsent as usize,
+        }
     }
 }
 
+/// Those that are not acknowledged, and those of them that are not even sent.
 #[allow(unsafe_code)]
-fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<u64> {
-    let mut bytes: libc::c_int = 0;
-    // SAFETY: The descriptor is open, and this request writes one `int` through the pointer.
-    match unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
-        0 => Ok(bytes.unsigned_abs().into()),
-        _ => Err(io::Error::last_os_error()),
-    }
+fn kernel_bytes(socket: impl AsFd) -> [u64; 2] {
+    [libc::TIOCOUTQ, libc::SIOCOUTQNSD as libc::Ioctl].map(|request| {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: The descriptor is open, and each request writes one `int` through the pointer, or fails.
+        unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), request, &raw mut bytes) };
+        bytes.unsigned_abs().into()
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
 
     use super::*;
 
@@ -65,14 +72,17 @@ mod tests {
         while let Ok(bytes) = socket.write(&[0; 1 << 16]) {
             backlog.written_bytes += bytes as u64;
         }
-        let [first, second] = [(); 2].map(|()| backlog.sample(start, &socket, 0));
-        assert_eq!([first.0, second.0], [None, Some(start)]);
+        let (written_bytes, second) = (backlog.written_bytes as usize, Duration::from_secs(1));
+        let mut sample = || backlog.sample([start, start + second], &socket, 0);
+        let samples = [sample(), sample()];
+        assert_eq!(samples.map(|sample| sample.time), [Duration::ZERO, second]);
+        assert!(samples[1].unsent_bytes > 0);
 
-        listener.accept().unwrap().0.read_exact(&mut vec![0; backlog.written_bytes as usize]).unwrap();
-        let mut delivered_bytes = first.1 + second.1;
-        while delivered_bytes < backlog.written_bytes as usize {
-            delivered_bytes += backlog.sample(start, &socket, 0).1;
+        listener.accept().unwrap().0.read_exact(&mut vec![0; written_bytes]).unwrap();
+        let mut delivered_bytes = samples[0].delivered_bytes + samples[1].delivered_bytes;
+        while delivered_bytes < written_bytes {
+            delivered_bytes += sample().delivered_bytes;
         }
-        assert_eq!(backlog.sample(start, &socket, 0), (None, 0));
+        assert_eq!(sample(), Delivery::default());
     }
 }

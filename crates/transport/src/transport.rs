@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
-use switchyard_types::link::{Lane, Recipient};
+use switchyard_types::link::{Delivery, Lane, Recipient};
 use switchyard_types::{Committee, EpochChain, ValidatorId, ValidatorSet};
 
 use self::receiving::Receiving;
@@ -212,14 +212,12 @@ impl Transport {
         }
     }
 
-    /// For each link that is up: how long its frames now take to arrive and be acknowledged, and the bytes that have
-    /// arrived since the last call. Call it several times a second.
-    pub fn sample(&mut self) -> impl Iterator<Item = (ValidatorId, Duration, usize)> {
+    /// Samples each link that is up. Call it several times a second.
+    pub fn sample(&mut self) -> impl Iterator<Item = (ValidatorId, Delivery)> {
         let (now, peers) = (Instant::now(), self.links.committee.validators());
-        peers.zip(&mut self.links.open).filter_map(move |(peer, link)| {
-            let (time, bytes) = link.as_mut()?.sample(now);
-            Some((peer, time, bytes))
-        })
+        peers
+            .zip(&mut self.links.open)
+            .filter_map(move |(peer, link)| Some((peer, link.as_mut()?.sample(now))))
     }
 
     /// The transport's terms of the buffer cap, by owner.

@@ -1,5 +1,7 @@
 //! All that the engine and the transport have in common. The transport never looks inside a frame.
 
+use std::time::Duration;
+
 use crate::limits::{BATCH_BYTES_MAX, VALIDATORS_PER_GROUP};
 use crate::{Committee, ValidatorId};
 
@@ -25,6 +27,17 @@ pub fn held_bytes_max(committee: Committee) -> usize {
 
 /// The largest frame of [`Lane::Pieces`]. One fits a packet of 1,500 bytes.
 pub const PIECE_FRAME_BYTES: usize = 1_400;
+
+/// A sample of how one link fares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delivery {
+    /// How long frames now take to arrive and be acknowledged.
+    pub time: Duration,
+    /// What has arrived since the last sample.
+    pub delivered_bytes: usize,
+    /// What congestion control has yet to let onto the line, for the first time or after a loss.
+    pub unsent_bytes: usize,
+}
 
 /// How a frame travels. Each lane has its own queues, so that votes never wait behind bodies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -73,7 +73,10 @@ impl Core {
     }
 
     pub fn on_served(&mut self, peer: ValidatorId, frames: Vec<Bytes>, read_bytes: usize) {
-        self.server.finish(self.now, peer, read_bytes.max(frames.iter().map(Bytes::len).sum()));
+        let bytes = frames.iter().map(Bytes::len).sum();
+        self.server.finish(self.now, peer, read_bytes.max(bytes), |sharers| {
+            self.peers.line.copy_time(bytes * sharers)
+        });
         for frame in frames {
             self.outbox.push(Output::Send { to: Recipient::One(peer), lane: Lane::Bulk, frame });
         }

@@ -130,10 +130,21 @@ impl Server {
         Some((peer, request))
     }
 
-    /// `cost_bytes` is what was sent, or what was read from disk if that is more.
-    pub fn finish(&mut self, now: Time, peer: ValidatorId, cost_bytes: usize) {
+    /// `cost_bytes` is what was sent, or what was read from disk if that is more. `line_time` is how long the answer takes on
+    /// a full line, if so many askers share what is left for them.
+    pub fn finish(
+        &mut self,
+        now: Time,
+        peer: ValidatorId,
+        cost_bytes: usize,
+        line_time: impl Fn(usize) -> Duration,
+    ) {
         let share = BYTES_PER_SECOND / self.askers.len() as u64;
         let cost = Duration::from_micros(cost_bytes.max(ANSWER_BYTES_MIN) as u64 * 1_000_000 / share);
+        let is_rival =
+            |(index, asker): &(usize, &Asker)| *index != peer.index() && !asker.debt.owed(now).is_zero();
+        let sharers = 1 + self.askers.iter().enumerate().filter(is_rival).count();
+        let cost = cost.max(line_time(sharers));
         let asker = &mut self.askers[peer.index()];
         self.in_service -= usize::from(std::mem::take(&mut asker.in_service));
         asker.debt.charge(now, cost);
@@ -142,5 +153,30 @@ impl Server {
     pub fn bytes(&self) -> usize {
         let queued: usize = self.askers.iter().map(|asker| asker.queue_bytes).sum();
         queued + self.in_service * self.answer_bytes_max
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    #[test]
+    fn askers_share_what_a_full_line_leaves_for_answers() {
+        let answers_in_ten_seconds = |askers: u16, line_time: Duration| {
+            let (mut server, mut answers) = (Server::new(Committee::new(7)), 0);
+            for now in (0..1000).map(|tick| Time(0) + ms(10) * tick) {
+                for peer in (0..askers).map(ValidatorId) {
+                    server.enqueue(peer, Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) });
+                }
+                while let Some((peer, _)) = server.start(now) {
+                    server.finish(now, peer, 10_000, |sharers| line_time * sharers as u32);
+                    answers += 1;
+                }
+            }
+            answers
+        };
+        assert_eq!(answers_in_ten_seconds(3, Duration::ZERO), 3000);
+        assert!([1, 3].iter().all(|&askers| (95..=105).contains(&answers_in_ten_seconds(askers, ms(100)))));
     }
 }

@@ -127,6 +127,14 @@ impl Outflow {
         self.segments.front().map(|segment| segment.queued)
     }
 
+    /// Those that are not sent, and those that are lost, since something that was sent at `reached` has overtaken them.
+    pub fn unsent_bytes(&self, reached: Instant) -> usize {
+        let waits = |(number, segment): &(u64, &Segment)| {
+            *number >= self.first_unsent || segment.queued < reached && !segment.is_acknowledged
+        };
+        (self.first..).zip(&self.segments).filter(waits).map(|(_, segment)| segment.range.len()).sum()
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.awaited(self.first_unsent).is_some() || !self.parity.is_empty()
     }

@@ -38,7 +38,7 @@ fn a_sample_shows_a_narrow_line_and_not_a_busy_receiver() {
         let mut pair = Pair::new(weather, 1);
         let sample = |_| {
             pair.stream((Lane::Batches, 6_000, 1), ms(20), 5);
-            pair.ends[0].sample().0
+            pair.ends[0].sample().time
         };
         (0..20).map(sample).max().unwrap() - 2 * OCEAN.one_way
     };
