@@ -4,7 +4,7 @@
 //! repeats faster than those arrive, and nothing would commit.
 //!
 //! Frames are also late after an outage or a loss, and behind another sender's queue, where sending less gains nothing.
-//! So delay only lengthens waits. The evidence for a limit is a *backlog*: bytes that congestion control holds back on
+//! So delay only lengthens waits. The evidence for a limit is a *backlog*: bytes of its own that pile up on
 //! the way to every quorum, while the line carries about as much as it lately has. Each kind of traffic then keeps to
 //! its share of that *peak*, times a *gain*. The gain falls only while a backlog stands, and otherwise doubles every
 //! 1.4 s until it is forgotten. So a limit that leaves the line idle cannot last.
@@ -30,6 +30,10 @@ const PEAK_BYTES_PER_SECOND_MIN: f64 = 32e3;
 const BUSY: f64 = 0.6;
 /// One that carries less than this is out, and gets so long afterwards to clear what has piled up.
 const OUTAGE: (f64, Duration) = (8e3, ms(1500));
+/// A router with a deep queue takes all that is sent, so flying bytes count too, where they pass their average by more
+/// than a long round trip's worth. Behind a steady queue they do not.
+const FLIGHT_MEMORY: Duration = ms(2000);
+const SURGE_IGNORED: Duration = ms(300);
 /// The standing backlog, on average, at which the gain is one.
 const BACKLOG_TARGET: Duration = ms(15);
 const BACKLOG_MAX: Duration = ms(1000);
@@ -68,12 +72,14 @@ pub struct Line {
     delivered: f64,
     /// The most that it has been in the last period and in this one, and when this one began.
     peaks: ([f64; 2], Time),
+    /// On average.
+    flying_bytes: f64,
     outage_cleared: Time,
     /// The last samples' delays, and their backlogs where those count.
     recent: [(Duration, Duration); STANDING_SAMPLES],
     /// The longest that frames have lately queued, whatever for.
     delay: Duration,
-    /// How long the unsent bytes need at the peak.
+    /// How long the line needs for it at the peak.
     backlog: Duration,
     /// The average standing backlog, as a multiple of its target.
     pressure: f64,
@@ -84,7 +90,8 @@ pub struct Line {
 
 impl Line {
     /// Takes a sample of the whole line, whose time is how long frames queue on their way to a quorum.
-    pub fn sample(&mut self, now: Time, Delivery { time, delivered_bytes, unsent_bytes }: Delivery) {
+    pub fn sample(&mut self, now: Time, sample: Delivery) {
+        let Delivery { time, delivered_bytes, unsent_bytes, flying_bytes } = sample;
         let gap = (now - std::mem::replace(&mut self.sampled, now)).max(ms(1));
         let weight = |memory| gap.div_duration_f64(memory).min(1.0);
         let carried = delivered_bytes as f64 / gap.as_secs_f64();
@@ -94,7 +101,10 @@ impl Line {
             (*peaks, *began) = ([peaks[1], 0.0], now);
         }
         peaks[1] = peaks[1].max(self.delivered);
-        self.backlog = Duration::from_secs_f64(unsent_bytes as f64 / self.peak());
+        self.flying_bytes += weight(FLIGHT_MEMORY) * (flying_bytes as f64 - self.flying_bytes);
+        let at_peak = |bytes: f64| Duration::from_secs_f64(bytes.max(0.0) / self.peak());
+        let surge = at_peak(flying_bytes as f64 - self.flying_bytes).saturating_sub(SURGE_IGNORED);
+        self.backlog = at_peak(unsent_bytes as f64) + surge;
 
         let is_busy = self.delivered > BUSY * self.peak();
         if !is_busy && carried < OUTAGE.0 && self.backlog > QUEUEING_MAX {
@@ -207,7 +217,8 @@ mod tests {
         let mut line = Line::default();
         for (delay, delivered, unsent) in [CALM; 30].into_iter().chain(steps) {
             let [delivered_bytes, unsent_bytes] = [delivered, unsent].map(|loads| loads * LOAD_BYTES);
-            line.sample(line.sampled + STEP, Delivery { time: ms(delay), delivered_bytes, unsent_bytes });
+            let sample = Delivery { time: ms(delay), delivered_bytes, unsent_bytes, flying_bytes: 0 };
+            line.sample(line.sampled + STEP, sample);
         }
         line
     }
@@ -241,9 +252,16 @@ mod tests {
 
     #[test]
     fn another_senders_queue_only_lengthens_waits() {
-        let line = after([(500, 1, 0); 100]);
-        assert_eq!(line.delay(), ms(500));
-        assert!(limits_nothing(line));
+        for steps in 1..200 {
+            let mut line = after([]);
+            for time in (1..=steps).map(|step| ms(10) * step) {
+                let flying_bytes = (LOAD_BYTES as f64 * time.div_duration_f64(STEP)) as usize;
+                let sample = Delivery { time, delivered_bytes: LOAD_BYTES, unsent_bytes: 0, flying_bytes };
+                line.sample(line.sampled + STEP, sample);
+            }
+            assert!(steps < 15 || line.delay() == ms(10) * steps);
+            assert!(limits_nothing(line), "{steps}");
+        }
     }
 
     #[test]
@@ -252,9 +270,9 @@ mod tests {
         assert_eq!([after([FULL; 3]), after([FULL, FULL, FULL, CALM])].map(affords), [false, true]);
     }
 
-    /// Clients without end, before a line that carries each of these numbers of bytes in a step. Returns what each step
-    /// delivered, and how long its queue was.
-    fn carry(capacities: &[usize]) -> Vec<(usize, Duration)> {
+    /// Clients without end, before a line that carries each of these numbers of bytes in a step. Its queue is in the
+    /// validator, or else in a router. Returns what each step delivered, and how long the queue was.
+    fn carry(capacities: &[usize], is_in_router: bool) -> Vec<(usize, Duration)> {
         const COPIES: usize = 6;
         let (mut line, mut queue) = (Line::default(), capacities[0] * 10);
         let step = |&capacity: &usize| {
@@ -267,7 +285,8 @@ mod tests {
             let delivered_bytes = queue.min(capacity);
             queue -= delivered_bytes;
             let time = STEP.mul_f64(queue as f64 / capacity as f64);
-            line.sample(start + STEP, Delivery { time, delivered_bytes, unsent_bytes: queue });
+            let (unsent_bytes, flying_bytes) = if is_in_router { (0, queue) } else { (queue, 0) };
+            line.sample(start + STEP, Delivery { time, delivered_bytes, unsent_bytes, flying_bytes });
             (delivered_bytes, time)
         };
         capacities.iter().map(step).collect()
@@ -276,7 +295,7 @@ mod tests {
     #[test]
     fn clients_without_end_keep_a_line_busy_and_its_queue_short() {
         for capacity in [12_000, 50_000, 5_000_000] {
-            let steps = carry(&[capacity; 1200]).split_off(200);
+            let steps = carry(&[capacity; 1200], false).split_off(200);
             let carried: usize = steps.iter().map(|(bytes, _)| bytes).sum();
             let longest = steps.iter().map(|(_, queue)| *queue).max().unwrap();
             assert!(carried > capacity * 500 && longest < ms(500), "{capacity}: {carried}, {longest:?}");
@@ -284,8 +303,14 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_into_a_deep_router_is_cut_off() {
+        let longest = carry(&[50_000; 50], true).into_iter().map(|(_, queue)| queue).max().unwrap();
+        assert!(longest < DELAY_MAX, "{longest:?}");
+    }
+
+    #[test]
     fn a_line_that_widens_a_hundredfold_is_used_within_five_seconds() {
-        let steps = carry(&[[12_000; 200].as_slice(), &[1_200_000; 50]].concat());
+        let steps = carry(&[[12_000; 200].as_slice(), &[1_200_000; 50]].concat(), false);
         assert_eq!(steps[249].0, 1_200_000);
     }
 }

@@ -40,6 +40,7 @@ impl Backlog {
             time: oldest.map(|oldest| heard - oldest).unwrap_or_default(),
             delivered_bytes: (delivered - std::mem::replace(&mut self.delivered_bytes, delivered)) as usize,
             unsent_bytes: unwritten_bytes + unsent as usize,
+            flying_bytes: in_kernel.saturating_sub(unsent) as usize,
         }
     }
 }

@@ -37,6 +37,8 @@ pub struct Delivery {
     pub delivered_bytes: usize,
     /// What congestion control has yet to let onto the line, for the first time or after a loss.
     pub unsent_bytes: usize,
+    /// What is on the line, and not yet acknowledged.
+    pub flying_bytes: usize,
 }
 
 /// How a frame travels. Each lane has its own queues, so that votes never wait behind bodies.

@@ -127,12 +127,15 @@ impl Outflow {
         self.segments.front().map(|segment| segment.queued)
     }
 
-    /// Those that are not sent, and those that are lost, since something that was sent at `reached` has overtaken them.
-    pub fn unsent_bytes(&self, reached: Instant) -> usize {
-        let waits = |(number, segment): &(u64, &Segment)| {
-            *number >= self.first_unsent || segment.queued < reached && !segment.is_acknowledged
-        };
-        (self.first..).zip(&self.segments).filter(waits).map(|(_, segment)| segment.range.len()).sum()
+    /// Those that are unsent and those that are flying. One that a datagram sent at `reached` has overtaken is lost, and
+    /// so unsent again.
+    pub fn pending_bytes(&self, reached: Instant) -> [usize; 2] {
+        let mut bytes = [0; 2];
+        for (number, segment) in (self.first..).zip(&self.segments).filter(|(_, its)| !its.is_acknowledged) {
+            bytes[usize::from(number < self.first_unsent && segment.queued >= reached)] +=
+                segment.range.len();
+        }
+        bytes
     }
 
     pub fn has_unsent(&self) -> bool {
