@@ -167,7 +167,7 @@ mod tests {
             let (mut server, mut answers) = (Server::new(Committee::new(7)), 0);
             for now in (0..1000).map(|tick| Time(0) + ms(10) * tick) {
                 for peer in (0..askers).map(ValidatorId) {
-                    server.enqueue(peer, Request::Stretch { epoch: EpochNumber(1), after: Sequence(0) });
+                    server.enqueue(peer, Request::Recovery { era: Era::default() });
                 }
                 while let Some((peer, _)) = server.start(now) {
                     server.finish(now, peer, 10_000, |sharers| line_time * sharers as u32);
