@@ -92,6 +92,23 @@ def test_the_rest_of_a_blocks_credits_are_not_handed_out_on_an_old_word(
             next(feed)
 
 
+def test_the_wait_for_the_witnesses_does_not_count_against_a_blocks_source(
+    network: Network, client: Client
+) -> None:
+    height = client.submit(pay(client, network, Transfer(42, 43, 1))).height
+
+    def late(replies: Messages, _: grpc.ServicerContext) -> Messages:
+        time.sleep(2.1)
+        yield from replies
+
+    hooks: dict[int, Hooks] = {v: {"GetBlock": refusing(api.CAUSE_BUSY), "Witness": late} for v in HONEST}
+    with (
+        fronted(network, {**hooks, 0: {"GetBlock": late}}) as far,
+        Client(far, 0, timeout_seconds=4) as reader,
+    ):
+        assert next(reader.credits(height, account=43)).height == height
+
+
 def test_a_follower_leaves_a_validator_that_drips_true_blocks(network: Network, client: Client) -> None:
     heights = [client.submit(pay(client, network, Transfer(5, 6, 1))).height for _ in range(200)]
 

@@ -18,7 +18,7 @@ use crate::health::Health;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::race::{Kind, Plan, Verdict};
-use crate::roll::{ROLL_INTERVAL, Roll};
+use crate::roll::{ROLL_INTERVAL, Roll, roll_delay};
 use crate::setback::Setback;
 use crate::sieve::Sieve;
 use crate::silence::Lookout;
@@ -58,6 +58,8 @@ pub struct Client {
     pub(crate) is_bulk: bool,
     /// See [`Self::for_new_names`].
     pub(crate) has_new_names: bool,
+    /// A read waits at least this long for the last few validators, although they may all be liars.
+    pub(crate) least_wait: Duration,
 }
 
 pub(crate) struct Shared {
@@ -135,6 +137,7 @@ impl Client {
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
             has_new_names: false,
+            least_wait: Duration::ZERO,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;
         Ok(client)
@@ -185,7 +188,7 @@ impl Client {
         answer: impl Future<Output = T>,
     ) -> Option<T> {
         let (began, mut waiting) = (Instant::now(), pin!(line.wait(patience, longest, answer)));
-        let mut look_at = began + patience.max(self.timeout) / 2;
+        let mut look_at = began + roll_delay(patience.max(self.timeout));
         loop {
             if let Ok(answer) = timeout_at(look_at, &mut waiting).await {
                 return answer;
@@ -257,6 +260,11 @@ impl Client {
 
     fn links(&self) -> &[Arc<Link>] {
         if self.is_bulk { &self.shared.bulk_links } else { &self.shared.links }
+    }
+
+    /// The connections that this client's calls do not use.
+    pub(crate) fn other_links(&self) -> &[Arc<Link>] {
+        if self.is_bulk { &self.shared.links } else { &self.shared.bulk_links }
     }
 
     pub(crate) fn health(&self, kind: Kind) -> &Arc<Health> {

@@ -118,8 +118,9 @@ impl Client {
     /// Finds the receipt of a submission by its id or its name.
     pub async fn receipt(&self, scope: Scope, lookup: &Lookup) -> Result<Confirmation, Error> {
         let plan = Plan { kind: Kind::Read, prefer: self.validator_for(scope), width: 1, queues: false };
-        let ask = |validator| receipt(self.link(validator).clone(), scope, lookup.clone());
-        self.standing(|| self.race(plan, ask, judge_receipts(self.witnesses())), Confirmation::header).await
+        let client = self.for_bulk();
+        let ask = |validator| receipt(client.link(validator).clone(), scope, lookup.clone());
+        self.standing(|| client.race(plan, ask, judge_receipts(self.witnesses())), Confirmation::header).await
     }
 
     /// Proves the chain of epochs as far as `epoch`, and says whose signatures count in it.

@@ -16,8 +16,13 @@ use crate::link::Link;
 
 /// An answered roll call holds for the timeout, and at least this long. On a full line it takes seconds.
 const LEASE_MIN: Duration = Duration::from_secs(5);
-/// How often a call whose bytes are arriving sees to the roll, from half its timeout on.
+/// How often a call whose bytes are arriving sees to the roll.
 pub(crate) const ROLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// When a call first sees to the roll: well before a second sender shares its line, and so as to leave it [`LEASE_MIN`].
+pub(crate) fn roll_delay(timeout: Duration) -> Duration {
+    timeout.saturating_sub(LEASE_MIN).max(ROLL_INTERVAL).min(timeout / 4)
+}
 
 /// All calls share one roll call.
 #[derive(Default)]
@@ -36,13 +41,14 @@ impl Client {
         let (lease, roll) = (self.timeout.max(LEASE_MIN), &mut *self.shared.roll.lock());
         let is_past = |time: Option<Instant>, span| time.is_none_or(|time| time.elapsed() >= span);
         if !roll.is_open
-            && began.elapsed() >= self.timeout / 2
+            && began.elapsed() >= roll_delay(self.timeout)
             && is_past(roll.answered_at, lease / 3)
             && is_past(roll.failed_at, ROLL_INTERVAL)
         {
             roll.is_open = true;
+            // On the call's own connections, it would wait behind the very answer whose wait it is to allow.
             let (outcome, call) =
-                (self.shared.roll.clone(), call(self.shared.links.clone(), self.witnesses()));
+                (self.shared.roll.clone(), call(self.other_links().to_vec(), self.witnesses()));
             tokio::spawn(async move {
                 let is_answered = timeout(lease, call).await == Ok(true);
                 let roll = &mut *outcome.lock();

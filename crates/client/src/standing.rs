@@ -136,7 +136,9 @@ impl Client {
             }
         };
         while !has_news() && !word.borrow().is_some_and(covers) {
-            let client = Self { is_bulk: false, ..self.with_timeout(deadline - Instant::now()) };
+            // Each round waits as long as all before it, since the last witness that is needed may be far away.
+            let least_wait = began.0.elapsed();
+            let client = Self { is_bulk: false, least_wait, ..self.with_timeout(deadline - Instant::now()) };
             match client.ask_witnesses(height).await {
                 Ok(said) => {
                     word.send_replace(Some(said));

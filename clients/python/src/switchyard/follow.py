@@ -84,8 +84,10 @@ class Follower:
         """Raises `GivenUp` once the chain that stands may not hold what was followed."""
         until, first = HEIGHT_MAX if until is None else until, self._reads.favourite
         while self._height <= until:
-            source, block = await self._fetch(first)
+            recovery, (source, block) = self._proved.recovery_round, await self._fetch(first)
             if block:
+                if not await self._stands(recovery):
+                    continue
                 yield self._advance(block)
             if self._height > until:
                 return
@@ -97,7 +99,7 @@ class Follower:
                     server, self._waited, self._idled = source, 0.0, 0.0
                     while server is source and self._height <= until and self._has_turn():
                         server, block = await self._receive(source, call)
-                        if block is None:
+                        if block is None or not await self._stands(recovery):
                             break
                         yield self._advance(block)
             finally:
@@ -114,6 +116,10 @@ class Follower:
             await self._require_kept(block.header.height)
             if await self._standing.holds(block.header.height, recovery, self._since):
                 return
+
+    async def _stands(self, recovery: int) -> bool:
+        """Of the next block. It is no part of an attempt, or its wait would pass for the source's silence."""
+        return await self._standing.holds(self._height, recovery, self._since)
 
     def _has_turn(self) -> bool:
         return self._idled < IDLING_MAX_SECONDS and self._waited < TURN_MAX_SECONDS
@@ -193,11 +199,8 @@ class Follower:
         return validator, None
 
     async def _check(self, link: Link, reply: api.BlockReply, signed: bool) -> Block:
-        height = self._height
-        header = await self._standing.checked(
-            lambda: _final_header(link, reply, height, signed), lambda _: height, self._since
-        )
-        recovery, block = self._proved.recovery_round, decode(reply.block, Block.read)
+        height, recovery = self._height, self._proved.recovery_round
+        header, block = await _final_header(link, reply, height, signed), decode(reply.block, Block.read)
         require(block.header == header and block.is_whole(), f"block {height} differs from what is certified")
         if header.next_epoch and not header.entries:
             # It may itself be the block of a recovery.

@@ -96,13 +96,12 @@ class Race(Generic[T]):
         if validators.is_closed:
             raise Unanswered(CLOSED)
         self._deadline = (began or now) + validators.timeout_seconds
+        self._roll_at = (began or now) + validators.roll.delay
         if first and begun:
             self._watch(first, *begun)
         else:
             self._launch(first or validators.favourite, now)
-        self._timer = validators.loop.call_later(
-            min(self._hedge_at, self._deadline - validators.timeout_seconds / 2) - now, self._look
-        )
+        self._timer = validators.loop.call_later(min(self._hedge_at, self._roll_at) - now, self._look)
         if first is None and validators.take_probe(now):
             self._probe(validators.home, now)
         if width > 1:
@@ -230,7 +229,7 @@ class Race(Generic[T]):
         now = monotonic()
         wake_at = min(self._deadline, self._tally.ends_at) if self._tally else self._deadline
         # The roll must be answered before the timeout ends.
-        roll_at = self._deadline - self._validators.timeout_seconds / 2
+        roll_at = self._roll_at
         if now >= min(roll_at, wake_at) and (excused_until := self._excused_until(now)) > now:
             roll_at = now + ROLL_INTERVAL_SECONDS
             if now >= wake_at:

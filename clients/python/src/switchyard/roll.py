@@ -19,7 +19,7 @@ from .v1 import validator_pb2 as api
 
 # An answered roll call holds for the timeout, and at least this long. On a full line it takes seconds.
 LEASE_MIN_SECONDS = 5.0
-# How often a call whose bytes are arriving sees to the roll, from half its timeout on.
+# How often a call whose bytes are arriving sees to the roll.
 ROLL_INTERVAL_SECONDS = 0.5
 
 
@@ -28,6 +28,8 @@ class Roll:
 
     def __init__(self, network: Network, proved: Proved, timeout_seconds: float) -> None:
         self._network, self._proved, self._lease = network, proved, max(timeout_seconds, LEASE_MIN_SECONDS)
+        self.delay = min(max(timeout_seconds - LEASE_MIN_SECONDS, ROLL_INTERVAL_SECONDS), timeout_seconds / 4)
+        """When a call first sees to it: well before a second sender shares the line."""
         self._links: list[Link] = []
         self._open: asyncio.Task[None] | None = None
         self._answered_at = self._failed_at = -inf

@@ -15,18 +15,18 @@ use crate::fixture::*;
 const CHUNK_BYTES: usize = 1500;
 const PAUSE: Duration = Duration::from_millis(50);
 
-fn relay(mut from: TcpStream, mut to: TcpStream, carried: &AtomicUsize) -> io::Result<()> {
+fn relay(mut from: TcpStream, mut to: TcpStream, pause: Duration, carried: &AtomicUsize) -> io::Result<()> {
     let mut chunk = [0; CHUNK_BYTES];
     while let bytes @ 1.. = from.read(&mut chunk)? {
         to.write_all(&chunk[..bytes])?;
         carried.fetch_add(bytes, Relaxed);
-        thread::sleep(PAUSE * bytes as u32 / CHUNK_BYTES as u32);
+        thread::sleep(pause * bytes as u32 / CHUNK_BYTES as u32);
     }
     to.shutdown(Shutdown::Both)
 }
 
 /// Sends the folder's clients through slow relays, and returns the count of what those carry.
-fn throttle(folder: &Folder) -> Arc<AtomicUsize> {
+fn throttle(folder: &Folder, pause: Duration) -> Arc<AtomicUsize> {
     let (mut network, carried) = (Network::load(&folder.path("")).unwrap(), Arc::<AtomicUsize>::default());
     for addresses in &mut network.validators {
         let (listener, carried) = (TcpListener::bind("127.0.0.1:0").unwrap(), carried.clone());
@@ -37,7 +37,7 @@ fn throttle(folder: &Folder) -> Arc<AtomicUsize> {
                 for (from, to) in [(&client, &validator), (&validator, &client)] {
                     let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
                     let carried = carried.clone();
-                    thread::spawn(move || relay(from, to, &carried));
+                    thread::spawn(move || relay(from, to, pause, &carried));
                 }
             }
         });
@@ -52,11 +52,22 @@ fn a_file_and_its_credits_get_through_and_travel_once() {
     let (folder, reference) = (&net.folder, "x".repeat(30));
     let lines = format!("from,to,amount,reference\n{}", format!("0,1,1,{reference}\n").repeat(2000));
     folder.write("file.csv", &lines);
-    let (carried, block_bytes) = (throttle(folder), 2000 * (20 + reference.len()));
+    let (carried, block_bytes) = (throttle(folder, PAUSE), 2000 * (20 + reference.len()));
     folder.run("submit file.csv --name slow --validator 0 --timeout 2").done();
     assert!(carried.swap(0, Relaxed) < 3 * block_bytes, "the file goes there and back once");
     let height = folder.run("balance 1").done()["height"].take();
     let follow = format!("credits --account 1 --from-height 1 --until-height {height} --timeout 2");
     assert_eq!(folder.run(&follow).done()["credits"].as_array().unwrap().len(), 2000);
     assert!(carried.load(Relaxed) < 2 * block_bytes, "the block comes once");
+}
+
+/// It takes 8 s, and the roll call has 5 s.
+#[test]
+fn a_long_receipt_gets_through() {
+    let net = Net::start(1_000_000);
+    let lines = format!("from,to,amount,reference\n{}", format!("0,1,1,{}\n", "x".repeat(35)).repeat(2000));
+    net.folder.write("file.csv", &lines);
+    net.folder.run("submit file.csv --name slow").done();
+    throttle(&net.folder, 2 * PAUSE);
+    net.folder.run("receipt --from 0 --name slow --timeout 2").done();
 }

@@ -36,7 +36,7 @@ pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
 use crate::line::TRICKLE_MAX;
-use crate::roll::ROLL_INTERVAL;
+use crate::roll::{ROLL_INTERVAL, roll_delay};
 use crate::setback::Setback;
 use crate::{Client, Error};
 
@@ -194,7 +194,7 @@ where
             hedges: 0,
             hedge_at: began,
             look_at: None,
-            roll_at: (kind == Kind::Read || client.is_bulk).then(|| began + client.timeout / 2),
+            roll_at: (kind == Kind::Read || client.is_bulk).then(|| began + roll_delay(client.timeout)),
             is_passed: false,
             tally: Tally::new(client.network().committee(), client.only.is_some()),
             // One validator's outage must not hold up what can go to others.
@@ -322,7 +322,9 @@ where
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.retry(now);
         }
-        if self.roll_at.is_none_or(|roll_at| roll_at <= now) && now >= self.began + self.client.timeout / 2 {
+        if self.roll_at.is_none_or(|roll_at| roll_at <= now)
+            && now >= self.began + roll_delay(self.client.timeout)
+        {
             self.roll_at = (self.arriving_until() > now).then(|| now + ROLL_INTERVAL);
         }
         let looks = self.look_at.take_if(|look_at| *look_at <= now).is_some();
@@ -374,6 +376,7 @@ where
 
     fn only_the_silent_remain(&self, now: Instant) -> bool {
         self.client.only.is_none()
+            && now >= self.began + self.client.least_wait
             && !self.tally.has_heard_pruned()
             && self.arriving_until() <= now
             && self.running.len() <= self.client.network().committee().liars_max()

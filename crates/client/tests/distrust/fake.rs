@@ -46,6 +46,8 @@ pub enum Conduct {
     Unsure,
     /// Takes a second over each read.
     Slow,
+    /// Takes a second to say that its chain stands, and does all else at once.
+    AttestsLate,
     /// Streams a true block every 0.4 s.
     Drips,
     /// Has pruned this block, and holds the others.
@@ -392,6 +394,9 @@ impl Validator for Service {
                 newest_recovery: bytes(&recovery.header.hash()),
                 ..HandoffsReply::default()
             }));
+        }
+        if *self.0.conduct.lock() == Conduct::AttestsLate {
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
         // One that has pruned a receipt still knows its chain.
         let has_pruned = matches!(*self.0.conduct.lock(), Conduct::Refuses(Cause::Used | Cause::Pruned));

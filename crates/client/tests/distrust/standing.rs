@@ -75,6 +75,13 @@ async fn liars_that_promise_nothing_do_not_cost_a_follower_a_question_for_each_b
     assert!(follower.next().await.is_ok() || began.elapsed() >= switchyard_api::WORD_LIFE);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_witness_that_is_needed_is_heard_although_it_is_far_away() {
+    tick_while_idle();
+    let net = three_blocks(&[AttestsLate, Down, Down]);
+    net.client.with_timeout(Duration::from_secs(5)).block(Height(1)).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_validator_that_promises_nothing_is_still_a_witness() {
     let net = three_blocks(&[Deciding, Down, Down]);

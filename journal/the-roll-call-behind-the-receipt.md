@@ -1,0 +1,15 @@
+# The roll call waited behind the receipt
+
+**Found by** a model that tested [the roll call](junk-passed-for-a-slow-line.md), which had caused it.
+
+**How it showed.** At 120 kbit/s and `--timeout 10`, `receipt` of 2,000 transfers gave up at 10 s while its bytes arrived.
+
+**Causes.** A receipt went as a short message, so it was soon asked of every validator, and the roll used the same connections. The roll also began at half the timeout, just when a second sender joined the line.
+
+**Fix.** A receipt is a long message. The roll goes over the connections that the call does not use. It begins at a quarter of the timeout, or sooner if that leaves it under 5 s, in Python too.
+
+**What failed.** A third set of connections for the roll mended one payer of three. Its handshakes had to get past four copies of the receipt.
+
+**What is left.** At 48 kbit/s with a queue of three packets and `--timeout 10`, new connections get no turn on the line in time, and the call ends with "not now". A longer timeout, or `--validator`, gets through.
+
+**Test.** `a_long_receipt_gets_through`. **Cost.** A liar that trickles can delay a receipt by half the timeout, as it can a block.
