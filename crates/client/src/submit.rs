@@ -141,6 +141,7 @@ impl Client {
 
     /// Submits consecutive parts of one name, many at a time, and passes on their receipts in order.
     /// It stops at the first part that fails; later ones may have been sent, but cannot settle before it.
+    /// None goes ahead of a part that another sender has had ordered, since that one may have cut the list otherwise.
     /// [`Error::UsedBeforeUpgrade`] alone comes at the end, after every receipt.
     pub async fn submit_in_order(
         &self,
@@ -153,11 +154,11 @@ impl Client {
         let Some(first) = parts.first() else { return Ok(()) };
         let mut prefer = self.first_choice(&first.content, prefer)?;
         let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
-        let mut verdict = Ok(());
+        let (mut verdict, mut is_in_front) = (Ok(()), false);
         for (place, part) in parts.iter().enumerate() {
-            let mut first_attempt = true;
+            let mut may_go_ahead = is_in_front;
             let send = |validator| {
-                if std::mem::take(&mut first_attempt) {
+                if std::mem::take(&mut may_go_ahead) {
                     return pipeline.advance(client, validator, &parts[place..]);
                 }
                 // Parts that went ahead of a failed one are refused as out of order.
@@ -174,7 +175,7 @@ impl Client {
                 }
                 Err(error) => return Err(Box::pin(self.unless_paid_by_payer(&part.content, error)).await),
             };
-            prefer = Some(confirmation.validator);
+            (prefer, is_in_front) = (Some(confirmation.validator), confirmation.id() == part.content.id);
             verdict = verdict.and_then(|()| part.require_fresh(&confirmation));
             confirmed(confirmation);
         }

@@ -347,10 +347,9 @@ fn pay_a_list_by_program_and_as_a_file(file_begins_first: bool) {
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
 }
 
-/// A known issue. The chain keeps the results of such a list with its first payer alone.
+/// The chain keeps the results of such a list with its first payer alone.
 #[test]
-#[should_panic(expected = "the chain keeps no results for this one's lines")]
-fn known_bug_a_further_payers_refused_line_of_a_programs_list_cannot_be_sent_again() {
+fn a_further_payers_refused_line_of_a_programs_list_is_paid_once() {
     let Net { folder, processes: _running } = &Net::start(OPENING);
     found_firm(folder);
     let lines = [(1, 2, 100), (3, 777777, 700)];
@@ -358,8 +357,75 @@ fn known_bug_a_further_payers_refused_line_of_a_programs_list_cannot_be_sent_aga
     pay_wages_as_one_submission(folder, action_of(lines));
     folder.run("submit pay.csv --name wages --key firm.key --results results.csv");
     folder.write("mended.csv", &folder.read("results.csv").replace(",777777,", ",4,"));
-    folder.run("submit mended.csv --only-refused --name wages+refused --key firm.key").done();
+    let again = "submit mended.csv --only-refused --name wages+refused --key firm.key";
+    folder.run(again).done();
+    folder.run(again).done();
+    folder.write("mended.csv", &folder.read("mended.csv").replace(",3,4,700,", ",1,4,700,"));
+    folder.run(again).fails(1, "other contents");
     assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [100, 700]);
+}
+
+/// A program's parts of `lines` under the name `wages`, of so many lines each.
+fn cut(folder: &Folder, client: &Client, lines: &[(u32, u32, u64)], size: usize) -> Vec<Submission> {
+    let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+    let name = Name::of_job("wages", &action_of(lines.to_vec()));
+    let sign = |(lines, part): (&[_], u32)| {
+        client.sign(&key, Some(Name { part, ..name.clone() }), action_of(lines.to_vec()))
+    };
+    lines.chunks(size).zip(0..).map(sign).collect()
+}
+
+#[test]
+fn a_list_that_a_program_has_begun_in_other_parts_is_neither_paid_again_nor_called_settled() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 1), (3, 2, 10), (1, 2, 100), (3, 2, 1000)];
+    write_file(folder, lines);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        client.submit(&cut(folder, &client, &lines, 2)[0], None).await.unwrap();
+    });
+    folder.run("submit pay.csv --name wages --key firm.key").fails(4, "cut into other parts");
+    assert_eq!(balance(folder, 2) - OPENING, 11);
+}
+
+/// Pays a list of three lines as a file, and then has `send` try it in parts of one line. Returns what the payee got.
+fn pay_in_two_cuts(send: impl AsyncFnOnce(&Client, &[Submission])) -> u64 {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100)];
+    write_file(folder, lines);
+    folder.run("submit pay.csv --name wages --key firm.key").done();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        send(&client, &cut(folder, &client, &lines, 1)).await;
+        // It follows on the same stream whatever went ahead.
+        let (key, marker) =
+            (switchyard_client::key_file::read(&folder.path("firm.key")).unwrap(), [(1, 5, 1)]);
+        client.for_bulk().submit(&client.sign(&key, None, action_of(marker)), None).await.unwrap();
+    });
+    balance(folder, 2) - OPENING
+}
+
+#[test]
+fn no_part_of_a_series_goes_ahead_of_one_that_another_sender_has_cut_otherwise() {
+    let in_order = async |client: &Client, parts: &[Submission]| {
+        let end = client.submit_in_order(parts, None, drop).await;
+        assert!(end.is_err_and(|error| error.is_refusal(switchyard_client::Cause::Conflict)));
+    };
+    assert_eq!(pay_in_two_cuts(in_order), 111);
+}
+
+/// A known issue. A part names its job and its number, and not the contents of the part before.
+#[test]
+#[should_panic(expected = "lines were paid twice")]
+fn known_bug_a_program_that_sends_a_part_after_one_that_was_a_conflict_pays_lines_twice() {
+    let regardless = async |client: &Client, parts: &[Submission]| {
+        for part in parts {
+            client.submit(part, None).await.ok();
+        }
+    };
+    assert_eq!(pay_in_two_cuts(regardless), 111, "lines were paid twice");
 }
 
 #[test]

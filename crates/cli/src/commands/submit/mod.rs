@@ -80,14 +80,15 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     let held = held_keys(&client, &args.key)?;
     client.ready(client.validator_for(Scope::Account(transfers[0].from))).await?;
     let recoveries = Recoveries::fetch(&client).await?;
-    let (label, unless_begun) = match args.only_refused {
+    let (label, unless_begun, first_payer) = match args.only_refused {
         true => {
-            let rewritten = refusals::check(&client, &label, &layout.refused, &transfers, &lines).await?;
-            (again::label(&client, &label, &layout.refused, args.name).await?, rewritten)
+            let (rewritten, first_payer) =
+                refusals::check(&client, &label, &layout, &transfers, &lines).await?;
+            (again::label(&client, &label, &layout.refused, args.name).await?, rewritten, first_payer)
         }
-        false => (label, unless_begun),
+        false => (label, unless_begun, None),
     };
-    let job = Job::new(client.clone(), recoveries, label.clone(), transfers);
+    let job = Job::new(client.clone(), recoveries, label.clone(), transfers).also_claiming(first_payer);
     let job = Arc::new(if args.only_refused { job.bound_to_its_chain() } else { job });
     let mut earlier = job.check_name().await?;
     if earlier.is_empty() {
@@ -151,7 +152,7 @@ async fn keys(client: &Client, held: Held, job: &Job) -> Result<Keys, Failure> {
         Held::Derived(test) => return Ok(Keys::Derived(test)),
         Held::Given(held) => held,
     };
-    let payers: Vec<_> = job.payers().collect();
+    let payers: Vec<_> = job.claimants().collect();
     let accounts = client.accounts(&payers, None, Proofs::Witnessed).await?.accounts;
     let key_of = |(payer, account): (AccountId, Account)| Some((payer, held.get(&account.key)?.clone()));
     Ok(Keys::ByPayer(payers.into_iter().zip(accounts).filter_map(key_of).collect()))

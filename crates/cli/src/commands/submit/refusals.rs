@@ -5,7 +5,7 @@ use switchyard_client::{Client, Error};
 use switchyard_types::*;
 
 use crate::failure::Failure;
-use crate::user::payment_file::Refused;
+use crate::user::payment_file::PaymentFile;
 
 const RECEIPTS_AT_ONCE: usize = 16;
 /// A spreadsheet keeps a whole number as it is, up to this many digits.
@@ -16,30 +16,35 @@ const WORDS: &str =
 
 /// A part of the first job, and the file's lines that name it: each by its place in the part, and among the records.
 struct Part {
+    /// The first of its submission.
     payer: AccountId,
+    is_of_further_payer: bool,
     id: SubmissionId,
     rows: Vec<(usize, usize)>,
 }
 
 /// `transfers` are the records of the file, and `lines` where they stand in it. A rewritten reference is returned apart,
 /// since it must not stop a job that has been begun with it.
+///
+/// If a program sent the job as one submission, its first payer is returned too. That one's result does not say whose each
+/// line was, so every list of its refused lines must claim its name there, or a line could be paid once by each payer.
 pub async fn check(
     client: &Client,
     job: &str,
-    refused: &Refused,
+    file: &PaymentFile,
     transfers: &[Transfer],
     lines: &[usize],
-) -> Result<Option<Failure>, Failure> {
+) -> Result<(Option<Failure>, Option<AccountId>), Failure> {
     let bad_line = |(record, cause): (usize, String)| {
         Failure::input("bad_file", format!("line {}: {cause}. Nothing was sent", lines[record]))
             .with("line", lines[record])
     };
-    let parts = find(client, job, refused.clone()).await?.map_err(bad_line)?;
+    let parts = find(client, job, file).await?.map_err(bad_line)?;
+    let first_payer = parts.iter().find(|part| part.is_of_further_payer).map(|part| part.payer);
     let may_be_rewritten =
         |part: &&Part| part.rows.iter().any(|(_, record)| is_number_or_date(&transfers[*record].reference));
     let compare = async |part: &Part| {
-        let receipt = match client.for_bulk().receipt(Scope::Account(part.payer), &Lookup::Id(part.id)).await
-        {
+        let receipt = match client.receipt(Scope::Account(part.payer), &Lookup::Id(part.id)).await {
             Err(Error::Pruned { .. } | Error::MaybePruned { .. }) => return Ok(None),
             receipt => receipt?,
         };
@@ -51,7 +56,7 @@ pub async fn check(
     };
     let compared =
         stream::iter(parts.iter().filter(may_be_rewritten)).map(compare).buffered(RECEIPTS_AT_ONCE);
-    compared.try_fold(None, async |first, next| Ok(first.or(next))).await
+    Ok((compared.try_fold(None, async |first, next| Ok(first.or(next))).await?, first_payer))
 }
 
 /// The parts that hold the lines, or else a record that the chain does not bear out, and why. Names are kept by payer, so a
@@ -59,9 +64,9 @@ pub async fn check(
 async fn find(
     client: &Client,
     job: &str,
-    mut unseen: Refused,
+    file: &PaymentFile,
 ) -> Result<Result<Vec<Part>, (usize, String)>, Error> {
-    let mut parts = Vec::new();
+    let (mut parts, mut unseen, mut whole) = (Vec::new(), file.refused.clone(), None);
     for part in 0.. {
         unseen.retain(|_, rows| !rows.is_empty());
         let asked: Vec<_> = unseen.keys().map(|payer| (Scope::Account(*payer), part)).collect();
@@ -72,9 +77,19 @@ async fn find(
         for ((&payer, rows), first) in unseen.iter_mut().zip(&uses.uses) {
             let record = *rows.values().next().expect("it has rows left");
             let Some(first) = first.clone() else { return Ok(Err((record, not_its_line(payer, job)))) };
-            if first.result.is_none() && !uses.is_old(&first) {
-                return Ok(Err((record, FURTHER_PAYER.into())));
+            let is_of_further_payer = first.result.is_none() && !uses.is_old(&first);
+            if is_of_further_payer && whole.is_none() {
+                whole =
+                    whole_list(client, job, file, rows.keys().next().expect("it has rows left").0).await?;
             }
+            let is_same = |(_, its): &(AccountId, FirstUse)| {
+                (its.height, its.job, part) == (first.height, first.job, 0)
+            };
+            let (payer, first) = match whole.clone().filter(is_same) {
+                _ if !is_of_further_payer => (payer, first),
+                Some(whole) => whole,
+                None => return Ok(Err((record, FURTHER_PAYER.into()))),
+            };
             // Release 0.3.0 kept no result with a name. Once its block is pruned too, the file is the only record.
             let result = match first.result {
                 Some(result) => result,
@@ -90,7 +105,7 @@ async fn find(
                     Err(error) => return Err(error),
                 },
             };
-            let mut found = Part { payer, id: result.id, rows: Vec::new() };
+            let mut found = Part { payer, is_of_further_payer, id: result.id, rows: Vec::new() };
             for ((place, outcome), index) in result.outcomes().enumerate().zip(result.index..) {
                 match rows.remove(&(result.id, index)) {
                     Some(record) if outcome.is_success() => return Ok(Err((record, HAS_SETTLED.into()))),
@@ -103,11 +118,24 @@ async fn find(
     Ok(Ok(parts))
 }
 
+/// The one of the file's payers that has the result of the submission `id`, with its use of the name.
+async fn whole_list(
+    client: &Client,
+    job: &str,
+    file: &PaymentFile,
+    id: SubmissionId,
+) -> Result<Option<(AccountId, FirstUse)>, Error> {
+    let asked: Vec<_> = file.payers.iter().map(|payer| (Scope::Account(*payer), 0)).collect();
+    let uses = file.payers.iter().zip(client.first_uses(job, &asked).await?.uses);
+    let mut uses = uses.filter_map(|(payer, first)| Some((*payer, first?)));
+    Ok(uses.find(|(_, first)| first.result.as_ref().is_some_and(|result| result.id == id)))
+}
+
 const HAS_SETTLED: &str = "the file calls this line refused, but it has settled. If a cell under `status` or `index` has \
                            been changed, put it back";
 
-const FURTHER_PAYER: &str = "a program sent this job as one submission with several payers, and the chain keeps no results \
-                             for this one's lines. Pay the refused lines from a new file, under a new name";
+const FURTHER_PAYER: &str = "a program sent this job as one submission with several payers, and the chain keeps the results \
+                             with the first. Keep that payer's lines in the file, even if they have settled";
 
 fn not_its_line(payer: AccountId, job: &str) -> String {
     format!(

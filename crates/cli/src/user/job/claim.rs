@@ -90,7 +90,7 @@ fn standing(own: [u8; 8], queues: impl Iterator<Item = Queue>) -> Standing {
 impl Job {
     /// Succeeds only if no rival that shares a payer can pay.
     pub async fn claim(&self, keys: &Arc<Keys>) -> Result<(), Failure> {
-        let (mut payers, began): (Vec<_>, _) = (self.payers().collect(), Instant::now());
+        let (mut payers, began): (Vec<_>, _) = (self.claimants().collect(), Instant::now());
         payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
         let place = |place| Name { label: claim_label(self.label(), place), ..self.name };
         let (mut is_contested, mut out_of_names) = (false, Vec::new());

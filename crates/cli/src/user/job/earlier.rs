@@ -9,6 +9,10 @@ use super::{Job, Keys, Paid, Results, Verdict, finals};
 use crate::failure::Failure;
 use crate::user::sending::conflict;
 
+const CUT_OTHERWISE: &str = "a program has sent this very list under this name, cut into other parts, so some or all of it \
+                             is paid. This run has sent nothing. Run that program again: it alone can finish the list and \
+                             give each line's result. A new name would pay lines twice";
+
 #[derive(Default)]
 pub struct Earlier {
     /// By payer, the verdicts of its first lines, on the validators' word.
@@ -69,6 +73,21 @@ impl Job {
             let had_lapsed = whole.is_some_and(|first| found.had_lapsed(first));
             return Ok(Earlier { verdicts, had_lapsed, ..Earlier::default() });
         }
+        // This job's parts each have one payer, and so a result.
+        let is_cut_otherwise = |(first, lines): (&Option<FirstUse>, &[usize])| {
+            first.as_ref().is_some_and(|first| {
+                let is_further_payer = first.result.is_none() && !found.is_old(first);
+                first.job == job_mark(&self.name.job)
+                    && (is_further_payer || self.verdicts_of(first, lines.len()).is_none())
+            })
+        };
+        if uses
+            .iter()
+            .zip((0..self.payers.len()).flat_map(|payer| self.parts_of(payer)))
+            .any(is_cut_otherwise)
+        {
+            return Err(Failure::unknown("unknown", CUT_OTHERWISE));
+        }
         for payer in 0..self.payers.len() {
             let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
             // A further payer of a program's submission has the name, but none of this job's parts.
@@ -122,7 +141,9 @@ impl Job {
 
     /// The accounts whose keys a run cannot do without.
     pub fn owing(&self, earlier: &Earlier) -> impl Iterator<Item = AccountId> {
-        self.unfinished(earlier).map(|payer| self.account(payer))
+        self.unfinished(earlier)
+            .map(|payer| self.account(payer))
+            .chain(self.also_claimed.filter(|_| earlier.is_empty()))
     }
 
     /// What was final `earlier`. All other lines get the verdict `rest`.

@@ -95,6 +95,8 @@ pub struct Job {
     recoveries: Recoveries,
     /// Whether the list may be paid only on the chain that those leave.
     is_bound: bool,
+    /// Beside its payers, it claims its name from this account.
+    also_claimed: Option<AccountId>,
     /// That of each payer's first part.
     name: Name,
     transfers: Vec<Transfer>,
@@ -154,12 +156,23 @@ impl Job {
             payers.resize_with(payers.len().max(place + 1), Vec::new);
             payers[place].push(line);
         }
-        Self { client, recoveries, is_bound: false, name, transfers, payers }
+        Self { client, recoveries, is_bound: false, also_claimed: None, name, transfers, payers }
     }
 
     /// For a list that rests on what this chain holds.
     pub fn bound_to_its_chain(self) -> Self {
         Self { is_bound: true, ..self }
+    }
+
+    /// For a list whose rivals may share no payer with it, but all claim the name from `account`.
+    pub fn also_claiming(self, account: Option<AccountId>) -> Self {
+        let also_claimed = account.filter(|account| self.payers().all(|payer| payer != *account));
+        Self { also_claimed, ..self }
+    }
+
+    /// The accounts from which it claims its name.
+    pub fn claimants(&self) -> impl Iterator<Item = AccountId> {
+        self.payers().chain(self.also_claimed)
     }
 
     pub fn label(&self) -> &str {
