@@ -31,6 +31,10 @@ liar could give it for an *a* that never comes.
 So the order must be in the signed bytes. The parts of a name have it there, and keep it. Having it without a name, or across payers, takes a new kind of submission that names the one before: an id has no room for
 that one's payer and id. Programs would have to sign it, so it would mend no stream that exists, and earlier clients could not read its blocks.
 
+**Could the libraries keep the order?** A second model checked that. The promise is made to programs that use `SubmitStream` themselves, and no library stands between those and the liar. The libraries' `submit`
+promises no order among calls that run at once, and sends copies to other validators in any order. A caller that awaits one receipt before the next `submit` has its order among liars already, as has `submit_in_order`. A library could
+hold back each submission whose payer an open one debits or credits. That would be a new promise, which leaves one payer about seven submissions a second, and it would not mend this one. So it was not built.
+
 **Tests.** `order.rs` in the simulator, of which two fail without the ranks, and two in `gateway/tests/api/submit.rs`.
 
 **Cost.** Up to 45 bytes with each batch. A lost batch holds up its origin's later ones until it is fetched or sent again, for up to a second. A suspect holds up its stream for a round trip, and an order for a commit.
