@@ -36,6 +36,8 @@ All but the first row are of development builds, some from before the last chang
 
 **Tests.** `scripts/known-issues/mended_narrow_lines.py`, the tests in `line.rs` and `backlog.rs`, and `a_sample_shows_a_narrow_line_and_not_a_busy_receiver`. The simulator's lines are never full.
 
+The limit as first written [throttled wide lines too](a-queue-that-was-not-ours.md), and now rests on other evidence. The figures and costs here are the first version's.
+
 **Cost.** After a queue of 120 ms has stood for 0.3 s, intake is limited until 15 s have passed without another, though the limit soon grows. A leader that is late in that time has up to a second
 more, and each turn of the backstop up to two, beside the queue. The transport has one `unsafe` call, which asks the kernel for a socket's unacknowledged bytes.
 
