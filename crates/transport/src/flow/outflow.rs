@@ -127,6 +127,17 @@ impl Outflow {
         self.segments.front().map(|segment| segment.queued)
     }
 
+    /// Those that are unsent and those that are flying. One that a datagram sent at `reached` has overtaken is lost, and
+    /// so unsent again.
+    pub fn pending_bytes(&self, reached: Instant) -> [usize; 2] {
+        let mut bytes = [0; 2];
+        for (number, segment) in (self.first..).zip(&self.segments).filter(|(_, its)| !its.is_acknowledged) {
+            bytes[usize::from(number < self.first_unsent && segment.queued >= reached)] +=
+                segment.range.len();
+        }
+        bytes
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.awaited(self.first_unsent).is_some() || !self.parity.is_empty()
     }
