@@ -31,5 +31,8 @@ was carried on to the next commit. A liar that sent one short commit after each 
 This was shown on the replica with mock peers, not on processes. The lead also doubted that peers which lack one commit stay excused for the next. That gives a liar nothing: it could have sent its long
 commit at the first.
 
+**A forgotten answer.** A peer that lacked a commit was excused only if another had overrun first. Otherwise the only holder waited for its next turn, through doubling pauses.
+`a_long_commit_is_taken_if_no_peer_has_shorter_ones` showed it once a start began to read the oldest block, which changed who is asked first: 38 s, where 30 are allowed. Every such answer now counts.
+
 **Cost.** History that every peer holds in long commits is sent several times over before it is kept. If at most f peers hold it and others are down, each hole waits
 from three minutes up. A commit that really is overlong, as after a long spell without seals, comes up to 1.25 s later.

@@ -87,9 +87,7 @@ impl Lengths {
 
     /// The peer has answered, and with nothing of use.
     pub fn excuse(&mut self, after: Point, peer: ValidatorId) {
-        if let Some(contest) = self.contests.get_mut(&after) {
-            contest.excused.insert(peer);
-        }
+        self.contests.entry(after).or_default().excused.insert(peer);
     }
 
     /// The peer has proved a commit that ends at `end`. What it has learnt of the others still holds, or a hole that it
