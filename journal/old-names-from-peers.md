@@ -31,12 +31,7 @@ again, and its operators must choose that risk with `accept_lost_names`. A versi
 | Peers refuse a batch that holds such a name | Honest validators with different copies would disagree on a proposal, and a disk read would precede a vote. |
 | **The client asks f + 1 validators, and sends no rerun** | Chosen. A named payment costs a round trip and 17 signed answers more, on such a network only. A file asks once for all its payers, and single payments [now share the question](a-third-reading.md) too. |
 
-Two further ways were weighed on paper when the ledger's rules were revised. Neither has been built.
-
-| Option | What it still needs |
-|---|---|
-| A verifier fails a batch whose part 0 is in its own sure copy and not in the book | It holds only if a validator that does not know yet, as after each start, withholds its vote. Then one named payment stalls a network with too few whole copies, and an honest leader that knows less than its voters is barred. |
-| Validators vouch for the sorted keys of their copies, and the ledger takes them into the book on f + 1 words | A new kind of submission, and no new name until that is done. It would also serve the further payers of old submissions. This is the one to try. |
+That left clients which skip the question. Validators now [withhold their votes](a-forgotten-name-through-a-liar.md) as well, without refusing the batch.
 
 **One whole copy.** At first one was enough once every peer had answered, to spare a network with one archive the setting. But "whole" is only the
 sender's word. A liar that offered a copy with a page missing had a paid name taken for unused, and no operator was asked. The test

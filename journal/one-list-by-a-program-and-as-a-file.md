@@ -27,5 +27,4 @@ Serving the receipt under a further payer would need clients to accept it, and a
 **Its cost.** A look-up and about 70 bytes for each further payer. A program can no longer spread one payer over two submissions with the same label and part, even within one job. Allowing that would let
 one list pay twice if it were cut in two ways.
 
-**What is left.** A name that was used so under an earlier release binds only its first payer: the state holds nothing of the others, and the blocks may be pruned.
-`a_name_that_several_payers_used_under_an_earlier_release_binds_each_of_them` is expected to fail.
+Names that were used so under an earlier release have [a fix of their own](further-payers-of-earlier-releases.md).

@@ -45,8 +45,9 @@ pub enum Input {
     Submit(Verified<Batch>),
     /// Asks how high a read of the latest state must be. Tokens must rise.
     Read { token: u64 },
-    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].
-    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>> },
+    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`]. The `doubted` are well
+    /// signed, but may pay under a name that the ledger has forgotten.
+    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: Vec<BatchId> },
     /// Answers [`LedgerJob::Execute`].
     Executed(Arc<Execution>),
     /// The write with this ticket, and all before it, are on disk.

@@ -7,6 +7,7 @@ use switchyard_types::*;
 use crate::Ledger;
 use crate::memo::{id_key, name_key};
 use crate::names::{NamePage, Recall};
+use crate::state::Version;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -82,6 +83,12 @@ impl Ledger {
     pub fn old_name_count(&self) -> Option<u64> {
         let outline = &self.certified_version().outline;
         (outline.governance.epoch.version > FormatVersion::V1).then_some(outline.names.end)
+    }
+
+    /// Whether the revised rules hold in the certified chain.
+    pub fn is_revised(&self) -> bool {
+        let Version { header, outline, .. } = self.certified_version();
+        header.protocol.is_some() && outline.added.revision.0.is_some()
     }
 
     pub fn closed_name_page_count(&self) -> u64 {

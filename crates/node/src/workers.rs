@@ -85,9 +85,11 @@ impl Workers {
         let log_backlog_bytes = Arc::new(AtomicUsize::new(0));
         let replies = Arc::new(Mutex::new(ReplyRoom::new(genesis.committee())));
         let (network, backlog, room) = (genesis.id(), log_backlog_bytes.clone(), replies.clone());
+        let names = reader.clone();
         Ok(Self {
-            checks: worker
-                .spawn_many("verifier", verifiers, move |worker, jobs| worker.verify(&network, jobs))?,
+            checks: worker.spawn_many("verifier", verifiers, move |worker, jobs| {
+                worker.verify(&names, &network, jobs)
+            })?,
             ledger: worker.spawn("executor", move |worker, jobs| worker.execute(executor, jobs))?,
             log: worker.spawn("log", move |worker, jobs| worker.write(writer, &memory, &backlog, jobs))?,
             history: worker.spawn("history", move |worker, jobs| worker.serve(&reader, jobs))?,
@@ -172,10 +174,11 @@ impl Worker {
         &self,
         name: &str,
         threads: usize,
-        work: impl Fn(&Self, &Shared<T>) -> Result<(), NodeError> + Copy + Send + 'static,
+        work: impl Fn(&Self, &Shared<T>) -> Result<(), NodeError> + Clone + Send + 'static,
     ) -> io::Result<Sender<T>> {
         let (sender, jobs) = channel();
         for jobs in std::iter::repeat_n(Arc::new(Shared::new(jobs)), threads) {
+            let work = work.clone();
             self.start_thread(name, move |worker| work(worker, &jobs))?;
         }
         Ok(sender)
@@ -196,17 +199,18 @@ impl Worker {
         self.monitor.observe(stage, asked.elapsed());
     }
 
-    fn verify(&self, network: &NetworkId, jobs: &Shared<Job<Check>>) -> Result<(), NodeError> {
+    fn verify(
+        &self,
+        reader: &Reader,
+        network: &NetworkId,
+        jobs: &Shared<Job<Check>>,
+    ) -> Result<(), NodeError> {
         // Linux gives each thread its own niceness, and anybody may raise it.
         #[cfg(target_os = "linux")]
         rustix::process::nice(VERIFIER_NICENESS).ok();
         let mut allocations = self.monitor.allocations("verifier");
         for (asked, (job, batches)) in std::iter::from_fn(|| jobs.lock().ok()?.recv().ok()) {
-            self.answer(
-                Input::Checked { job, verdicts: Batch::check_all(network, &batches) },
-                Stage::Check,
-                asked,
-            );
+            self.answer(reader.check(network, job, &batches), Stage::Check, asked);
             allocations.publish();
         }
         Ok(())

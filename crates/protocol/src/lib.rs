@@ -198,7 +198,8 @@ pub struct Held<'a> {
     pub proposal: &'a Proposal,
     /// As in [`Event::Ready`].
     pub is_ready: bool,
-    /// Whether a Byzantine voter may take it as fresh: it is of this release, and its time is close to the network's.
+    /// Whether a Byzantine voter may take it as fresh: it is of this release, its time is close to the network's, and it
+    /// pays under no name that the ledger has forgotten.
     pub is_timely: bool,
 }
 

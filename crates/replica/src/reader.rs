@@ -88,7 +88,7 @@ impl Reader {
         }
     }
 
-    /// A name's uses in version 1 blocks, which the ledger may have forgotten.
+    /// A name's uses under earlier releases, which the ledger may lack.
     pub fn old_uses(&self, scope: Scope, label: &str, part: u32) -> Result<OldUses, NameError> {
         self.old_names.uses(|| name_key(scope, label, part))
     }

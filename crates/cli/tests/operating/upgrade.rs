@@ -2,6 +2,7 @@
 //! a disk. `scripts/write-old-network.sh` made them.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use switchyard_api::{NamePart, OldName, OldNamesRequest, name_part};
 use switchyard_client::{Cause, Client, Error, Network, Options};
@@ -159,6 +160,41 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     net.folder.await_status(|status| status["voters"] == 4);
     check(&net.folder, "--validator 1");
     check(&net.folder, "--validator 2");
+}
+
+/// Leaves a validator with no names of version 1, and a note that says that it lacks none. Its door then passes any.
+fn forge_old_names(data: &Path) {
+    const SLOT_BYTES: usize = 512;
+    let mut note = std::fs::read(data.join("old-names-covered")).unwrap();
+    // The first slot has a checksum and a length, then two heights and the number of pages.
+    let slot = &mut note[SLOT_BYTES..][..32];
+    slot[24..].fill(0);
+    let checksum = crc32fast::hash(&[&[0; 8], &slot[8..]].concat());
+    slot[..4].copy_from_slice(&checksum.to_le_bytes());
+    let files = std::fs::read_dir(data).unwrap().map(Result::unwrap);
+    for file in files.filter(|file| file.file_name().to_string_lossy().starts_with("old-names")) {
+        std::fs::remove_file(file.path()).unwrap();
+    }
+    std::fs::write(data.join("old-names-covered"), note).unwrap();
+}
+
+#[test]
+fn a_name_that_had_lapsed_before_the_upgrade_does_not_pay_again_through_a_liar() {
+    let mut net = Net::unpack("lapsed");
+    net.start_all();
+    // The sample runs `raft`, which promises nothing against liars.
+    net.folder.run("switch now --to pbft --in-blocks 3").done();
+    net.folder.run("transfer --from 2 --to 3 --amount 1 --name new --validator 1").done();
+    net.processes.kill_all();
+    forge_old_names(&net.processes.folder(ValidatorId(1)).join("data"));
+    net.start_all();
+    let balance = || net.folder.run("balance 3").done()["balance"].clone();
+    let before = balance();
+    // With `--validator`, the command asks nobody else.
+    let rerun = net.folder.run("transfer --from 2 --to 3 --amount 1 --name first --validator 1 --timeout 2");
+    net.folder.run("transfer --from 0 --to 4 --amount 1 --name later --validator 0").done();
+    assert_eq!(balance(), before, "the name has paid again");
+    assert_eq!(rerun.exit, 4, "the liar's door has refused it");
 }
 
 #[test]

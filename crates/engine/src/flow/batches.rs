@@ -97,10 +97,13 @@ impl Core {
         }
     }
 
-    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>) {
+    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: &[BatchId]) {
         for (sent, verdict) in self.mempool.checker.finish(self.now, job).into_iter().zip(verdicts) {
             match verdict {
-                Some(batch) => self.mark_checked(batch.id()),
+                Some(_) => {
+                    self.mark_checked(sent.id);
+                    self.note_doubt(sent.id, doubted.contains(&sent.id));
+                }
                 None => {
                     self.mempool.pool.remove(sent.id);
                     self.peers.bar(self.now, sent.from);

@@ -93,7 +93,8 @@ impl Host for Core {
         // One that is not revised is from before the upgrade, or from a liar that would put the ledger's rules off.
         let is_timely = proposal.is_revised()
             && !clock.is_ahead(self.now, proposal.time)
-            && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX;
+            && clock.time(self.now) - proposal.time <= TIME_BEHIND_MAX
+            && !self.has_doubts(proposal);
         Some(switchyard_protocol::Held { proposal, is_ready: tree.is_ready(proposal.id()), is_timely })
     }
 

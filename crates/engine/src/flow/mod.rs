@@ -4,6 +4,7 @@ mod batches;
 #[cfg(test)]
 mod batches_tests;
 mod chain;
+mod doubts;
 mod exit;
 mod heartbeats;
 mod host;

@@ -87,7 +87,9 @@ impl Core {
         } else if let Some(reason) = amnesia {
             core.follow(reason);
         }
+        let logged: Vec<_> = uncertified.iter().flat_map(|(_, batches)| batches.clone()).collect();
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
+        core.doubt_logged_names(&logged);
         core.chain.restore_sealed(saved.sealed);
         core.peers.clock.note_block(now, core.chain.tip.time);
         core

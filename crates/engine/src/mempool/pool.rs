@@ -6,6 +6,9 @@
 //! Each origin's batches are proposed in the order of their [`Rank`]s, however they arrive. One waits for the batch
 //! before it. A lying origin could name one that never comes, and the leader would owe what it does not propose. So a
 //! batch that has been available for a round trip waits no longer.
+//!
+//! A *doubted* batch may pay under a name that the ledger has forgotten. Where validators can lie it is in no queue, so
+//! it is neither proposed nor reported. It stays while it is pinned, since others may know better and certify it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,6 +35,7 @@ const WAITING_PASSED_MAX: usize = 64;
 pub struct Pooled {
     pub batch: Batch,
     pub checked: bool,
+    pub is_doubted: bool,
     /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
     pub origins: ValidatorSet,
     /// An origin that says it has sent the batch to everybody.
@@ -178,6 +182,7 @@ impl Pool {
         let new = Pooled {
             batch,
             checked: self.vouched.contains(&id),
+            is_doubted: false,
             origins: ValidatorSet::default(),
             spread_by: None,
             rank: Rank::default(),
@@ -185,7 +190,9 @@ impl Pool {
         };
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;
-        if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
+        // This validator's own door has judged its own batches.
+        held.is_doubted &= origin != Some(self.me);
+        if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin) && !held.is_doubted) {
             held.origins.insert(origin);
             // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
             let turn = self.last_turn(origin).max(self.turn_served) + cost(id) as u64;
@@ -263,8 +270,21 @@ impl Pool {
         self.get(id).map(|held| held.origins).unwrap_or_default()
     }
 
-    pub fn remove(&mut self, id: BatchId) {
+    /// Takes the batch out of every queue. Only a pin keeps it then.
+    pub fn set_aside(&mut self, id: BatchId) {
         self.origins(id).iter().for_each(|origin| self.dequeue(id, origin));
+    }
+
+    pub fn is_doubted(&self, id: BatchId) -> bool {
+        self.get(id).is_some_and(|held| held.is_doubted)
+    }
+
+    pub fn doubted(&self) -> Vec<BatchId> {
+        self.held.iter().filter(|(_, held)| held.is_doubted).map(|(id, _)| *id).collect()
+    }
+
+    pub fn remove(&mut self, id: BatchId) {
+        self.set_aside(id);
         self.held.remove(&id);
     }
 

@@ -125,7 +125,7 @@ fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Resu
     Ok(forgotten.map(|old| Fate::Conflict { first: old.height }))
 }
 
-/// Whether it looks like junk, or rests on a name of version 1 that the ledger may have forgotten.
+/// Whether it looks like junk, or rests on an old name that the ledger may lack.
 pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
     let (reader, content) = (&context.sources.reader, &submission.content);
     let is_old = |name: &Name| {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_types::*;
 
-use crate::memo::NameMemo;
+use crate::memo::{NameMemo, name_key};
 use crate::register::{KEY_BYTES, Key, Stamp};
 
 const PAGE: HashDomain = HashDomain::new("switchyard 2 name page");
@@ -28,6 +28,17 @@ impl NameRecord {
         let memo = NameMemo::of(&entry.submission)?;
         let result = FirstResult::new(entry.submission.content.id, entry.index, &entry.outcomes);
         Some((*memo.key(), memo.record(Stamp { height: header.height, time: header.time }, Some(result))))
+    }
+
+    /// What the revised rules would have written for its further payers.
+    pub fn of_further_payers(entry: &Entry, header: &Header) -> Vec<(Key, Self)> {
+        let (content, stamp) =
+            (&entry.submission.content, Stamp { height: header.height, time: header.time });
+        let parts = content.further_parts();
+        let Some(name) = content.name.as_ref().filter(|_| !parts.is_empty()) else { return Vec::new() };
+        let record = NameMemo::of(&entry.submission).expect("it has a name").record(stamp, None);
+        let with_key = |(payer, part)| (name_key(Scope::Account(payer), &name.label, part), record.clone());
+        parts.into_iter().map(with_key).collect()
     }
 
     /// Whether a `submission` under this record's name is a rerun, and not a conflict.

@@ -107,17 +107,6 @@ fn the_rules_hold_from_the_first_revised_proposal_that_is_not_undone_and_then_fo
     assert_eq!(fate_of(&mut chain, &[32, 16], 0, 1), Fate::Conflict { first: Height(2) });
 }
 
-/// A known issue. Those blocks may be pruned, and the state holds nothing of the further payers.
-#[test]
-#[should_panic(expected = "the name has paid again")]
-fn a_name_that_several_payers_used_under_an_earlier_release_binds_each_of_them() {
-    let mut chain = Chain::new(64);
-    chain.is_revised = false;
-    assert_eq!(fate_of(&mut chain, &[0, 16], 0, 1), Fate::Included);
-    chain.is_revised = true;
-    assert!(fate_of(&mut chain, &[16], 0, 2) != Fate::Included, "the name has paid again");
-}
-
 #[test]
 fn a_members_orders_have_names_for_each_purpose_and_anew_each_day() {
     let mut chain = with_small_limits(8);

@@ -72,6 +72,39 @@ impl Chain {
         Self { is_revised: true, ..chain.continued(commits) }
     }
 
+    /// Under an earlier release, account 0 pays first and account [`PAYERS`] further, under each of the `labels` in turn. So
+    /// many `commits` of that release follow each.
+    pub fn with_further_payers(version: FormatVersion, labels: &[&str], commits: usize) -> Self {
+        let mut chain =
+            Self { is_revised: false, has_rejoins: false, ..Self::in_version(version, 3, 0, 2 * PAYERS) };
+        for label in labels {
+            let line = |from| Transfer {
+                from: AccountId(from),
+                to: AccountId(1),
+                amount: 1,
+                reference: String::new(),
+            };
+            let action = Action::Transfers([0, PAYERS].map(line).into());
+            let content = Content {
+                id: SubmissionId::new(chain.time, &[1; 10]),
+                name: Some(Name::of_job(*label, &action)),
+                action,
+            };
+            let key = chain.test.key(TestKey::Account(AccountId(0)));
+            while chain.ledger.recall(content.scope(), label, 0).record().unwrap().is_none() {
+                chain.waiting = Some(Submission::sign(chain.epochs.network(), &key, content.clone()));
+                chain.grow();
+            }
+            chain = chain.continued(commits);
+        }
+        chain.is_revised = true;
+        if version == FormatVersion::V1 {
+            let (validator, version) = (ValidatorId(0), FormatVersion::V2);
+            chain.begin_era(TestKey::Validator(validator), Action::Upgrade { validator, version });
+        }
+        chain
+    }
+
     fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
         let test = TestNetwork { seed, accounts: count, opening_balance: 1000 };
         let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));

@@ -6,6 +6,7 @@ mod damage;
 mod download;
 mod faults;
 mod formats;
+mod further_payers;
 mod gaps;
 mod given_up;
 mod history;

@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use switchyard_engine::Input;
 use switchyard_engine::wire::{Message, Request};
+use switchyard_ledger::{NamePage, name_key};
 use switchyard_replica::*;
 use switchyard_store::Disk;
 use switchyard_types::*;
@@ -40,6 +42,16 @@ fn ignorant() -> Machine<'static> {
     let machine = WHOLE.backup();
     forget_names(&machine);
     machine
+}
+
+/// It has all the names too, but a start within version 1 has closed a page early.
+fn in_other_pages() -> Machine<'static> {
+    let mut other = Machine::new(&CHAIN, SETTINGS);
+    for turns in [15, usize::MAX] {
+        let mut process = other.start().unwrap();
+        other.follow(&mut process, turns).unwrap();
+    }
+    other
 }
 
 fn forget_names(machine: &Machine) {
@@ -124,6 +136,79 @@ fn knowledge(process: &Process) -> (usize, usize) {
 
 fn new_name(process: &Process) -> Result<Option<FirstUse>, NameError> {
     process.replica.reader.first_use(Scope::Account(AccountId(0)), "new", 0)
+}
+
+/// A payment from each of the `payers`, under a job that is not version 1's.
+fn payment(label: &str, part: u32, payers: &[AccountId]) -> Content {
+    let line = |&from| Transfer { from, to: AccountId(0), amount: 1, reference: String::new() };
+    let name = Some(Name { label: label.into(), part, job: [9; 16] });
+    Content {
+        id: SubmissionId::new(CHAIN.tip.header.time, &[9; 10]),
+        name,
+        action: Action::Transfers(payers.iter().map(line).collect()),
+    }
+}
+
+fn is_doubted(process: &Process, content: Content) -> bool {
+    let (network, key) = (CHAIN.genesis.id(), SecretKey::from_seed(&[1; 32]));
+    let batch = Batch::of(&[Submission::sign(&network, &key, content)]).unwrap();
+    let Input::Checked { verdicts, doubted, .. } = process.replica.reader.check(&network, 1, &[batch]) else {
+        panic!("that answers no check")
+    };
+    assert!(verdicts[0].is_some());
+    !doubted.is_empty()
+}
+
+fn doubts_new_name(process: &Process) -> bool {
+    is_doubted(process, payment("new", 0, &[AccountId(0)]))
+}
+
+#[test]
+fn a_verifier_doubts_a_forgotten_name_at_any_payer_and_no_other() {
+    let (process, old) = (WHOLE.backup().start().unwrap(), &USES[0].0.content);
+    let (label, payer) = (&old.name.as_ref().unwrap().label, old.transfers()[0].from);
+    let stranger = AccountId(1_000);
+    assert!(is_doubted(&process, Content { id: payment("", 0, &[]).id, ..old.clone() }));
+    assert!(is_doubted(&process, payment(label, 0, &[payer])));
+    assert!([0, 1].iter().all(|&part| is_doubted(&process, payment(label, part, &[stranger, payer]))));
+    assert!(!is_doubted(&process, payment(label, 0, &[stranger])) && !doubts_new_name(&process));
+}
+
+#[test]
+fn a_verifier_that_lacks_them_doubts_every_name_unless_its_operator_accepts_their_loss() {
+    let (mut machine, nothing) = (ignorant(), [(); 3].map(|()| reader_of(&ignorant())));
+    let mut process = machine.backup().start().unwrap();
+    assert!(doubts_new_name(&process));
+    assert!(!is_doubted(&process, Content { name: None, ..payment("", 0, &[AccountId(0)]) }));
+    talk(&mut process, 30, &nothing, honestly);
+    assert!(doubts_new_name(&process));
+    talk(&mut process, 30, &[reader_of(&WHOLE), None, reader_of(&WHOLE)], honestly);
+    assert!(!doubts_new_name(&process));
+
+    machine.settings.accept_lost_names = true;
+    assert!(!doubts_new_name(&machine.start().unwrap()));
+}
+
+#[test]
+fn a_liars_list_casts_no_doubt_on_a_name_that_enough_whole_copies_lack() {
+    let forged = FirstUse { height: Height(1), time: Timestamp(0), job: [0; 8], result: None };
+    let mut page = NamePage::default();
+    page.add(
+        &name_key(Scope::Account(AccountId(0)), "new", 0),
+        &borsh::from_slice(&encode(&([0u8; 8], forged))).unwrap(),
+    );
+    let (machine, peers) = (ignorant(), [reader_of(&WHOLE), reader_of(&WHOLE), reader_of(&in_other_pages())]);
+    let mut process = machine.start().unwrap();
+    talk(&mut process, 30, &peers, |peer, reply| match peer {
+        ValidatorId(1) if reply.starts_with(&REPLY_ONE_OFFER) => {
+            *reply = encode(&(REPLY_ONE_OFFER, 1u64, page.digest(), Some(Height(1)), true));
+        }
+        ValidatorId(1) => *reply = encode(&(REPLY_PAGE, page.digest(), 0u64, &page)),
+        _ => {}
+    });
+    assert!(!machine.files("old-names-from-1-0-covered").is_empty(), "the forgery was not fetched");
+    assert_eq!((knowledge(&process), new_name(&process)), ((USES.len(), 0), Ok(None)));
+    assert!(!doubts_new_name(&process));
 }
 
 #[test]
@@ -242,13 +327,7 @@ fn the_stages_of_a_copy_that_is_being_mended_leave_room_for_the_whole_one() {
 
 #[test]
 fn whole_copies_that_differ_in_their_pages_need_no_word_from_a_silent_peer() {
-    // A start within version 1 closes a page early.
-    let mut other = Machine::new(&CHAIN, SETTINGS);
-    for turns in [15, usize::MAX] {
-        let mut process = other.start().unwrap();
-        other.follow(&mut process, turns).unwrap();
-    }
-    let machine = ignorant();
+    let (machine, other) = (ignorant(), in_other_pages());
     let mut process = machine.start().unwrap();
     talk(&mut process, 30, &[reader_of(&WHOLE), reader_of(&other), None], honestly);
     assert!(["old-names-from-1-0", "old-names-from-2-0"].iter().all(|file| !machine.files(file).is_empty()));
@@ -263,6 +342,7 @@ fn a_network_that_left_version_1_within_a_week_has_lost_no_name() {
     assert!(machine.start().unwrap().history().oldest() > Height(1));
     forget_names(&machine);
     let (nothing, mut process) = ([(); 3].map(|()| reader_of(&machine)), machine.start().unwrap());
+    assert!(!doubts_new_name(&process));
     talk(&mut process, 1, &nothing, honestly);
     assert_eq!(new_name(&process), Ok(None));
 }

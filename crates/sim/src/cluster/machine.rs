@@ -35,6 +35,8 @@ pub struct Machine {
     pub ignores_locks: bool,
     /// If it is a liar, it claims to be next to everybody.
     pub is_ambitious: bool,
+    /// Its verifiers doubt every named submission, as if version 1 had paid it or its copy of those names were lacking.
+    pub doubts_names: bool,
     /// Why its last process stopped by itself.
     pub failure: Option<String>,
     /// How many snapshots it has taken from its peers.
@@ -140,6 +142,7 @@ impl Machine {
             vouched: false,
             ignores_locks: false,
             is_ambitious: false,
+            doubts_names: false,
             failure: None,
             downloads: 0,
             batches_checked: 0,

@@ -1,14 +1,18 @@
-//! Copies names from the validator's own history into its own edition.
+//! Copies names from the validator's own history into an edition of its own.
 
 use std::ops::Range;
 
-use switchyard_ledger::{NamePage, NameRecord, Shelf};
+use switchyard_ledger::{NameKey, NamePage, NameRecord, Shelf};
 use switchyard_store::{History, ReadError, StoreError};
 use switchyard_types::*;
 
 use super::edition::{Edition, Source};
 
+/// What an edition keeps of an entry in the block that has this header.
+pub(super) type Extract = fn(&Entry, &Header) -> Vec<(NameKey, NameRecord)>;
+
 pub(super) struct Pass {
+    extract: Extract,
     commits: Box<dyn Iterator<Item = Result<Commit, ReadError>> + Send>,
     page: NamePage,
     held: Range<Height>,
@@ -17,14 +21,14 @@ pub(super) struct Pass {
 
 impl Pass {
     /// Over the blocks that are `held` and not yet covered, if there are any.
-    pub fn begin(own: &Edition, history: &History, held: Range<Height>) -> Option<Self> {
+    pub fn begin(own: &Edition, history: &History, held: Range<Height>, extract: Extract) -> Option<Self> {
         let goes_on = own.source.is_some() && own.covered.contains(&held.start);
         // Blocks may also be held on the far side of a gap.
         let from = if goes_on { own.covered.end } else { Height(1) };
         (from < held.end).then(|| {
-            tracing::info!(%from, end = %held.end, "copying the names of version 1 from the history");
+            tracing::info!(%from, end = %held.end, file = own.name(), "copying old names from the history");
             let commits = Box::new(history.commits_with_names(from..held.end));
-            Self { commits, page: own.keeper.next_page(), held, is_flawed: false }
+            Self { extract, commits, page: own.keeper.next_page(), held, is_flawed: false }
         })
     }
 
@@ -35,7 +39,7 @@ impl Pass {
                 None => return self.finish(own, history).map(|()| true),
                 Some(Ok(commit)) => self.copy(own, &commit)?,
                 Some(Err(error)) => {
-                    tracing::warn!(%error, "some names of version 1 cannot be copied from the history");
+                    tracing::warn!(%error, file = own.name(), "some old names cannot be copied from the history");
                     self.is_flawed = true;
                 }
             }
@@ -48,8 +52,7 @@ impl Pass {
         for block in
             commit.steps.iter().flat_map(Step::blocks).filter(|block| block.header.height < self.held.end)
         {
-            for (key, record) in block.entries.iter().filter_map(|entry| NameRecord::of(entry, &block.header))
-            {
+            for (key, record) in block.entries.iter().flat_map(|entry| (self.extract)(entry, &block.header)) {
                 let known = keeper.archive.find(&[key], u64::MAX).unwrap_or_default();
                 while !known.contains(&(key, record.clone())) && !self.page.add(&key, &record) {
                     keeper.append(std::slice::from_ref(&self.page))?;

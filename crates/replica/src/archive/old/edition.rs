@@ -80,17 +80,14 @@ impl Edition {
         if noted.is_none() && pages > 0 {
             tracing::warn!(
                 file = name,
-                "the note on names of version 1 is lost, so they will be copied or fetched again"
+                "the note on old names is lost, so they will be copied or fetched again"
             );
         }
         let is_sure =
             name == OWN_FILE || source.as_ref().is_some_and(|its| its.witnesses.len() >= *witnesses);
         let mut edition = Self { keeper, covered: first..end, source, is_sure };
         if edition.keeper.archive.pages() < pages {
-            tracing::warn!(
-                file = name,
-                "some names of version 1 are lost, and will be copied or fetched again"
-            );
+            tracing::warn!(file = name, "some old names are lost, and will be copied or fetched again");
             edition.covered = Height(0)..Height(0);
             edition.salvage(shelves)?;
         }
@@ -126,10 +123,21 @@ impl Edition {
         Imprint { pages, digest, from: self.reach(upgrade) }
     }
 
-    pub fn is_of(&self, history: &History, upgrade: &Upgrade) -> bool {
+    /// False if it was copied from a chain that has been given up.
+    pub fn is_of(&self, history: &History) -> bool {
         let is_ancestor = |&(height, lineage): &(Height, Digest)| history.lineage(height) == lineage;
-        self.covered.end <= upgrade.end
-            && self.source.as_ref().is_none_or(|source| is_ancestor(&source.newest))
+        self.source.as_ref().is_none_or(|source| is_ancestor(&source.newest))
+    }
+
+    /// Tends the index. True if a read has found damage, of which the next start saves what it can.
+    pub fn tend(&mut self) -> Result<bool, StoreError> {
+        self.keeper.merge()?;
+        let archive = &self.keeper.archive;
+        let is_damaged = archive.must_restart() || !archive.damaged.lock().is_empty();
+        if is_damaged {
+            archive.let_go_of_damaged()?;
+        }
+        Ok(is_damaged)
     }
 
     pub fn add_witness(&mut self, peer: ValidatorId, shelves: &Shelves) -> Result<(), StoreError> {
@@ -154,7 +162,7 @@ impl Edition {
         note.publish(&name)
     }
 
-    pub fn remove(self) -> Result<(), StoreError> {
+    pub fn remove(&self) -> Result<(), StoreError> {
         let (disk, name) = (&self.keeper.archive.disk, self.name());
         Run::list(&**disk, name)?.iter().try_for_each(|pages| disk.remove(&Run::name(name, pages)))?;
         disk.remove(name)?;

@@ -10,6 +10,7 @@ use switchyard_types::*;
 use super::Upgrade;
 use super::edition::{Edition, Imprint, sure_from};
 use super::fetch::{EDITIONS_PER_PEER_MAX, Offer, OldNamesReply};
+use crate::Settings;
 use crate::archive::Archive;
 
 /// Why this validator cannot tell what has become of a name.
@@ -33,7 +34,7 @@ pub enum NameError {
     Unconfirmed { height: Height, witness: Option<ValidatorId> },
 }
 
-/// A name's uses in version 1 blocks.
+/// A name's uses in version 1 blocks, and by further payers before the revised rules.
 #[derive(Default, PartialEq, Eq)]
 pub struct OldUses {
     pub sure: Vec<NameRecord>,
@@ -70,13 +71,32 @@ struct Shown {
 
 pub(crate) struct Library {
     witnesses: usize,
+    /// From then on, version 1 may have forgotten names. None if it never ran, or the operator accepts that they pay again.
+    pub(super) forgetful_after: Option<Timestamp>,
+    accepts_loss: bool,
     shown: RwLock<Arc<Shown>>,
+    further_payers: RwLock<Option<Arc<Archive>>>,
 }
 
 impl Library {
-    pub(super) fn new(witnesses: usize, is_complete: bool) -> Self {
-        let knowledge = if is_complete { Knowledge::Enough } else { Knowledge::Coming };
-        Self { witnesses, shown: RwLock::new(Arc::new(Shown { knowledge, ..Shown::default() })) }
+    pub(super) fn new(genesis: &Genesis, Settings { accept_lost_names, .. }: &Settings) -> Self {
+        let knowledge = if genesis.version == 1 { Knowledge::Coming } else { Knowledge::Enough };
+        Self {
+            witnesses: genesis.committee().liars_max() + 1,
+            forgetful_after: (genesis.version == 1 && !accept_lost_names).then(|| genesis.names_kept_until()),
+            accepts_loss: *accept_lost_names,
+            shown: RwLock::new(Arc::new(Shown { knowledge, ..Shown::default() })),
+            further_payers: RwLock::default(),
+        }
+    }
+
+    pub(super) fn show_further_payers(&self, edition: &Edition) {
+        *self.further_payers.write() = Some(edition.keeper.archive.clone());
+    }
+
+    /// None if it has no name.
+    fn further_payers(&self) -> Option<Arc<Archive>> {
+        self.further_payers.read().as_ref().filter(|archive| archive.pages() > 0).cloned()
     }
 
     pub(super) fn show(&self, editions: &[Edition], upgrade: Upgrade, knowledge: Knowledge) {
@@ -99,6 +119,15 @@ impl Library {
         self.shown.read().upgrade.map_or(Height(0), |upgrade| upgrade.end)
     }
 
+    /// Whether the ledger may have forgotten a name for a submission with this time in its id. With none, for any.
+    pub fn may_hold_forgotten(&self, asked_at: Option<Timestamp>) -> bool {
+        let has_lapsed = self.forgetful_after.is_some_and(|after| match self.shown.read().upgrade {
+            Some(upgrade) => !upgrade.may_lack_names,
+            None => asked_at.is_none_or(|time| time > after),
+        });
+        has_lapsed || !self.accepts_loss && self.further_payers().is_some()
+    }
+
     /// `key` is worked out only on a network that has such names.
     pub fn uses(&self, key: impl Fn() -> NameKey) -> Result<OldUses, NameError> {
         let (shown, mut found, mut uses) = (self.shown.read().clone(), Vec::new(), OldUses::default());
@@ -112,6 +141,15 @@ impl Library {
                 volume.archive.find(&[key()], u64::MAX)?.into_iter().map(|(_, record)| (record, volume)),
             );
         }
+        // A use is forged if more validators than can lie have whole copies without the name.
+        let is_refuted = || {
+            let lacks_it = |volume: &&Volume| {
+                volume.imprint.from.is_some_and(|from| from <= Height(1))
+                    && !found.iter().any(|(_, holder)| std::ptr::eq(*holder, *volume))
+            };
+            let deniers = shown.volumes.iter().filter(lacks_it).flat_map(|volume| volume.witnesses.iter());
+            deniers.collect::<ValidatorSet>().len() >= self.witnesses
+        };
         for (record, volume) in &found {
             let holders = found.iter().filter(|(other, _)| other == record);
             let witnesses: ValidatorSet = holders.flat_map(|(_, holder)| holder.witnesses.iter()).collect();
@@ -120,9 +158,12 @@ impl Library {
                 continue;
             } else if volume.is_sure || witnesses.len() >= self.witnesses {
                 uses.sure.push(record.clone());
-            } else if height < shown.sure_from {
+            } else if height < shown.sure_from && !is_refuted() {
                 uses.doubt = Some(NameError::Unconfirmed { height, witness: witnesses.iter().next() });
             }
+        }
+        if let Some(archive) = self.further_payers() {
+            uses.sure.extend(archive.find(&[key()], u64::MAX)?.into_iter().map(|(_, record)| record));
         }
         Ok(uses)
     }

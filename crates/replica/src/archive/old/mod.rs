@@ -3,11 +3,13 @@
 //! Version 1 kept a name for a week and without its result, so the ledger's book lacks them. A validator copies
 //! them from its own history into an edition of its own, which pruning leaves alone. If that does not reach back
 //! to block 1, it fetches its peers' editions. No state root covers them, so execution never reads them: the
-//! gateway does, before it has a submission ordered.
+//! gateway does, before it has a submission ordered, and so does a verifier, before its validator votes. The same
+//! goes for the names of [`further`] payers.
 
 mod copy;
 mod edition;
 mod fetch;
+mod further;
 mod library;
 
 use std::sync::Arc;
@@ -16,11 +18,12 @@ use copy::Pass;
 use edition::{Edition, OWN_FILE};
 use fetch::Fetcher;
 pub(crate) use fetch::OldNamesReply;
+use further::FurtherPayers;
 use library::Knowledge;
 pub(crate) use library::Library;
 pub use library::{NameError, OldUses};
 use parking_lot::RwLock;
-use switchyard_ledger::Ledger;
+use switchyard_ledger::{Ledger, NameRecord};
 use switchyard_store::{Disks, History, StoreError};
 use switchyard_types::*;
 
@@ -58,8 +61,6 @@ pub(crate) struct OldNames {
     pub must_reopen: bool,
     shelves: Shelves,
     history: History,
-    /// From then on, version 1 may have forgotten names. None if the operator accepts that they pay again.
-    forgetful_after: Option<Timestamp>,
     /// The validator's own comes first. A network that began in version 2 has none.
     editions: Vec<Edition>,
     upgrade: Option<Upgrade>,
@@ -67,6 +68,7 @@ pub(crate) struct OldNames {
     passed: std::ops::Range<Height>,
     pass: Option<Pass>,
     fetcher: Fetcher,
+    further_payers: FurtherPayers,
 }
 
 impl OldNames {
@@ -82,12 +84,14 @@ impl OldNames {
         let witnesses = committee.liars_max() + 1;
         let shelves = Shelves { disks: disks.clone(), network: genesis.id(), run_pages, witnesses };
         let editions = if genesis.version == 1 { Edition::open_all(&shelves)? } else { Vec::new() };
+        let library = Arc::new(Library::new(genesis, settings));
+        let further_payers = FurtherPayers::open(&shelves, &history, ledger, &library)?;
         let mut names = Self {
-            library: Arc::new(Library::new(witnesses, editions.is_empty())),
+            library,
+            further_payers,
             must_reopen: false,
             shelves,
             history,
-            forgetful_after: Some(genesis.names_kept_until()).filter(|_| !settings.accept_lost_names),
             editions,
             upgrade: None,
             passed: Height(0)..Height(0),
@@ -114,6 +118,7 @@ impl OldNames {
         ledger: &RwLock<Ledger>,
         requests: &mut Requests,
     ) -> Result<(), StoreError> {
+        self.must_reopen |= self.further_payers.step(ledger, COMMITS_PER_STEP)?;
         if self.editions.is_empty() {
             return Ok(());
         }
@@ -122,12 +127,8 @@ impl OldNames {
             self.begin_pass();
         }
         self.copy(COMMITS_PER_STEP)?;
-        for Edition { keeper, .. } in &mut self.editions {
-            keeper.merge()?;
-            if keeper.archive.must_restart() || !keeper.archive.damaged.lock().is_empty() {
-                keeper.archive.let_go_of_damaged()?;
-                self.must_reopen = true;
-            }
+        for edition in &mut self.editions {
+            self.must_reopen |= edition.tend()?;
         }
         self.fetch(now, None, requests)
     }
@@ -156,7 +157,7 @@ impl OldNames {
             self.fetcher.step(now, lacks_whole_ones, &upgrade, &self.editions, requests)?;
         }
         self.publish();
-        needless.into_iter().try_for_each(Edition::remove)
+        needless.iter().try_for_each(Edition::remove)
     }
 
     fn is_whole(&self, upgrade: &Upgrade) -> bool {
@@ -193,10 +194,12 @@ impl OldNames {
         };
         let handoffs = self.history.handoffs();
         let Some(last) = handoffs.upgrade() else { return Ok(()) };
-        let may_lack_names = self.forgetful_after.is_none_or(|time| last.time <= time);
+        let may_lack_names = self.library.forgetful_after.is_none_or(|time| last.time <= time);
         let upgrade = Upgrade { end: last.height.next(), hash: last.hash(), names, may_lack_names };
         self.upgrade = Some(upgrade);
-        for foreign in self.editions.extract_if(.., |edition| !edition.is_of(&self.history, &upgrade)) {
+        let is_foreign =
+            |edition: &mut Edition| edition.covered.end > upgrade.end || !edition.is_of(&self.history);
+        for foreign in self.editions.extract_if(.., is_foreign) {
             tracing::warn!("removing names of version 1 that come from a chain that was given up");
             foreign.remove()?;
         }
@@ -211,7 +214,8 @@ impl OldNames {
         let end = self.upgrade.map_or(self.history.tip().height.next(), |upgrade| upgrade.end);
         let held = self.history.oldest().min(end)..end;
         if held.start < self.passed.start || held.end > self.passed.end {
-            self.pass = Pass::begin(&self.editions[0], &self.history, held.clone());
+            let extract = |entry: &_, header: &_| Vec::from_iter(NameRecord::of(entry, header));
+            self.pass = Pass::begin(&self.editions[0], &self.history, held.clone(), extract);
             self.passed = held;
         }
     }

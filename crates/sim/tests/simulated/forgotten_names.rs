@@ -1,0 +1,133 @@
+//! The ledger would pay a name that version 1 has forgotten, so validators that doubt a batch keep it from being ordered.
+
+use switchyard_engine::wire::{Message, Rank};
+
+use crate::fixture::*;
+
+fn on_old_networks(protocols: &[&'static str], scenario: impl Fn(&mut Cluster)) {
+    for &protocol in protocols {
+        let first = if protocol == "panel" { "pbft" } else { protocol };
+        run(Setup { version: FormatVersion::V1, ..Setup::new(first, 4) }, |cluster| {
+            cluster.expect("it upgrades", SOON, |cluster| cluster.epoch().version == FormatVersion::V2);
+            cluster.expect_voting(&cluster.everyone(), SOON);
+            if protocol != first {
+                switch(cluster, protocol, &cluster.everyone());
+            }
+            all_settle(cluster, &cluster.everyone());
+            scenario(cluster);
+        });
+    }
+}
+
+fn named(cluster: &mut Cluster) -> Submission {
+    let content = cluster.payment(1).content;
+    let key = cluster.genesis.test.unwrap().key(TestKey::Account(content.transfers()[0].from));
+    let name = Some(Name::of_job("wages", &content.action));
+    Submission::sign(&cluster.genesis.id(), &key, Content { name, ..content })
+}
+
+fn set_doubts(cluster: &mut Cluster, machines: &[MachineId], doubts_names: bool) {
+    machines.iter().for_each(|&machine| cluster.machines[machine].doubts_names = doubts_names);
+}
+
+fn offer_to(cluster: &mut Cluster, liar: MachineId, others: &[MachineId], rerun: &Submission) {
+    let offer = Message::Batch(batch_of(rerun), Rank::default());
+    others.iter().for_each(|&to| cluster.inject(liar, id(to), &offer));
+}
+
+#[test]
+fn a_lying_leader_cannot_have_a_rerun_ordered_and_other_payments_go_on() {
+    on_old_networks(&["pbft", "hotstuff", "panel"], |cluster| {
+        let (liar, rerun) = (cluster.leader().unwrap(), named(cluster));
+        let honest = cluster.others(&[liar]);
+        set_doubts(cluster, &honest, true);
+        cluster.submit(liar, &rerun);
+        for _ in 0..5 {
+            all_settle(cluster, &honest);
+            cluster.run_for(seconds(1));
+        }
+        assert!(!cluster.is_final(&rerun), "the name has paid again");
+    });
+}
+
+#[test]
+fn a_liar_that_offers_a_rerun_to_everybody_does_not_unseat_the_leader() {
+    on_old_networks(&["pbft"], |cluster| {
+        let (leader, rerun) = (cluster.leader().unwrap(), named(cluster));
+        let liar = cluster.others(&[leader])[0];
+        let (honest, round) = (cluster.others(&[liar]), cluster.status(leader).unwrap().round);
+        set_doubts(cluster, &honest, true);
+        cluster.submit(liar, &rerun);
+        for _ in 0..50 {
+            offer_to(cluster, liar, &honest, &rerun);
+            cluster.settle(leader, &honest, SOON);
+            cluster.run_for(millis(100));
+        }
+        assert!(!cluster.is_final(&rerun), "the name has paid again");
+        assert_eq!(cluster.status(leader).unwrap().round, round);
+    });
+}
+
+#[test]
+fn a_restart_does_not_clear_a_logged_rerun() {
+    on_old_networks(&["pbft"], |cluster| {
+        let (liar, rerun) = (cluster.leader().unwrap(), named(cluster));
+        let honest = cluster.others(&[liar]);
+        set_doubts(cluster, &honest, true);
+        // The change of leader has them write their logs, and no certificate clears the liar's proposal away.
+        let everyone = cluster.everyone();
+        cluster.impose(Rule::one_way(&everyone, &everyone, Effect::Lose).only(&[Topic::Vote]));
+        cluster.submit(liar, &rerun);
+        cluster.run_for(seconds(2));
+        honest.iter().for_each(|&machine| cluster.kill(machine));
+        honest.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.heal_network();
+        for _ in 0..300 {
+            offer_to(cluster, liar, &honest, &rerun);
+            cluster.run_for(millis(10));
+        }
+        all_settle(cluster, &honest);
+        assert!(!cluster.is_final(&rerun), "the name has paid again");
+    });
+}
+
+#[test]
+fn a_new_name_waits_until_a_quorum_knows_it_for_new_and_a_lone_doubter_follows() {
+    on_old_networks(&["pbft", "hotstuff", "panel"], |cluster| {
+        let (origin, payment, everyone) = (cluster.leader().unwrap(), named(cluster), cluster.everyone());
+        let others = cluster.others(&[origin]);
+        set_doubts(cluster, &others, true);
+        cluster.submit(origin, &payment);
+        cluster.run_for(seconds(2));
+        assert!(!cluster.is_final(&payment));
+        set_doubts(cluster, &others[1..], false);
+        let is_everywhere =
+            |cluster: &Cluster| everyone.iter().all(|&one| cluster.has_committed(one, &payment));
+        cluster.expect("everybody commits it", SOON, is_everywhere);
+        all_settle(cluster, &everyone);
+    });
+}
+
+#[test]
+fn a_doubt_that_ends_soon_costs_the_leader_nothing() {
+    on_old_networks(&["pbft"], |cluster| {
+        let (leader, payment) = (cluster.leader().unwrap(), named(cluster));
+        let (others, round) = (cluster.others(&[leader]), cluster.status(leader).unwrap().round);
+        set_doubts(cluster, &others, true);
+        cluster.submit(leader, &payment);
+        cluster.run_for(millis(50));
+        set_doubts(cluster, &others, false);
+        cluster.expect("it is committed", SOON, |cluster| cluster.is_final(&payment));
+        assert_eq!(cluster.status(leader).unwrap().round, round);
+    });
+}
+
+#[test]
+fn under_the_crash_model_the_origins_door_is_enough() {
+    on_old_networks(&["raft"], |cluster| {
+        let (origin, payment) = (cluster.others(&[cluster.leader().unwrap()])[0], named(cluster));
+        set_doubts(cluster, &cluster.others(&[origin]), true);
+        cluster.submit(origin, &payment);
+        cluster.expect("it is committed", SOON, |cluster| cluster.is_final(&payment));
+    });
+}

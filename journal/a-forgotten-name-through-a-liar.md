@@ -1,0 +1,32 @@
+# A forgotten name paid again through a liar
+
+**Found by** a model that tested [the copies of old names](old-names-from-peers.md).
+
+**How it showed.** Release 0.3.0 paid a name and forgot it a week later. After the upgrade, a program that asks nobody else sent the rerun to a lying validator, and the payee gained 2,000 for 1,000.
+
+**Cause.** The ledger lacks such a name, and only the validator that was given the submission looked it up.
+
+**Fix.** Verifiers look names up too. One *doubts* a batch unless it knows that the batch has no forgotten name. A doubted batch is neither proposed nor reported, and a proposal that holds one gets no fresh
+Byzantine vote. Every quorum has an honest signer, even a panel's, and that signer knows. Nothing stored, signed or sent changes, so old chains replay and audit as before.
+
+| Option | Verdict |
+|---|---|
+| Take the keys into the book on f + 1 words | It needs a new kind of submission, which no earlier client could read in a block, a new format, and `accept_lost_names` as a vote on the chain. |
+| Fail the batch, like a bad signature | An honest leader that knows less than its voters would be barred, and a proposal that was prepared before the upgrade could never be certified. |
+| Doubt only names that are surely used | A validator that has not got its copy yet would vote, and a panel needs only one honest signer. |
+| **Withhold the fresh vote, as from a proposal with a wrong time** | It convicts nobody and yields to a quorum, and the protocols already allow for it. |
+
+**Wrong guesses.** The first draft trusted a restart: the log holds proposals that got no vote, and a start took their batches for checked. It also let a liar forge a list of names for a validator whose peers' whole copies
+differ in their pages, which would then have doubted those names for good. A name that f + 1 whole copies lack now counts as unused.
+
+**The same mistake elsewhere.** Both clients asked only about a submission's first payer, and about nothing for a later part. A gateway passed a later part without a look at its further payers. All three now look.
+
+**Tests.** `a_name_that_had_lapsed_before_the_upgrade_does_not_pay_again_through_a_liar`, the simulator's `forgotten_names.rs`, the verifier's tests in `old_names.rs`, and
+`no_liar_is_given_a_list_whose_further_payer_has_used_the_name_in_version_1` in both clients. The first replaces an expected failure that asked the ledger alone, which still cannot know.
+
+**Cost.** On every network, a start has its logged batches with names checked once more. Only one that ran version 1 for over a week pays the rest.
+
+- Every validator decodes each batch once more and looks up each name, before its vote.
+- A named payment now needs a quorum that has the names. Where too few have, it waits out its minute, with the rest of its origin's queue, and a leader that proposes it loses its view. Liars can use that to stall
+  such a network until enough validators have whole copies, or operators set `accept_lost_names`.
+- A validator with that setting doubts nothing, since copies then differ for good. So the clients keep their own check, which still refuses every name that a copy holds.
