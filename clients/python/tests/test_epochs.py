@@ -1,13 +1,15 @@
 """Receipts of 49 validators whose epochs, keys or fault model have changed."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from fakes import fakes, validator_key
+from test_vectors import vectors
 
 from switchyard import Client, Epochs, Genesis, ProofError, check_receipt
-from switchyard.chain import Handoff
+from switchyard.chain import Era, Handoff
 from switchyard.crypto import Purpose, digest, signed_bytes
 from switchyard.encoding import decode, listed, uint
 
@@ -68,3 +70,17 @@ def test_old_keys_cannot_hand_the_true_eras_id_to_other_keys() -> None:
     Epochs(genesis).extend(sealed(header))
     with pytest.raises(ProofError, match="not that of its keys"):
         Epochs(genesis).extend(sealed(header.replace(genesis.validator_keys[0], bytes(32))))
+
+
+def test_a_checkpoint_retires_no_epoch_of_version_1_whose_signers_are_unchanged() -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+
+    def trusted_from(operator_keys: tuple[bytes, ...]) -> int:
+        epochs = Epochs(genesis)
+        second = replace(epochs.current(), number=2)
+        upgraded = replace(second, number=3, operator_keys=operator_keys, era=Era(3, bytes(32)))
+        epochs._epochs += [second, upgraded]
+        epochs.pin()
+        return epochs._trusted_from
+
+    assert [trusted_from(genesis.operator_keys), trusted_from(genesis.operator_keys[::-1])] == [1, 3]

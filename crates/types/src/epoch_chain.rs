@@ -116,7 +116,7 @@ impl EpochChain {
     }
 
     /// Starts from handoffs that the checker knows to be the true ones. Keys from before the last change of
-    /// signers then prove nothing, whoever has come to hold them. A recovery alone retires no key.
+    /// signers then prove nothing, whoever has come to hold them. A recovery or an upgrade alone retires no key.
     pub fn from_checkpoint(genesis: &Genesis, handoffs: &[Handoff]) -> Result<Self, ProofError> {
         let mut chain = Self::new(genesis);
         handoffs.iter().try_for_each(|handoff| chain.extend(handoff))?;
@@ -126,7 +126,10 @@ impl EpochChain {
     /// This chain as a checkpoint of itself.
     pub fn pinned(self) -> Self {
         let newest = &self.current().config;
-        let is_unchanged = |epoch: &&Epoch| newest.era.is_some() && epoch.config.has_signers_of(newest);
+        let is_unchanged = |Epoch { config: old, .. }: &&Epoch| {
+            (old.model, &old.validators, self.operators_in(old))
+                == (newest.model, &newest.validators, self.operators())
+        };
         let oldest = self.epochs.iter().rev().take_while(is_unchanged).last();
         Self { trusted_from: oldest.map_or(newest.number, |epoch| epoch.config.number), ..self }
     }
@@ -183,7 +186,11 @@ impl EpochChain {
 
     /// The members' operator keys in the current epoch.
     pub fn operators(&self) -> &[PublicKey] {
-        match &self.current().config {
+        self.operators_in(&self.current().config)
+    }
+
+    fn operators_in<'a>(&'a self, epoch: &'a EpochConfig) -> &'a [PublicKey] {
+        match epoch {
             EpochConfig { version: FormatVersion::V1, .. } => &self.founding_operators,
             EpochConfig { operators, .. } => operators,
         }

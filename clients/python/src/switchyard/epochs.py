@@ -44,13 +44,15 @@ class Epochs:
         return epochs
 
     def pin(self) -> None:
-        """Makes this a checkpoint of itself. A recovery begins an era, but retires no key."""
+        """Makes this a checkpoint of itself. A recovery or an upgrade begins an era, but retires no key."""
+
+        def listed(epoch: Epoch) -> Epoch:
+            return epoch if epoch.era else replace(epoch, operator_keys=self._founding_operators)
+
         for epoch in reversed(self._epochs):
-            if not epoch.has_signers_of(self.current()):
+            if not listed(epoch).has_signers_of(listed(self.current())):
                 break
             self._trusted_from = epoch.era.first if epoch.era else epoch.number
-            if epoch.era is None:
-                break
 
     def copy(self) -> Self:
         twin = copy(self)

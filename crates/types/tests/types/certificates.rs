@@ -237,3 +237,25 @@ fn evidence_is_two_statements_by_one_signer_for_one_slot() {
         assert_eq!(check(innocent), Err(ProofError::NoConflict));
     }
 }
+
+#[test]
+fn a_checkpoint_retires_no_epoch_of_version_1_whose_signers_are_unchanged() {
+    let network = Network::in_version(FormatVersion::V1, 4, Byzantine);
+    let trusted_from = |version, change: fn(&mut EpochConfig)| {
+        let mut header = network.first_header(Some(Byzantine));
+        let next = header.next_epoch.as_mut().unwrap();
+        if version == FormatVersion::V2 {
+            (next.version, next.operators) = (version, network.genesis.operators());
+        }
+        change(next);
+        next.begin_era(&header.parent);
+        let handoff = Handoff { certificate: seal(&network.epoch, &header, 4), header };
+        EpochChain::from_checkpoint(&network.genesis, &[handoff]).unwrap().trusted_from().0
+    };
+    for version in [FormatVersion::V1, FormatVersion::V2] {
+        assert_eq!(trusted_from(version, |_| {}), 1);
+        assert_eq!(trusted_from(version, |next| next.validators.reverse()), 2);
+        assert_eq!(trusted_from(version, |next| next.model = Crash), 2);
+    }
+    assert_eq!(trusted_from(FormatVersion::V2, |next| next.operators.reverse()), 2);
+}
