@@ -76,13 +76,13 @@ fn no_vote_leaves_before_its_epoch_is_noted_beside_the_mark() {
 }
 
 #[test]
-fn a_file_that_cannot_be_replaced_is_gone_for_good_before_a_vote_leaves() {
+fn a_file_that_cannot_be_replaced_is_kept_and_no_vote_leaves() {
     let disk = MemoryDisk::new();
     disk.create("epochs").and_then(|_| disk.sync()).unwrap();
     disk.set_capacity(Some(0));
-    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Input(Input::Durable { ticket: 1 })));
+    assert!(matches!(vote_in_a_new_epoch(&disk), Letter::Failed(_)));
     disk.crash(None);
-    assert!(disk.open("epochs").unwrap().is_none());
+    assert!(disk.open("epochs").unwrap().is_some());
 }
 
 #[test]

@@ -33,8 +33,7 @@ pub struct Memory {
     disk: Arc<dyn Disk>,
     network: NetworkId,
     kept: Mutex<Kept>,
-    /// Whether the last write failed. It is locked while the file is written.
-    is_failing: Mutex<bool>,
+    writing: Mutex<()>,
 }
 
 impl Memory {
@@ -45,7 +44,7 @@ impl Memory {
             disk: disks.mark.clone(),
             network: genesis.id(),
             kept: Mutex::new(kept),
-            is_failing: Mutex::default(),
+            writing: Mutex::default(),
         }
     }
 
@@ -95,10 +94,10 @@ impl Memory {
         }
     }
 
-    /// On success the disk has all that was noted, or no file. An old one would vouch for a chain that may have been given
-    /// up since, so it goes if it cannot be replaced. The next call then tries again.
+    /// On success the disk has all that was noted. After a failure the old file stays, and no vote may leave: that file would
+    /// then vouch for a chain which the validator has helped to give up.
     pub fn save(&self) -> Result<(), StoreError> {
-        let mut is_failing = self.is_failing.lock();
+        let _turn = self.writing.lock();
         let stored = {
             let mut kept = self.kept.lock();
             if kept.epochs.is_none() || !std::mem::take(&mut kept.is_unsaved) {
@@ -114,15 +113,7 @@ impl Memory {
             )?;
             self.disk.publish(&*file, DRAFT, FILE)
         };
-        let written = write();
-        let was_failing = std::mem::replace(&mut *is_failing, written.is_err());
-        let Err(error) = written else { return Ok(()) };
-        if !was_failing {
-            tracing::warn!(%error, "cannot note its epochs beside the mark");
-        }
-        self.kept.lock().is_unsaved = true;
-        self.disk.remove(FILE)?;
-        self.disk.sync()
+        write().inspect_err(|_| self.kept.lock().is_unsaved = true)
     }
 }
 
