@@ -13,3 +13,9 @@
 **Looked at too.** A job's claims by id are dated back as well, but their refusal already ends in exit 3.
 
 **Cost.** Such an order waits up to 30 s.
+
+**A second cause.** Another model found that with `--validator` the command still gave up at once. One validator's `expired` counts as an unknown outcome, which the loop did not know.
+It now waits then too, and keeps exit 4 if time runs out. The test is `an_offline_order_waits_for_its_next_id_at_a_single_validator_too`.
+
+**Offline keys in a row.** Three validators' new keys, signed together and sent in turn, took 0.2, 28.1 and 28.0 s. A new key is crowded out if its id is dated less than 5 s after the last one took effect,
+so each waits for its file's next id, for up to 35 s. Judging by the block's time would end the wait, but that refusal would no longer be final. A timeout is exit 3 with nothing done, so this was left, and the runbook says so.

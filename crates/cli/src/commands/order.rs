@@ -211,16 +211,21 @@ pub async fn run(Args { step: Step::Send { file: path, risks, net } }: Args) -> 
     };
     let deadline = Instant::now() + net.timeout;
     let patience = || deadline.saturating_duration_since(Instant::now());
+    // One validator's word does not show that a copy has come to nothing.
+    let mut doubt = None;
     loop {
         match carry_out(&client, Some(&file.name), file.member, &order, patience(), &attempt).await {
             // That is true of one id, as after an accepted loss. The file has later ones.
-            Err(failure) if failure.is_expired() && file.submission_at(client.id_time(), &path).is_ok() => {}
+            Err(failure) if failure.is_expired() && file.submission_at(client.id_time(), &path).is_ok() => {
+                doubt = Some(failure).filter(|failure| failure.exit() == Exit::Unknown).or(doubt);
+            }
+            Err(failure) if !failure.is_conflict() => return Err(doubt.unwrap_or(failure)),
             result => return result,
         }
         if patience().is_zero() {
             let message = "the validators take the file's present id for too old, as they do just after a recovery. \
                            Nothing was done, and the order still holds. Send it again in half a minute";
-            return Err(Failure::not_now("too_soon", message));
+            return Err(doubt.unwrap_or_else(|| Failure::not_now("too_soon", message)));
         }
         tokio::time::sleep(OUTDATED_PAUSE).await;
     }

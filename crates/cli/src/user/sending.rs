@@ -166,5 +166,6 @@ fn unknown(error: Error, content: &Content) -> Failure {
              look for it with `switchyard receipt {scope} --id {id}`"
         ),
     };
-    Failure::unknown("unknown", message).with("id", id.to_string())
+    let is_said_expired = matches!(error, Error::Unknown { last: Some(Cause::Expired), .. });
+    Failure::unknown("unknown", message).with("id", id.to_string()).said_expired(is_said_expired)
 }

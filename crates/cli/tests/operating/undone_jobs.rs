@@ -6,7 +6,7 @@ use switchyard_types::*;
 
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
-use crate::recovery::approve;
+use crate::recovery::{approve, await_stall_from};
 
 fn gained(doomed: &Doomed, account: u32) -> u64 {
     number(&doomed.run(&format!("balance {account}")).done()["balance"]) - 1000
@@ -111,4 +111,61 @@ fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jo
     let answer = runtime.block_on(client.submit(&copy, None));
     assert_eq!(gained(&doomed, 20), 500, "the line was paid twice");
     assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
+}
+
+#[test]
+fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let Net { folder, processes } = &mut Net::start(1_000_000);
+    let part = limits::SUBMISSION_TRANSFERS_MAX;
+    folder.write("wages.csv", &format!("from,to,amount\n10,20,1\n{}", "10,21,1\n".repeat(part)));
+    folder.run("account freeze 20").done();
+
+    // This stands for a run that was cut off after its first part.
+    let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+    let from = AccountId(10);
+    let pay = |to| Transfer { from, to: AccountId(to), amount: 1, reference: String::new() };
+    let lines: Vec<_> = [20].into_iter().chain([21].repeat(part)).map(pay).collect();
+    let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+    let name = Name::of_job("wages", &Action::Transfers(lines.clone()));
+    let first = client.sign(&key, Some(name), Action::Transfers(lines[..part].to_vec()));
+    runtime.block_on(client.submit(&first, None)).unwrap();
+    let height = folder.run("account unfreeze 20").done()["height"].clone();
+    folder.run("keygen --out other.key").done();
+    let unfinished = folder.run("submit wages.csv --name wages --results results.csv --key other.key");
+    assert_eq!((&unfinished.json["refused"], &unfinished.json["not_sent"]), (&1.into(), &1.into()));
+    let results = folder.read("results.csv");
+    let final_rows = results.split_inclusive('\n').filter(|row| !row.contains("not_sent"));
+    folder.write("results.csv", &final_rows.collect::<String>());
+
+    for validator in ALL {
+        folder.run(&format!("block {height} --validator {validator}")).done();
+    }
+    processes.kill_all();
+    for validator in [2, 3] {
+        std::fs::remove_dir_all(folder.path(&format!("validator-{validator}/data"))).unwrap();
+    }
+    ALL.iter().for_each(|validator| processes.start(ValidatorId(*validator)).unwrap());
+    await_stall_from(folder, &ALL, &height);
+    folder.run("recover propose decision.json").done();
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json").done();
+
+    assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 1);
+    assert_eq!(folder.run("submit wages.csv --name wages").json["settled"], part);
+    assert_eq!(folder.run("balance 10").done()["balance"], 1_000_000 - part - 1);
+}
+
+#[test]
+fn an_offline_order_waits_for_its_next_id_at_a_single_validator_too() {
+    let mut doomed = Doomed::start();
+    doomed.pay(2);
+    doomed.run("account freeze 20 --sign-to freeze.json --valid-hours 1").done();
+    doomed.recover(&ALL);
+    doomed.pay(3);
+    let began = std::time::Instant::now();
+    let sent = doomed.run("order send freeze.json --timeout 2 --validator 1");
+    // It settles at once if the file's next id is due already.
+    assert!(sent.exit == 0 || began.elapsed().as_secs() >= 2 && matches!(sent.exit, 3 | 4), "{sent:?}");
 }

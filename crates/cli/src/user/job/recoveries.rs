@@ -57,6 +57,14 @@ impl Job {
         epochs.current().config.era.filter(|_| Recoveries::of(&epochs) == self.recoveries)
     }
 
+    /// Whether its id is tied to the era of its block. The run that sent it then saw its lines refused on this very chain.
+    fn was_bound(&self, first: &FirstUse) -> bool {
+        let epochs = self.client.epochs();
+        let opening = epochs.handoffs().iter().rfind(|handoff| handoff.header.height < first.height);
+        let era = opening.and_then(|handoff| handoff.header.next_epoch.as_ref()?.era);
+        era.zip(first.result.as_ref()).is_some_and(|(era, result)| result.id.is_tied_to(era))
+    }
+
     /// Refused lines that an earlier release sends can settle after a recovery has undone their job. That job
     /// cannot tell which of its lines those were, so it withholds all that the payer has left.
     pub async fn withhold_paid_again(&self, earlier: &mut Earlier) -> Result<(), Failure> {
@@ -68,11 +76,8 @@ impl Job {
         for _ in 0..RETRIES_FOLLOWED {
             label = refused_label(&label);
             for (&payer, first) in payers.iter().zip(self.client.first_uses(&label, &parts).await?.uses) {
-                let is_between = |height| {
-                    first
-                        .as_ref()
-                        .is_some_and(|first| earlier.reached(payer) < height && height <= first.height)
-                };
+                let Some(first) = first.filter(|first| !self.was_bound(first)) else { continue };
+                let is_between = |height| earlier.reached(payer) < height && height <= first.height;
                 if self.recoveries.0.iter().any(|(height, _)| is_between(*height)) {
                     let detail = format!(
                         "a recovery has undone this job, but not the payment of its refused lines. `switchyard receipt \
