@@ -39,15 +39,15 @@ pub enum Input {
     Link { peer: ValidatorId, up: bool },
     /// This machine's clock, about once a second.
     WallClock(Timestamp),
-    /// Every 100 ms, for each link that is up: how long its frames now take to arrive and be acknowledged, and the bytes
-    /// that have arrived since the last time. Without it, the line counts as wide.
-    Deliveries(Vec<(ValidatorId, std::time::Duration, usize)>),
+    /// Every 100 ms, for each link that is up. Without it, the line counts as wide.
+    Deliveries(Vec<(ValidatorId, link::Delivery)>),
     /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
     /// Asks how high a read of the latest state must be. Tokens must rise.
     Read { token: u64 },
-    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`].
-    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>> },
+    /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`]. The `doubted` are well
+    /// signed, but may pay under a name that the ledger has forgotten.
+    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: Vec<BatchId> },
     /// Answers [`LedgerJob::Execute`].
     Executed(Arc<Execution>),
     /// The write with this ticket, and all before it, are on disk.
