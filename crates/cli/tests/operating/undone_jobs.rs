@@ -144,7 +144,7 @@ fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_
     }
     processes.kill_all();
     for validator in [2, 3] {
-        std::fs::remove_dir_all(folder.path(&format!("validator-{validator}/data"))).unwrap();
+        std::fs::remove_dir_all(folder.path(format!("validator-{validator}/data"))).unwrap();
     }
     ALL.iter().for_each(|validator| processes.start(ValidatorId(*validator)).unwrap());
     await_stall_from(folder, &ALL, &height);
