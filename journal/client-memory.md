@@ -45,3 +45,5 @@ These are the MiB by which a release build grew, with 30 of room, in one run eac
 
 Neither setting is enough, and both apply to the whole process. Counting each byte two or three times would leave no room for a large block's reply under a small cap.
 What is left to try is a term of the cap for that slack, which needs a higher default cap.
+
+Among 49 validators a term for twice the room is 36 MiB. Under today's cap it would cut each peer's share from 2.5 to 1.7 MiB, and taken out of the room it would leave 48 places of 146. Neither has been tried.

@@ -1,0 +1,10 @@
+"""Sixteen validators, which use relays, settle a load that is a small part of their narrow lines."""
+
+from lines import net_behind
+from net import CONTROL, expect
+
+VALIDATORS, LINE, RATE, SECONDS = 16, "100mbit" if CONTROL else "4mbit", 400, 15
+
+net = net_behind(LINE, VALIDATORS)
+run = net.ask("bench", "--rate", RATE, "--seconds", SECONDS, "--warm-up", 0, "--timeout", 10)
+expect(run["unanswered"] == 0, f"{run['unanswered']} of {run['sent']} transfers waited 10 s")
