@@ -17,14 +17,17 @@ exited with 0. Python's feed did the same, for up to two seconds.
 | A validator that has a decision stops being a witness | A failed decision would then stop every read. |
 | **The word is a lease** | Chosen. |
 
-**Fix.** With its word, a validator promises to seal no recovery for a second. Once it has an approved decision that it could still seal, it promises nothing, and gives the decision to its engine 1.25 s
-after its last promise or its start. Any 33 witnesses include an honest sealer, so no recovery comes about within a second of a question that 33 have answered with promises. Without so many, the word serves
-only the calls that were waiting for it. A client goes on asking for promises unless 17 withhold them, so liars cannot slow a follower that way. The second is measured from before the question,
+**Fix.** With its word, a validator promises to seal no recovery for two seconds. Once it has an approved decision that it could still seal, it promises nothing, and gives the decision to its engine 2.25 s
+after its last promise or its start. Any 33 witnesses include an honest sealer, so no recovery comes about within two seconds of a question that 33 have answered with promises. Without so many, the word serves
+only the calls that were waiting for it. A client goes on asking for promises unless 17 withhold them, so liars cannot slow a follower that way. That time is measured from before the question,
 by the steady clock and the wall clock, since the first stops while a machine sleeps.
 
-**What it assumes.** A client's clocks run at no less than four fifths of a validator's rate. Their readings do not matter. Single calls still rest on no clock.
+**A bug in the fix.** The promise was first of one second. A tester put the witnesses 1.05 s away, so each word was dead on arrival, and Python handed out one credit a second. Two seconds only move that limit, which stays a known
+issue: `test_one_slow_answer_of_the_witnesses_serves_many_credits`. A longer promise for those that ask would not do by itself, since a restarted validator cannot know what it promised, and must wait out the longest.
+
+**What it assumes.** A client's clocks run at no less than nine tenths of a validator's rate. Their readings do not matter. Single calls still rest on no clock.
 
 **Tests.** `a_running_follower_hands_out_no_block_that_was_just_undone` is the former known bug, with three of its seven fakes given the decision first, as a real sealer now is.
 `notice.rs` in the gateway's tests shows that side, and `test_a_word_without_a_promise_serves_no_further_credit` Python's.
 
-**Cost.** A recovery takes up to 1.25 s longer. While a decision is pending, a follower waits a round trip for each block, and Python's for each credit. Two fields in `GetHandoffs`. Payments pay nothing.
+**Cost.** A recovery takes up to 2.25 s longer. While a decision is pending, a follower waits a round trip for each block, and Python's for each credit. Two fields in `GetHandoffs`. Payments pay nothing.

@@ -14,6 +14,9 @@ from networks import OPENING_BALANCE, pay
 
 from switchyard import AsyncClient, Client, Network, Transfer, Unanswered
 from switchyard.founding import Founders
+from switchyard.genesis import Model
+from switchyard.race import Race
+from switchyard.standing import attesters_of
 from switchyard.v1 import validator_pb2 as api
 
 LIAR, HONEST = 0, (1, 2, 3)
@@ -107,6 +110,44 @@ def test_the_wait_for_the_witnesses_does_not_count_against_a_blocks_source(
         Client(far, 0, timeout_seconds=4) as reader,
     ):
         assert next(reader.credits(height, account=43)).height == height
+
+
+def test_the_witnesses_include_a_sealer_of_any_recovery() -> None:
+    assert [attesters_of(size, Model.CRASH) for size in (4, 5, 49)] == [2, 3, 25]
+    assert [attesters_of(size, Model.BYZANTINE) for size in (4, 49)] == [3, 33]
+
+
+@pytest.mark.parametrize(
+    "seconds",
+    [
+        1.05,
+        pytest.param(2.05, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")),
+    ],
+)
+def test_one_slow_answer_of_the_witnesses_serves_many_credits(
+    network: Network, client: Client, monkeypatch: pytest.MonkeyPatch, seconds: float
+) -> None:
+    """The witnesses' answers take so long by the client's clocks, which otherwise stand still."""
+    height = client.submit(
+        client.sign(network.genesis.test_account_key(44), [Transfer(44, 45, 1)] * 5)
+    ).height
+    now, questions, run = [time.monotonic() + 3600], [], Race.run
+
+    class SlowRace(Race[Any]):
+        async def run(self, *arguments: Any, **options: Any) -> list[Any]:
+            answers = await run(self, *arguments, **options)
+            now[0] += seconds
+            questions.append(now[0])
+            return answers
+
+    def monotonic() -> float:
+        now[0] += 1e-6
+        return now[0]
+
+    monkeypatch.setattr("switchyard.standing.Race", SlowRace)
+    monkeypatch.setattr("switchyard.standing.time", SimpleNamespace(monotonic=monotonic, time=lambda: 0.0))
+    assert len(list(client.credits(height, height, account=45))) == 5
+    assert len(questions) == 1
 
 
 def test_a_follower_leaves_a_validator_that_drips_true_blocks(network: Network, client: Client) -> None:

@@ -21,7 +21,7 @@ pub const STREAM_FINALITIES_KEPT: usize = 256;
 /// The header of a stream of submissions that asks for [`Answers::pulse`].
 pub const PULSES_HEADER: &str = "switchyard-pulses";
 /// For how long a validator seals no recovery after a reply that says [`HandoffsReply::promises`].
-pub const WORD_LIFE: std::time::Duration = std::time::Duration::from_secs(1);
+pub const WORD_LIFE: std::time::Duration = std::time::Duration::from_secs(2);
 /// The most handoffs in one reply.
 pub const REPLY_HANDOFFS_MAX: usize = 128;
 /// The most accounts in one read.

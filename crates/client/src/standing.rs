@@ -22,6 +22,9 @@ use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::{Client, Error};
 
+/// A follower asks again this often, which is well within the promise.
+const WORD_AGE_MAX: Duration = Duration::from_secs(1);
+const _: () = assert!(WORD_AGE_MAX.as_millis() <= WORD_LIFE.as_millis());
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Of a call's timeout. Were the whole spent waiting for a turn, thousands of calls would each ask as they gave up.
 const TURN_WAIT_SHARE: f64 = 0.9;
@@ -53,7 +56,8 @@ impl Word {
     /// Whether it shows that no recovery had come about by the time of these clocks.
     fn holds_at(self, (steady, wall): (Instant, SystemTime)) -> bool {
         let (asked_at, by_wall) = self.asked_at;
-        asked_at > steady || (self.lasts && asked_at + WORD_LIFE >= steady && by_wall + WORD_LIFE >= wall)
+        asked_at > steady
+            || (self.lasts && asked_at + WORD_AGE_MAX >= steady && by_wall + WORD_AGE_MAX >= wall)
     }
 }
 
@@ -111,8 +115,9 @@ impl Client {
     /// keep a validator that has missed a recovery from hearing of it.
     fn attesters(&self) -> usize {
         let committee = self.network().committee();
-        let may_have_missed = committee.size() - committee.quorum(FaultModel::Byzantine);
-        match self.epochs().current().model {
+        let model = self.epochs().current().model;
+        let may_have_missed = committee.size() - committee.quorum(model);
+        match model {
             FaultModel::Byzantine => may_have_missed + self.witnesses(),
             FaultModel::Crash => self.witnesses().max(may_have_missed + 1),
         }

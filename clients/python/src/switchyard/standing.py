@@ -8,7 +8,7 @@ are. The answer then stood at some moment of the call. Neither a block's time no
 that question.
 
 A follower cannot wait a round trip for each credit. It relies on the validators' promise to seal no recovery
-for a second after they have spoken.
+for two seconds after they have spoken.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from typing import TypeVar
 
 from .encoding import require
 from .errors import Unanswered
-from .genesis import Model
+from .genesis import Model, liars_max
 from .link import Link
 from .race import Race, in_tasks
 from .results import ALL_EPOCHS
@@ -32,7 +32,9 @@ from .validators import Validators
 T = TypeVar("T")
 
 # For how long a validator that promises it seals no recovery.
-WORD_LIFE_SECONDS = 1.0
+WORD_LIFE_SECONDS = 2.0
+# A follower asks again this long after the answer, which on most lines is well within the promise.
+WORD_AGE_MAX_SECONDS = 1.0
 # Of a call's timeout. Were the whole spent waiting for a turn, thousands would each ask as they gave up.
 TURN_WAIT_SHARE = 0.9
 
@@ -45,6 +47,15 @@ def clocks() -> Clocks:
     return time.monotonic(), time.time()
 
 
+def attesters_of(size: int, model: Model) -> int:
+    """Among so many is an honest one that has sealed any recovery.
+
+    It is not enough that one is honest, since liars can keep a validator from hearing of a recovery.
+    """
+    witnesses, may_have_missed = liars_max(size) + 1, size - model.quorum(size)
+    return max(witnesses, may_have_missed + 1) if model is Model.CRASH else may_have_missed + witnesses
+
+
 @dataclass(frozen=True)
 class Said:
     """What the witnesses said last."""
@@ -52,13 +63,13 @@ class Said:
     asked_at: Clocks
     reached: int
     """A height that an honest one had reached."""
-    lasts: bool
-    """Enough of them have promised to seal no recovery for a while."""
+    life_seconds: float
+    """Zero unless enough of them have promised to seal no recovery for a while."""
 
     def holds_at(self, then: Clocks) -> bool:
         """Whether it shows that no recovery had come about by then."""
         age, age_by_wall = then[0] - self.asked_at[0], then[1] - self.asked_at[1]
-        return age < 0 or (self.lasts and max(age, age_by_wall) <= WORD_LIFE_SECONDS)
+        return age < 0 or max(age, age_by_wall) < self.life_seconds
 
 
 class Standing:
@@ -68,7 +79,7 @@ class Standing:
         self._reads, self._proved = reads, reads.home.proved
         self.is_needed = cross_check and reads.witnesses > 1
         self._question_ended: asyncio.Event | None = None
-        self.said = Said((-inf, -inf) if self.is_needed else (inf, inf), 0, lasts=False)
+        self.said = Said((-inf, -inf) if self.is_needed else (inf, inf), 0, 0.0)
 
     async def checked(
         self, ask: Callable[[], Awaitable[T]], height_of: Callable[[T], int], since: float | None = None
@@ -110,7 +121,8 @@ class Standing:
 
         A liar could otherwise have every block cost a question, and so it could if the lowest height counted.
         """
-        reads, attesters, asked_at = self._reads, self._attesters(), clocks()
+        reads, asked_at = self._reads, clocks()
+        attesters = attesters_of(len(reads.all), self._proved.epochs.current().model)
         heard: list[api.HandoffsReply] = []
 
         async def attempt(link: Link, _: bool) -> api.HandoffsReply:
@@ -131,18 +143,9 @@ class Standing:
                 await Race(reads, in_tasks(attempt), judge, is_short=True).run(width=attesters, began=began)
         if not has_news() and len(heard) >= attesters:
             reached = sorted(reply.height for reply in heard)[-reads.witnesses]
-            self.said = Said(asked_at, reached, sum(reply.promises for reply in heard) >= attesters)
-
-    def _attesters(self) -> int:
-        """Among so many is an honest one that has sealed any recovery.
-
-        It is not enough that one is honest, since liars can keep a validator from hearing of a recovery.
-        """
-        size, witnesses = len(self._reads.all), self._reads.witnesses
-        may_have_missed = size - Model.BYZANTINE.quorum(size)
-        if self._proved.epochs.current().model is Model.CRASH:
-            return max(witnesses, may_have_missed + 1)
-        return may_have_missed + witnesses
+            life = min(WORD_LIFE_SECONDS, time.monotonic() - asked_at[0] + WORD_AGE_MAX_SECONDS)
+            is_promised = sum(reply.promises for reply in heard) >= attesters
+            self.said = Said(asked_at, reached, life if is_promised else 0.0)
 
     async def _await_turn(self, ended: asyncio.Event, height: int, began: float) -> None:
         """All wake at once. A lock would pass on only once in each round of a busy event loop."""

@@ -26,10 +26,14 @@ pub struct Chain {
 
 impl Chain {
     pub fn in_version(version: FormatVersion) -> Self {
-        let genesis = TEST.genesis(Committee::new(VALIDATORS), "pbft", FaultModel::Byzantine, now());
+        Self::under(version, "pbft", FaultModel::Byzantine)
+    }
+
+    pub fn under(version: FormatVersion, protocol: &'static str, model: FaultModel) -> Self {
+        let genesis = TEST.genesis(Committee::new(VALIDATORS), protocol, model, now());
         let genesis = Genesis { version: version as u32, ..genesis };
         let accounts = (0..TEST.accounts).map(|id| genesis.account(AccountId(id)).unwrap());
-        let ledger = Ledger::new(&genesis, accounts, &[("pbft", FaultModel::Byzantine)]);
+        let ledger = Ledger::new(&genesis, accounts, &[(protocol, model)]);
         let epoch = EpochChain::new(&genesis).current().clone();
         Self { anchor: epoch.origin(), epoch, ledger, blocks: Vec::new(), genesis, recovery: None }
     }

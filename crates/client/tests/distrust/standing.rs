@@ -10,7 +10,7 @@ use switchyard_types::*;
 use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
-use crate::ledger::{LIARS_MAX, TEST, VALIDATORS};
+use crate::ledger::{Chain, LIARS_MAX, TEST, VALIDATORS};
 use crate::reads::three_blocks;
 
 fn cast_doubt(net: &Fakes) {
@@ -61,6 +61,7 @@ async fn a_running_follower_hands_out_no_block_that_was_just_undone() {
     follower.next().await.unwrap();
     net.chain.lock().give_up_all();
     assert!(follower.next().await.is_err(), "it hands out a block that was undone");
+    assert!(net.client.epochs().newest_recovery().is_some(), "it failed without hearing of the recovery");
 }
 
 #[tokio::test(start_paused = true)]
@@ -72,7 +73,7 @@ async fn liars_that_promise_nothing_do_not_cost_a_follower_a_question_for_each_b
     let (began, _) = (std::time::Instant::now(), follower.next().await.unwrap());
     cast_doubt(&net);
     // The word also ages by the wall clock, which a test cannot stop.
-    assert!(follower.next().await.is_ok() || began.elapsed() >= switchyard_api::WORD_LIFE);
+    assert!(follower.next().await.is_ok() || began.elapsed() >= Duration::from_secs(1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -140,6 +141,17 @@ async fn the_liars_and_all_that_can_have_missed_a_recovery_do_not_show_that_a_bl
     (2 * LIARS_MAX..VALIDATORS).for_each(|sealer| net.set(sealer, Down));
     assert!(matches!(net.hasty().block(Height(1)).await, Err(Error::Unavailable { .. })));
     net.set(VALIDATORS - 1, Honest);
+    net.client.block(Height(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn under_raft_all_but_a_majority_can_have_missed_a_recovery() {
+    let sealers = VALIDATORS / 2 + 1;
+    let net = Fakes::on(Chain::under(FormatVersion::V2, "raft", FaultModel::Crash), &vec![Down; sealers]);
+    let payment = net.payment(1, None);
+    net.chain.lock().order(payment).unwrap();
+    assert!(matches!(net.hasty().block(Height(1)).await, Err(Error::Unavailable { .. })));
+    net.set(0, Honest);
     net.client.block(Height(1)).await.unwrap();
 }
 
