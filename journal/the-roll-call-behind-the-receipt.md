@@ -10,6 +10,9 @@
 
 **What failed.** A third set of connections for the roll mended one payer of three. Its handshakes had to get past four copies of the receipt.
 
-**What is left.** At 48 kbit/s with a queue of three packets and `--timeout 10`, new connections get no turn on the line in time, and the call ends with "not now". A longer timeout, or `--validator`, gets through.
+**Found on the way.** `junk_at_the_rate_of_a_slow_line_prolongs_no_wait` failed in 5 runs of 300. If a liar was asked just before the timeout, the roll opened only then, and the call was granted a second before the roll
+had failed. An open roll now excuses 25 ms at a time.
+
+**What is left.** At 48 kbit/s with a queue of three packets and `--timeout 10`, new connections get no turn on the line in time, and the call ends with "not now". So it does at 24 kbit/s with the default timeout, and at 32 with seven validators. `--validator` needs no roll.
 
 **Test.** `a_long_receipt_gets_through`. **Cost.** A liar that trickles can delay a receipt by half the timeout, as it can a block.

@@ -19,6 +19,9 @@ const LEASE_MIN: Duration = Duration::from_secs(5);
 /// How often a call whose bytes are arriving sees to the roll.
 pub(crate) const ROLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A roll call that is open may fail at any moment, so it excuses a wait only this long at a time.
+const OPEN_ROLL_INTERVAL: Duration = Duration::from_millis(25);
+
 /// When a call first sees to the roll: well before a second sender shares its line, and so as to leave it [`LEASE_MIN`].
 pub(crate) fn roll_delay(timeout: Duration) -> Duration {
     timeout.saturating_sub(LEASE_MIN).max(ROLL_INTERVAL).min(timeout / 4)
@@ -58,6 +61,7 @@ impl Client {
         }
         match roll.answered_at.max(Some(began)) {
             heard_at if roll.failed_at > heard_at => began + self.timeout,
+            Some(heard_at) if roll.is_open => (heard_at + lease).min(Instant::now() + OPEN_ROLL_INTERVAL),
             heard_at => heard_at.unwrap_or(began) + lease,
         }
     }
