@@ -10,6 +10,7 @@ pub mod manifests;
 pub mod pool;
 pub mod quarantine;
 mod reports;
+mod sought;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -31,7 +32,7 @@ use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
+use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER, TICK};
 use crate::wire::{Heartbeat, Holdings, Overdue, Rank, Request};
 use crate::{Room, Set};
 
@@ -181,6 +182,7 @@ impl Mempool {
         let mut lacking = self.reports.vouched(batch.id(), outlook);
         lacking.retain(|&named| !self.pool.is_queued(named));
         for &named in &lacking {
+            self.reports.sought.note_answered(named);
             self.pool.make_room(named);
             self.add(outlook.now, batch.clone(), from, Some(named.source));
             // Otherwise the next one to come would displace it.
@@ -255,8 +257,12 @@ impl Mempool {
         self.quarantine.take_names(self.me, self.quarantine.named(outlook.now));
         self.quarantine.review(outlook.now, live, &self.pool);
         self.reports.count(live, |id| self.pool.committed_after(id));
+        let sought_since = self.reports.review_sought(outlook, |batch| self.pool.is_lacking(batch));
+        // A leader asks at the first tick after the reports have come.
+        let is_held_back =
+            |origin, since| sought_since.get(&origin).is_some_and(|&sought| sought <= since + TICK);
         self.pool.mark_available(|batch| self.reports.is_available(batch, outlook))
-            | self.pool.release(outlook.now, outlook.round_trip)
+            | self.pool.release(outlook.now, outlook.round_trip, is_held_back)
     }
 
     pub fn manifests(&self) -> &Manifests {
@@ -346,7 +352,7 @@ impl Mempool {
     pub fn asks(&mut self, outlook: &Outlook) -> BTreeMap<ValidatorId, Vec<BatchId>> {
         self.reports.asks(outlook, |batch, available| {
             let is_eligible = available || !self.quarantine.applies(batch.source, batch.id, outlook.now);
-            is_eligible && !self.pool.is_queued(batch) && !self.pool.is_pinned(batch.id)
+            is_eligible && self.pool.is_lacking(batch)
         })
     }
 

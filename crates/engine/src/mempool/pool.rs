@@ -5,7 +5,7 @@
 //!
 //! Each origin's batches are proposed in the order of their [`Rank`]s, however they arrive. One waits for the batch
 //! before it. A lying origin could name one that never comes, and the leader would owe what it does not propose. So a
-//! batch that has been available for a round trip waits no longer.
+//! batch that has been available for a round trip waits only for what the leader is [sure to get](super::sought).
 //!
 //! A *doubted* batch may pay under a name that the ledger has forgotten. Where validators can lie it is in no queue, so
 //! it is neither proposed nor reported. It stays while it is pinned, since others may know better and certify it.
@@ -141,6 +141,10 @@ impl Pool {
         self.get(batch.id).is_some_and(|held| held.origins.contains(batch.source))
     }
 
+    pub fn is_lacking(&self, batch: BatchRef) -> bool {
+        !self.is_queued(batch) && !self.is_pinned(batch.id)
+    }
+
     /// The highest that a validator may be which has yet to see the batch's commit.
     pub fn committed_after(&self, id: BatchId) -> Option<Height> {
         self.committed.get(&id).map(|committed| committed.after)
@@ -229,13 +233,20 @@ impl Pool {
         }
     }
 
-    /// Releases each batch that has been available for `patience`, and all before it. True if any was waiting.
-    pub fn release(&mut self, now: Time, patience: Duration) -> bool {
+    /// Releases each batch that has been available for `patience`, and all before it, unless its origin's
+    /// batches that have been available since then are held back. True if any was waiting.
+    pub fn release(
+        &mut self,
+        now: Time,
+        patience: Duration,
+        is_held_back: impl Fn(ValidatorId, Time) -> bool,
+    ) -> bool {
         let mut is_news = false;
-        for share in &mut self.shares {
+        for (origin, share) in (0..).map(ValidatorId).zip(&mut self.shares) {
             let mut is_due = false;
             for queued in share.queue.iter_mut().rev().take_while(|queued| !queued.is_released) {
-                is_due |= queued.available && now - *queued.available_since.get_or_insert(now) >= patience;
+                let since = queued.available.then(|| *queued.available_since.get_or_insert(now));
+                is_due |= since.is_some_and(|since| now - since >= patience && !is_held_back(origin, since));
                 queued.is_released = is_due;
                 is_news |= is_due && queued.rank.after.is_some();
             }

@@ -56,6 +56,20 @@ fn batches_keep_their_order_when_the_leader_must_fetch_them() {
 }
 
 #[test]
+fn batches_keep_their_order_when_the_holders_that_the_leader_asks_are_slow() {
+    for protocol in switchyard_modules::all() {
+        let mut cluster = evenly_spread(protocol.name, 5, millis(2));
+        println!("{}", protocol.name);
+        let leader = cluster.leader().unwrap();
+        let others = cluster.others(&[leader]);
+        cluster.impose(Rule::between(&others[..1], &[leader], Effect::Disconnect));
+        let slow = Rule::one_way(&others[1..3], &[leader], Effect::Delay(millis(300)));
+        cluster.impose(Rule { topics: Some(&[Topic::Batch]), ..slow });
+        expect_order(&mut cluster, others[0], |_, _| {});
+    }
+}
+
+#[test]
 fn batches_keep_their_order_when_the_leader_dies_with_some_proposed() {
     from_a_follower(|cluster, origin, leader| {
         expect_order(cluster, origin, |cluster, number| match number {
