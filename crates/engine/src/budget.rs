@@ -1,6 +1,8 @@
 //! The cap on buffered messages, as one sum with a term for each owner. A term that peers can fill is split
 //! evenly between them, so a liar fills only its own share.
 
+use std::time::Duration;
+
 use switchyard_types::limits::BATCH_BYTES_MAX;
 use switchyard_types::link::{Lane, handshake_bytes_max, held_bytes_max};
 use switchyard_types::{Committee, Signature, ValidatorId};
@@ -12,6 +14,14 @@ pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 pub fn usual_cap_bytes(committee: Committee) -> usize {
     let roomy = (committee.size() * (4 << 20)).clamp(CAP_BYTES_DEFAULT, 1 << 30);
     roomy.max((needed_bytes(committee) / 16 * 17).next_multiple_of(1 << 20))
+}
+
+/// All peers together are served at most this much a second.
+const SERVED_BYTES_PER_SECOND: u64 = 192 << 20;
+
+/// How long a peer waits for its next answer, after one for which so much was read or sent.
+pub fn serving_time(committee: Committee, bytes: usize) -> Duration {
+    Duration::from_micros(bytes as u64 * 1_000_000 / (SERVED_BYTES_PER_SECOND / committee.size() as u64))
 }
 
 /// The most that a leader's window of uncertified batches widens to.

@@ -6,15 +6,13 @@ use std::time::Duration;
 use switchyard_types::*;
 
 use super::lineage::proof_of_recovery;
-use crate::budget::{REQUESTS_BYTES_PER_PEER_MAX, SERVING_BYTES_MAX};
+use crate::budget::{REQUESTS_BYTES_PER_PEER_MAX, SERVING_BYTES_MAX, serving_time};
 use crate::chain::Chain;
 use crate::mempool::Mempool;
 use crate::peers::debt::Debt;
 use crate::tuning::SERVING_BURST;
 use crate::wire::{Lane, Message, Position, Request, take_newest};
 
-/// All peers together are served at most this much a second.
-const BYTES_PER_SECOND: u64 = 192 << 20;
 /// What even an empty answer is charged.
 const ANSWER_BYTES_MIN: usize = 8 << 10;
 
@@ -139,8 +137,7 @@ impl Server {
         cost_bytes: usize,
         line_time: impl Fn(usize) -> Duration,
     ) {
-        let share = BYTES_PER_SECOND / self.askers.len() as u64;
-        let cost = Duration::from_micros(cost_bytes.max(ANSWER_BYTES_MIN) as u64 * 1_000_000 / share);
+        let cost = serving_time(Committee::new(self.askers.len() as _), cost_bytes.max(ANSWER_BYTES_MIN));
         let is_rival =
             |(index, asker): &(usize, &Asker)| *index != peer.index() && !asker.debt.owed(now).is_zero();
         let sharers = 1 + self.askers.iter().enumerate().filter(is_rival).count();

@@ -17,11 +17,13 @@ use std::time::Duration;
 
 pub(crate) use anchor::{Anchor, Anchorer};
 use lengths::{Lengths, Overrun};
+use page::{PAGE_BYTES_MAX, READS_PER_BYTE_MAX};
 pub(crate) use page::{Page, PageAsk};
 use proof::{Flaw, Proof};
 pub(crate) use scrub::Scrub;
 use seek::Seek;
 use sources::Sources;
+use switchyard_engine::budget::serving_time;
 use switchyard_engine::wire::Request;
 use switchyard_store::{History, Passage, Patch, Point, Reach, StoreError, follows, tip_after};
 use switchyard_types::*;
@@ -92,16 +94,18 @@ impl Turn {
         PageAsk { after: self.proof.point(), offset: self.page.len() as u32 }
     }
 
-    fn is_overdue(&self, now: Time) -> bool {
-        self.is_asked && now - self.began > PATIENCE + self.earned()
+    fn is_overdue(&self, now: Time, committee: Committee) -> bool {
+        let first_wait = PATIENCE + serving_time(committee, PAGE_BYTES_MAX);
+        self.is_asked && now - self.began > first_wait + self.earned(committee)
     }
 
-    fn earned(&self) -> Duration {
-        time_for(self.bytes, BYTES_PER_SECOND_MIN)
+    /// The time on the wire, and in an honest peer's ration.
+    fn earned(&self, committee: Committee) -> Duration {
+        time_for(self.bytes, BYTES_PER_SECOND_MIN) + serving_time(committee, self.bytes * READS_PER_BYTE_MAX)
     }
 
-    fn wasted(&self, now: Time) -> Duration {
-        self.earned().min(now - self.began)
+    fn wasted(&self, now: Time, committee: Committee) -> Duration {
+        self.earned(committee).min(now - self.began)
     }
 }
 
@@ -163,7 +167,8 @@ impl Mender {
     }
 
     pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
-        if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now)) {
+        let committee = self.committee();
+        if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now, committee)) {
             self.fail(now, job)?;
         }
         if self.seek.as_ref().and_then(|seek| seek.asked).is_some_and(|asked| now - asked > PATIENCE) {
@@ -190,6 +195,10 @@ impl Mender {
             requests.push((turn.peer, Request::History { epoch, after, offset }.frame()));
         }
         Ok(())
+    }
+
+    fn committee(&self) -> Committee {
+        self.epochs.current().committee()
     }
 
     /// The time of the oldest block that it would keep.
@@ -299,7 +308,7 @@ impl Mender {
             Err(Flaw::Store(error)) => return Err(error),
             Err(Flaw::Overrun { doublings }) => match self.lengths.overrun(now, after, peer, doublings) {
                 Overrun::New => {
-                    self.sources.put_off(now, peer, job.turn.wasted(now));
+                    self.sources.put_off(now, peer, job.turn.wasted(now, self.committee()));
                     self.pass_turn(now, job)?;
                 }
                 Overrun::Repeated => self.fail(now, job)?,
@@ -402,7 +411,7 @@ impl Mender {
     }
 
     fn fail(&mut self, now: Time, job: Job) -> Result<(), StoreError> {
-        self.sources.shun(now, job.turn.peer, job.turn.wasted(now));
+        self.sources.shun(now, job.turn.peer, job.turn.wasted(now, self.committee()));
         self.pass_turn(now, job)
     }
 

@@ -9,7 +9,9 @@ use super::Flaw;
 
 const PART_BYTES_MAX: usize = BATCH_BYTES_MAX - (1 << 10);
 /// Holds the largest proposal with its batches, its execution and a certificate.
-const PAGE_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + PROPOSAL_BYTES_MAX / 4;
+pub(super) const PAGE_BYTES_MAX: usize = PROPOSAL_BYTES_MAX + PROPOSAL_BYTES_MAX / 4;
+/// A sender reads a step anew for each part.
+pub(super) const READS_PER_BYTE_MAX: usize = PAGE_BYTES_MAX.div_ceil(PART_BYTES_MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PageAsk {
@@ -35,6 +37,9 @@ impl Page {
                 break;
             }
             page.extend(passage);
+            if page.len() >= PART_BYTES_MAX {
+                break;
+            }
         }
         let rest = page.get(ask.offset as usize..).unwrap_or_default();
         let bytes = rest[..rest.len().min(PART_BYTES_MAX)].to_vec();

@@ -106,8 +106,18 @@ impl Chain {
     }
 
     fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
+        Self::founded(Committee::new(4), version, seed, count).continued(commits)
+    }
+
+    /// Its batches are nearly full.
+    pub fn among(committee: Committee, commits: usize) -> Self {
+        let chain = Self::founded(committee, FormatVersion::NEWEST, 7, PAYERS);
+        Self { names_per_batch: 700, has_rejoins: false, ..chain }.continued(commits)
+    }
+
+    fn founded(committee: Committee, version: FormatVersion, seed: u64, count: u32) -> Self {
         let test = TestNetwork { seed, accounts: count, opening_balance: 1000 };
-        let genesis = test.genesis(Committee::new(4), "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
+        let genesis = test.genesis(committee, "pbft", FaultModel::Byzantine, Timestamp(1 << 50));
         let genesis = Genesis { version: version as u32, ..genesis };
         let payers: Vec<_> = (0..PAYERS).filter_map(|id| genesis.account(AccountId(id))).collect();
         let accounts: Vec<_> = payers.into_iter().cycle().take(count as usize).collect();
@@ -136,7 +146,6 @@ impl Chain {
             waiting: None,
         };
         chain.note_states();
-        (0..commits).for_each(|_| chain.grow());
         chain
     }
 
@@ -257,7 +266,8 @@ impl Chain {
         let claim = self.epochs.current().claim_of(newest.unwrap_or(&self.tip.header));
         let slot = Slot { kind: SEAL, round: self.round, sequence: parent.sequence };
         let statement = Statement { slot, subject: parent.id, claim };
-        let signatures = (0..3).map(|signer| (ValidatorId(signer), self.sign(signer, statement).signature));
+        let signers = 0..self.epochs.current().committee().quorum(FaultModel::Byzantine) as u16;
+        let signatures = signers.map(|signer| (ValidatorId(signer), self.sign(signer, statement).signature));
         let certificate = Quorum { statement, signatures: signatures.collect() };
         let commit = Arc::new(Commit { epoch: self.epochs.current().config.number, steps, certificate });
         self.ledger.commit(&commit);

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use switchyard_engine::budget::serving_time;
 use switchyard_engine::wire::{Message, Request};
 use switchyard_replica::*;
 use switchyard_store::{Disk, Passage, Point};
@@ -203,6 +204,36 @@ fn a_lost_old_segment_is_fetched_again() {
     let mut process = machine.start().unwrap();
     run(&mut process, honest(), 10).unwrap();
     assert_whole(&process);
+}
+
+/// Each answer comes when the peer's ration allows, which pays for what it has read.
+#[test]
+fn steps_of_several_parts_are_mended_at_the_pace_at_which_a_large_network_serves_them() {
+    let committee = Committee::new(1000);
+    let chain = Chain::among(committee, 8);
+    let (machine, peer) = Machine::at_tip(&chain, SETTINGS);
+    let machine = machine.backup();
+    machine.files(".log")[6..12].iter().for_each(|segment| machine.data.remove(segment).unwrap());
+
+    let mut process = machine.start().unwrap();
+    let (end, mut answers) = (process.now + Duration::from_secs(120), Vec::new());
+    let mut rationed_until = vec![process.now; committee.size()];
+    assert!(!process.history().gaps().is_empty() || !is_readable(&process));
+    while process.now < end {
+        process.do_chores().unwrap();
+        for (asked, frame) in process.replica.chores.take_frames() {
+            let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
+            let Served { frames, read_bytes } = peer.replica.reader.serve(&request);
+            let Ok(Message::Stored(bytes)) = Message::decode(&frames[0]) else { continue };
+            let due = rationed_until[asked.index()].max(process.now);
+            rationed_until[asked.index()] = due + serving_time(committee, read_bytes);
+            answers.push((due, DownloadInput::Reply { peer: asked, bytes }));
+        }
+        for (_, answer) in answers.extract_if(.., |(due, _)| *due <= process.now) {
+            process.replica.chores.download(process.now, answer).unwrap();
+        }
+    }
+    assert!(process.history().gaps().is_empty() && is_readable(&process), "the hole is still there");
 }
 
 #[test]
