@@ -30,3 +30,5 @@ state in which it can rest. What piles up in an outage is no evidence.
 A queue that grows slowly in a router is left to congestion control.
 
 A steady loss of 20% is near the limit of TCP itself. With every build, some runs at 10,000 transfers a second leave part of the load unanswered. At 15%, all settled.
+
+With an outage of 1.5 s in every 5 s nothing is limited and all settles, but the longest wait was 2.2 to 7.8 s in ten runs, against 2.1 to 3.5 s in nine before the first fix. The cause is not known.
