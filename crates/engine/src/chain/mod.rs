@@ -40,6 +40,10 @@ pub struct Chain {
     seals: Seals,
     /// What the ledger has executed beyond the anchor, or will have once its jobs are done.
     executing: Vec<ProposalId>,
+    /// How many executions the ledger has yet to answer.
+    backlog: usize,
+    /// Some ready proposal may wait for the backlog to end, since it is on another fork.
+    has_postponed: bool,
     /// The proposal of a decision that has yet to be judged, and what it builds on.
     decision: Option<(ProposalId, Frontier)>,
     /// The commit that leaves a crash epoch for a Byzantine one, and its ticket, until it is on disk. Members may lie
@@ -61,6 +65,8 @@ impl Chain {
             certificates,
             seals,
             executing,
+            backlog: 0,
+            has_postponed: false,
             decision,
             exit,
         }
@@ -159,8 +165,9 @@ impl Chain {
         for proposal in &ready {
             let (epoch, batches) = (self.position().epoch, batches_of(proposal, pool));
             outbox.log(Record::Proposal { epoch, proposal: proposal.clone(), batches });
-            self.steer(proposal.id(), pool, outbox);
+            self.execute(proposal.id(), pool, outbox);
         }
+        self.execute_postponed(pool, outbox);
         (ready, awaits_check)
     }
 
@@ -195,7 +202,7 @@ impl Chain {
                 pool.get_mut(batch_id).into_iter().for_each(|held| held.checked = true);
             }
             self.tree.advance(now, pool, true);
-            if self.tree.is_ready(id) { self.steer(id, pool, outbox) } else { self.tree.abandoned.push(id) }
+            if self.tree.is_ready(id) { self.execute(id, pool, outbox) } else { self.tree.abandoned.push(id) }
         }
     }
 
@@ -206,14 +213,37 @@ impl Chain {
         }
     }
 
+    /// Has the ledger execute a proposal that has become ready. It changes forks only for a final one, or while it is idle.
+    /// A liar could otherwise have two long forks executed by turns, once for each small proposal.
+    fn execute(&mut self, id: ProposalId, pool: &Pool, outbox: &mut Outbox) {
+        let newest = self.executing.last().copied().unwrap_or(self.tree.anchor.id);
+        let is_due = |node: &Node| node.proposal.parent == newest || node.is_final() || self.backlog == 0;
+        match self.tree.get(id).is_some_and(is_due) {
+            true => self.steer(id, pool, outbox),
+            false => self.has_postponed = true,
+        }
+    }
+
+    /// Turns to the newest proposal that waits, if the ledger is idle.
+    fn execute_postponed(&mut self, pool: &Pool, outbox: &mut Outbox) {
+        if self.has_postponed && self.backlog == 0 {
+            let waiting = self.tree.ready().filter(|node| node.executed.is_none()).map(|node| &node.proposal);
+            match waiting.map(|proposal| (proposal.round, proposal.sequence, proposal.id())).max() {
+                Some((.., id)) => self.steer(id, pool, outbox),
+                None => self.has_postponed = false,
+            }
+        }
+    }
+
     /// Has the ledger execute up to `target`, which is ready, undoing another fork if need be.
     fn steer(&mut self, target: ProposalId, pool: &Pool, outbox: &mut Outbox) {
-        let Self { tree, executing, .. } = self;
+        let Self { tree, executing, backlog, .. } = self;
         let depth = |proposal: &Proposal| (proposal.sequence.0 - tree.anchor.sequence.0 - 1) as usize;
         let unexecuted = |proposal: &&Proposal| executing.get(depth(proposal)) != Some(&proposal.id());
         let path: Vec<_> = tree.ancestry(target).map(|node| &node.proposal).take_while(unexecuted).collect();
         let Some(oldest) = path.last() else { return };
         executing.truncate(depth(oldest));
+        *backlog += path.len();
         for proposal in path.into_iter().rev().cloned() {
             executing.push(proposal.id());
             outbox
@@ -224,6 +254,8 @@ impl Chain {
     /// Returns the newest header after the execution, unless nothing was waiting for it.
     pub fn take_execution(&mut self, execution: Arc<Execution>, outbox: &mut Outbox) -> Option<&Header> {
         let id = execution.proposal;
+        self.backlog -= 1;
+        self.stirred |= self.has_postponed && self.backlog == 0;
         // Its fork may have lost while it was being executed, and a peer may since have offered it again.
         let node = self.tree.get(id).filter(|node| node.stage == Stage::Ready && node.executed.is_none())?;
         let before = self.newest_after(node.proposal.parent)?;
@@ -254,7 +286,13 @@ impl Chain {
             );
         }
         let Some(Statement { subject, claim, .. }) = self.certificates.lowest() else { return Ok(None) };
-        let Some(newest) = self.newest_after(subject).cloned() else { return Ok(None) };
+        let Some(newest) = self.newest_after(subject).cloned() else {
+            // It may have been postponed before it was final.
+            if self.has_postponed && self.tree.is_ready(subject) {
+                self.steer(subject, pool, outbox);
+            }
+            return Ok(None);
+        };
         if claim != self.epochs.current().claim_of(&newest) {
             let certified = if let Claim::Block { hash, .. } = claim { hash } else { Digest::ZERO };
             let first = self.tip.height.next().min(newest.height);

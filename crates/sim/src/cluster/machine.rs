@@ -43,6 +43,8 @@ pub struct Machine {
     pub downloads: u64,
     /// How many batches have had their signatures checked.
     pub batches_checked: usize,
+    /// The most jobs that have waited for its ledger at once.
+    pub ledger_backlog_max: usize,
     pub(super) process: Option<Process>,
     /// Counts its starts, so that a dead process's jobs die with it.
     pub(super) life: u64,
@@ -146,6 +148,7 @@ impl Machine {
             failure: None,
             downloads: 0,
             batches_checked: 0,
+            ledger_backlog_max: 0,
             process: None,
             life: 0,
             saved: Saved::default(),

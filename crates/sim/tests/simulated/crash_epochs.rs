@@ -134,47 +134,81 @@ fn liars_of_a_byzantine_epoch_cannot_fork_the_raft_epoch_before_it_at_49() {
     liars_offer_laggards_a_rival(49, false);
 }
 
-/// The laggard misses the switch. A member then turns liar, sends it more entries than it has room for, and falls silent.
+/// The laggard misses the switch. A member then turns liar, sends it the `forks` on its last seal, and falls silent.
+/// Returns the most jobs that waited for the laggard's ledger.
+fn laggard_outlasts(
+    restarts: bool,
+    buffered_bytes_min: usize,
+    forks: impl Fn(ProposalContent) -> Vec<Proposal>,
+) -> usize {
+    let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..lean("raft", 4) });
+    let (laggard, liar, honest) = (2, 3, [0, 1, 2]);
+    cluster.settle(1, &cluster.everyone(), SOON);
+    cluster.run_for(seconds(1));
+    let (before, cut) = (last_seal(&cluster), cluster.isolate(&[laggard]));
+    switch(&mut cluster, "pbft", &[0, 1, liar]);
+    cluster.pause(liar);
+    cluster.impose(Rule::between(&[laggard], &[0, 1], Effect::Lose));
+    cluster.lift(cut);
+    cluster.run_for(millis(300));
+    let first = ProposalContent {
+        parent: before.subject,
+        sequence: before.slot.sequence.next(),
+        round: Round(100),
+        proposer: id(liar),
+        time: Timestamp(0),
+        memo: Vec::new(),
+        batches: Vec::new(),
+    };
+    for (number, fork) in forks(first).iter().enumerate() {
+        cluster.give(laggard, Input::Frame { from: id(liar), frame: offer(PILOT, fork).encode() });
+        if number % 200 == 0 {
+            cluster.run_for(millis(10));
+        }
+    }
+    cluster.run_for(seconds(1));
+    assert!(buffered_bytes(&cluster, laggard) > buffered_bytes_min);
+    cluster.witness.faulty.insert(id(liar));
+    if restarts {
+        cluster.kill(laggard);
+        cluster.restart(laggard);
+    }
+    cluster.heal_network();
+    cluster.settle(0, &honest, seconds(15));
+    cluster.machines[laggard].ledger_backlog_max
+}
+
+/// They are more than it has room for. The last ones are smaller than any true entry, and fill what the others leave.
 #[test]
 fn a_liars_forks_do_not_keep_a_laggard_in_the_raft_epoch() {
+    let memos = [(8000, limits::MEMO_BYTES_MAX), (50, 0)].map(|(count, bytes)| vec![bytes; count]).concat();
     for restarts in [false, true] {
-        let mut cluster = quiet(Setup { segment_bytes: 16 << 20, ..lean("raft", 4) });
-        let (laggard, liar, honest) = (2, 3, [0, 1, 2]);
-        cluster.settle(1, &cluster.everyone(), SOON);
-        cluster.run_for(seconds(1));
-        let (before, cut) = (last_seal(&cluster), cluster.isolate(&[laggard]));
-        switch(&mut cluster, "pbft", &[0, 1, liar]);
-        cluster.pause(liar);
-        cluster.impose(Rule::between(&[laggard], &[0, 1], Effect::Lose));
-        cluster.lift(cut);
-        cluster.run_for(millis(300));
-        // The last ones are smaller than any true entry, and fill what the others leave.
-        let memos =
-            [(8000, limits::MEMO_BYTES_MAX), (50, 0)].map(|(count, bytes)| vec![bytes; count]).concat();
-        for (number, memo_bytes) in (0..).zip(memos) {
-            let fork = Proposal::new(ProposalContent {
-                parent: before.subject,
-                sequence: before.slot.sequence.next(),
-                round: Round(100),
-                proposer: id(liar),
+        laggard_outlasts(restarts, 5 << 20, |first| {
+            let fork = |(number, &bytes)| ProposalContent {
                 time: Timestamp(number),
-                memo: vec![0; memo_bytes],
-                batches: Vec::new(),
-            });
-            cluster.give(laggard, Input::Frame { from: id(liar), frame: offer(PILOT, &fork).encode() });
-            if number % 200 == 0 {
-                cluster.run_for(millis(10));
+                memo: vec![0; bytes],
+                ..first.clone()
+            };
+            (0..).zip(&memos).map(fork).map(Proposal::new).collect()
+        });
+    }
+}
+
+/// Each entry would have the ledger undo one fork, and execute all of the other again.
+#[test]
+fn two_forks_that_grow_by_turns_are_not_executed_again_for_each_entry() {
+    for restarts in [false, true] {
+        let backlog = laggard_outlasts(restarts, 100 << 10, |first| {
+            let mut forks = [0, 1]
+                .map(|time| Proposal::new(ProposalContent { time: Timestamp(time), ..first.clone() }))
+                .to_vec();
+            for place in 0..998 {
+                let (parent, sequence) = (forks[place].id(), forks[place].sequence.next());
+                forks.push(Proposal::new(ProposalContent { parent, sequence, ..first.clone() }));
             }
-        }
-        cluster.run_for(seconds(1));
-        assert!(buffered_bytes(&cluster, laggard) > 5 << 20);
-        cluster.witness.faulty.insert(id(liar));
-        if restarts {
-            cluster.kill(laggard);
-            cluster.restart(laggard);
-        }
-        cluster.heal_network();
-        cluster.settle(0, &honest, seconds(15));
+            forks
+        });
+        assert!(backlog <= 1000, "{backlog} jobs waited for the ledger");
     }
 }
 
