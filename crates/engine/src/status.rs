@@ -105,11 +105,14 @@ pub struct EngineStatus {
     /// Every validator, this one included.
     pub peers: Vec<PeerStatus>,
     pub evidence: Vec<Equivocation>,
-    /// These five are what a decision to recover is drafted from.
+    /// These are what a decision to recover is drafted from.
     pub frontier: Frontier,
     #[serde(default)]
     pub turn: Option<Turn>,
     pub start: StartId,
+    /// How long ago that start was. Earlier releases do not say.
+    #[serde(default)]
+    pub uptime_us: Option<u64>,
     #[serde(default)]
     pub key: Option<PublicKey>,
     #[serde(default)]

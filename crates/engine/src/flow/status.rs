@@ -50,6 +50,7 @@ impl Core {
             frontier: self.frontier(),
             turn: self.chain.turn_at(self.frontier()),
             start: self.recovery.id,
+            uptime_us: Some(now.0),
             attests: self.attests(),
             stands_still: self.recovery.stands_still(),
             key: Some(self.guard.public_key),

@@ -20,6 +20,8 @@ const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
 const RANK_STEP: u64 = 1 << 10;
 /// In microseconds. A rank that is further ahead than this could leave no room for later ones.
 const RANK_LEAD_MAX: u64 = 24 * 3600 * 1_000_000;
+/// In microseconds. The validators' time may differ by this much between two surveys.
+const TIME_ERROR_MAX: u64 = 500_000;
 
 pub struct Findings {
     /// The highest block whose certificate some validator has shown.
@@ -173,10 +175,37 @@ impl Findings {
     /// Above that of every recovery that is proved. It is also no less than the validators' time, which is all that can
     /// put it after a recovery of which no trace is left.
     fn next_rank(&self) -> u64 {
+        let above = self.newest_recovery().and_then(Round::rank).map_or(0, |rank| rank + 1);
+        self.time().clamp(above, u64::MAX >> 1).next_multiple_of(RANK_STEP)
+    }
+
+    fn time(&self) -> u64 {
         let mut times: Vec<_> = self.views.iter().map(|view| view.engine.network_time.0).collect();
         times.sort_unstable();
-        let above = self.newest_recovery().and_then(Round::rank).map_or(0, |rank| rank + 1);
-        times[times.len() / 2].clamp(above, u64::MAX >> 1).next_multiple_of(RANK_STEP)
+        times[times.len() / 2]
+    }
+
+    /// Refuses a rank that is not the time of the draft, since it would leave ids of lost blocks in force. One from the
+    /// future outdates nothing. Every lost block was sealed in an earlier life of some validator that the decision names.
+    pub fn require_timely(&self, decision: &Decision) -> Result<(), Failure> {
+        let (now, readmitted) = (self.time(), self.readmitted_by(decision));
+        let younger = self.those(|View { validator, engine, .. }| {
+            let started =
+                engine.uptime_us.map(|uptime| engine.network_time.0.min(now).saturating_sub(uptime));
+            readmitted.contains(validator) && started > Some(decision.rank.saturating_add(TIME_ERROR_MAX))
+        });
+        let flaw = if decision.rank > self.next_rank() + TIME_ERROR_MAX {
+            "it is dated ahead of the validators' time: propose another decision".into()
+        } else if !younger.is_empty() {
+            format!(
+                "it is dated before these validators, which it names, say they started: {}. Propose another decision. If \
+                 they say so of your own too, go --without them",
+                list(&younger)
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Failure::refused("not_borne_out", flaw))
     }
 
     /// The most accounts that a validator has known of, as far as it is believed.
@@ -821,6 +850,22 @@ mod tests {
         }
         findings.views.pop();
         assert_eq!(findings.stragglers(&decision), [1, 2, 5].map(ValidatorId));
+    }
+
+    /// The time is 100 s, but validator 2 takes it for 900 s. They started 50, 10 and 30 s ago.
+    #[test]
+    fn a_rank_must_lie_between_the_last_start_that_it_names_and_the_present() {
+        let mut findings = findings(4, FaultModel::Byzantine, (0..3).map(|its| view(its, 9, 0, 9)).collect());
+        for (view, (time, uptime)) in findings.views.iter_mut().zip([(100, 50), (100, 10), (900, 30)]) {
+            view.engine.network_time = Timestamp(time * 1_000_000);
+            view.engine.uptime_us = Some(uptime * 1_000_000);
+        }
+        let draft = findings.draft(true, 0);
+        assert!(findings.require_timely(&draft).is_ok());
+        let is_timely = |seconds: u64| {
+            findings.require_timely(&Decision { rank: seconds * 1_000_000, ..draft.clone() }).is_ok()
+        };
+        assert_eq!([0, 89, 90, 100, 101].map(is_timely), [false, false, true, true, false]);
     }
 
     #[test]

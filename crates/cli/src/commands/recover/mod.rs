@@ -236,6 +236,7 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             let file = MotionFile::<Decision>::load_all(&files, genesis)?;
             let findings = asking.findings(&client).await?;
             findings.require_sound(&file.motion)?;
+            findings.require_timely(&file.motion)?;
             findings.require_risk_taken(&file.motion)?;
             findings.require_numbers_spared(&file.motion, retiring.highest_account)?;
             let opening = "the validators bear out the motion to".into();

@@ -143,6 +143,7 @@ pub fn sample_status() -> EngineStatus {
         attests: false,
         stands_still: false,
         start: Digest::ZERO,
+        uptime_us: None,
         phase: Phase::Voting,
         chain_confirmed: true,
         height: Height(9),
