@@ -1,6 +1,6 @@
 # What the fixes of 0.6.0 cost
 
-**Result.** Little stands out from the noise of one machine. The median wait was about 10 ms longer in all three calm runs, and not in the other cases.
+**Result.** A long payment file takes about a third longer. Little else stands out from the noise of one machine.
 
 Release 0.5.0 (2b81bc3) and 096e6ec ran in turn, three times each, on one idle machine with 32 cores and no AVX-512 IFMA:
 
@@ -38,6 +38,20 @@ requests, and the date of a proposal.
 | The same: p99 | 645, 672, 643 | 657, 659, 643 |
 | The same: longest wait | 788, 858, 809 | 786, 836, 809 |
 | Cores of one validator, calm | 1.01, 1.23, 1.47 | 1.29, 1.26, 1.31 |
+
+**The third group** was timed on a0c1846. The file is slower in every run, most likely since [its later parts wait for the first one's receipt](one-list-cut-in-two-ways.md).
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Calm: p50 | 183, 190, 181 | 187, 190, 190 |
+| Calm: p99 | 217, 217, 211 | 215, 218, 218 |
+| Beside the file: p50 | 194, 180, 193 | 191, 185, 194 |
+| The same: p99 | 234, 232, 270 | 239, 234, 228 |
+| The file itself | 698, 498, 727 | 928, 793, 909 |
+| Leader killed: p50 | 179, 186, 182 | 183, 178, 179 |
+| The same: p99 | 645, 451, 639 | 659, 637, 657 |
+| The same: longest wait | 788, 582, 788 | 801, 823, 846 |
+| Cores of one validator, calm | 1.00, 1.23, 1.26 | 1.37, 1.23, 1.23 |
 
 **A first try said nothing.** With 49 validators and 20,000 transfers/s, such a machine is overloaded under both builds, and most transfers got no receipt in 10 s. Receipts a second, for 0.5.0 and 563b2b6:
 
