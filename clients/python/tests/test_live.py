@@ -1,8 +1,10 @@
 """Against `switchyard testnet`, whose binary the environment variable SWITCHYARD names."""
 
+import asyncio
 import json
 import subprocess
 import time
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from uuid import UUID
@@ -12,7 +14,9 @@ from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, free_ports, 
 
 from switchyard import (
     AlreadyFinal,
+    AsyncClient,
     Client,
+    Confirmation,
     Content,
     Name,
     Network,
@@ -53,6 +57,33 @@ def test_a_rerun_under_its_name_pays_once(network: Network, client: Client) -> N
     assert client.account(2).balance == OPENING_BALANCE - 100
     with pytest.raises(Refused, match="conflict"):
         client.submit(pay(client, network, Transfer(2, 3, 101), "rent"))
+
+
+def cut(network: Network, name: str, lines: list[Transfer], size: int) -> list[Submission]:
+    genesis, parts = network.genesis, (tuple(lines[at : at + size]) for at in range(0, len(lines), size))
+    contents = (Content(new_id(), Name.of_job(name, lines, part), its) for part, its in enumerate(parts))
+    key = genesis.test_account_key(lines[0].payer)
+    return [Submission.sign(genesis.network_id, key, content) for content in contents]
+
+
+def test_a_list_that_another_sender_has_cut_otherwise_is_not_paid_again(
+    network: Network, client: Client
+) -> None:
+    """The second parts of the two cuts are alike."""
+    lines, before = [Transfer(46, 47, 1)] * 3, client.account(47).balance
+
+    async def at_once(size: int) -> list[type]:
+        async with AsyncClient(network) as other:
+            calls = map(other.submit, cut(network, "wages", lines, size))
+            return list(map(type, await asyncio.gather(*calls, return_exceptions=True)))
+
+    assert asyncio.run(at_once(2)) == [Confirmation] * 2
+    for part in cut(network, "wages", lines, 1):
+        with suppress(Refused, Unanswered):
+            client.submit(part)
+    assert client.account(47).balance == before + 3
+    assert asyncio.run(at_once(1)) == [Refused, Unanswered, Unanswered]
+    assert asyncio.run(at_once(2)) == [Confirmation] * 2
 
 
 def test_the_command_line_shares_names_and_receipts(folder: Path, network: Network, client: Client) -> None:

@@ -17,6 +17,7 @@ use crate::chain::Chain;
 use crate::health::Health;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
+use crate::parts::OpenParts;
 use crate::race::{Kind, Plan, Verdict};
 use crate::roll::{ROLL_INTERVAL, Roll, roll_delay};
 use crate::setback::Setback;
@@ -78,6 +79,7 @@ pub(crate) struct Shared {
     /// As it was in the options. A clone's may be a mere patience.
     timeout: Duration,
     pub sieve: Sieve,
+    pub open_parts: OpenParts,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
@@ -124,6 +126,7 @@ impl Client {
             roll: Arc::default(),
             timeout: options.timeout,
             sieve: Sieve::new(),
+            open_parts: OpenParts::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,

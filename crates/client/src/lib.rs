@@ -23,6 +23,7 @@ mod movements;
 mod names;
 mod network;
 mod old_names;
+mod parts;
 mod race;
 mod roll;
 mod setback;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use switchyard_api::Cause::Expired;
+use switchyard_api::Cause::{Conflict, Expired};
 use switchyard_api::SubmitRequest;
 use switchyard_api::question::Call;
 use switchyard_types::limits::BATCH_BYTES_MAX;
@@ -18,6 +18,7 @@ use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
 use crate::old_names::Past;
+use crate::parts::may_overlap;
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
 use crate::{Client, Confirmation, Error, now};
@@ -122,6 +123,7 @@ impl Client {
 
     /// Sends `submission`, to other validators too if need be, until it has a checked receipt. It starts
     /// at `prefer`, or else at the validator of the payer's member. Calls may run in any number at once.
+    /// A part of a name waits for the receipt of the part before, if this client has been given that one.
     pub async fn submit(
         &self,
         submission: &Submission,
@@ -133,15 +135,18 @@ impl Client {
         let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
         let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
         let send = |validator| client.link(validator).send(outgoing.bytes.clone());
-        match client.confirm(&outgoing, plan, send).await {
+        let sending = self.shared.open_parts.begin(&outgoing.content);
+        let answer = client.confirm(&outgoing, plan, send).await;
+        sending.into_iter().for_each(|sending| sending.end(&answer));
+        match answer {
             Ok(receipt) => outgoing.require_fresh(&receipt).map(|()| receipt),
             Err(error) => Err(Box::pin(self.unless_paid_by_payer(&outgoing.content, error)).await),
         }
     }
 
-    /// Submits consecutive parts of one name, many at a time, and passes on their receipts in order.
-    /// It stops at the first part that fails; later ones may have been sent, but cannot settle before it.
-    /// None goes ahead of a part that another sender has had ordered, since that one may have cut the list otherwise.
+    /// Submits consecutive parts of one name, and passes on their receipts in order. It stops at the first part that fails.
+    /// Full parts of one payer go many at a time, so later ones may have been sent, but cannot settle before its place is
+    /// taken. Others go one by one, since another sender may have cut the list otherwise.
     /// [`Error::UsedBeforeUpgrade`] alone comes at the end, after every receipt.
     pub async fn submit_in_order(
         &self,
@@ -155,11 +160,15 @@ impl Client {
         let mut prefer = self.first_choice(&first.content, prefer)?;
         let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
         let (mut verdict, mut is_in_front) = (Ok(()), false);
-        for (place, part) in parts.iter().enumerate() {
+        let sendings: Vec<_> = parts.iter().map(|part| self.shared.open_parts.begin(&part.content)).collect();
+        let mut sent = 0;
+        for (place, (part, sending)) in parts.iter().zip(sendings).enumerate() {
             let mut may_go_ahead = is_in_front;
             let send = |validator| {
                 if std::mem::take(&mut may_go_ahead) {
-                    return pipeline.advance(client, validator, &parts[place..]);
+                    let ticket = pipeline.advance(client, validator, &parts[place..]);
+                    sent = sent.max(place + 1 + pipeline.tickets.len());
+                    return ticket;
                 }
                 // Parts that went ahead of a failed one are refused as out of order.
                 pipeline = Pipeline::default();
@@ -167,8 +176,14 @@ impl Client {
             };
             // A series would queue anew for each part, even one that has gone ahead.
             let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
-            let confirmation = match client.confirm(part, plan, send).await {
+            let answer = client.confirm(part, plan, send).await;
+            sending.into_iter().for_each(|sending| sending.end(&answer));
+            let confirmation = match answer {
                 Ok(confirmation) => confirmation,
+                Err(error) if error.is_refusal(Conflict) && sent > place + 1 => {
+                    let detail = format!("{error}. Later parts had been sent, and may have settled");
+                    return Err(Error::Unknown { last: Some(Conflict), detail });
+                }
                 // A copy may have gone ahead.
                 Err(Error::Unavailable { detail }) if place > 0 => {
                     return Err(Error::Unknown { last: None, detail });
@@ -233,6 +248,9 @@ impl Client {
             Past::New if self.may_meet_old_names() => &self.for_new_names(),
             Past::New | Past::Unknown => self,
         };
+        if outgoing.content.name.as_ref().is_some_and(|name| name.part > 0) {
+            Box::pin(self.await_part_before(&outgoing.content)).await?;
+        }
         let mut has_closed = false;
         loop {
             let ask = |validator| {
@@ -288,10 +306,11 @@ impl Pipeline {
         if self.validator.replace(validator) != Some(validator) {
             self.tickets.clear();
         }
-        let mut bytes = 0;
-        let window = parts.iter().take_while(|part| {
+        let (mut bytes, mut before) = (0, None);
+        let window = parts.iter().take_while(|&part| {
             bytes += part.bytes.len();
             bytes <= SERIES_BYTES_AHEAD
+                && before.replace(&part.content).is_none_or(|before| may_overlap(before, &part.content))
         });
         let unsent = window.skip(self.tickets.len());
         self.tickets.extend(unsent.map(|part| client.link(validator).send(part.bytes.clone())));

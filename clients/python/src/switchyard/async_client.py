@@ -19,6 +19,7 @@ from .founding import Founders
 from .genesis import Account
 from .network import Network
 from .old_names import may_have_forgotten_names, receipt_of_old_name, require_free_at_further_payers
+from .parts import OpenParts
 from .proved import Proved
 from .race import Race, in_tasks
 from .receipt import Confirmation
@@ -73,6 +74,7 @@ class AsyncClient:
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
         self._unsent, self._founders = Unsent(), Founders(self._genesis)
+        self._parts = OpenParts(self._reader)
         self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 
@@ -106,7 +108,7 @@ class AsyncClient:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
         content = submission.content
         try:
-            first = await self._final_receipt(submission)
+            first = await self._parts.in_turn(content, lambda: self._final_receipt(submission))
         except Refused as refusal:
             if refusal.cause == "expired" and (cause := self._refused_for_now.pop(content.id, None)):
                 raise Refused(cause, "its minute has passed, so it can no longer settle") from None

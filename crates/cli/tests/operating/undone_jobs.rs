@@ -113,8 +113,8 @@ fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jo
     assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }
 
-#[test]
-fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
+/// A job is cut off after a refused line. The network recovers with no loss, `pay_refused` is run, and then the job.
+fn finish_after(pay_refused: impl FnOnce(&Folder)) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let Net { folder, processes } = &mut Net::start(1_000_000);
@@ -152,9 +152,33 @@ fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_
     approve(folder, "recover approve decision.json");
     folder.run("recover submit decision.json").done();
 
-    assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 1);
-    assert_eq!(folder.run("submit wages.csv --name wages").json["settled"], part);
+    pay_refused(folder);
+    assert_eq!(folder.run("submit wages.csv --name wages").json["settled"], part, "the rest was withheld");
     assert_eq!(folder.run("balance 10").done()["balance"], 1_000_000 - part - 1);
+}
+
+#[test]
+fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
+    finish_after(|folder| {
+        assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 1);
+    });
+}
+
+/// As with release 0.5.0, the id of a `transfer` is tied to no era.
+#[test]
+fn a_job_is_finished_although_an_earlier_release_paid_its_kept_refusals() {
+    finish_after(|folder| {
+        folder.run("transfer --from 10 --to 20 --amount 1 --name wages+refused").done();
+    });
+}
+
+/// A known issue. Nothing says which line a mended one stands for.
+#[test]
+#[should_panic(expected = "the rest was withheld")]
+fn known_bug_a_job_is_withheld_once_an_earlier_release_has_paid_its_kept_refusals_as_mended() {
+    finish_after(|folder| {
+        folder.run("transfer --from 10 --to 22 --amount 1 --name wages+refused").done();
+    });
 }
 
 #[test]

@@ -162,6 +162,37 @@ fn names_that_the_old_release_had_forgotten_do_not_pay_again() {
     check(&net.folder, "--validator 2");
 }
 
+#[test]
+fn the_door_refuses_a_later_part_whose_further_payer_had_used_the_name_in_the_old_release() {
+    let mut net = Net::unpack("lapsed");
+    net.start_all();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&net.folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = client.network().genesis.test.unwrap().key(TestKey::Account(AccountId(4)));
+        net.folder.run(&format!("account rekey 2 --public-key {}", key.public_key())).done();
+        // It asks nobody about old names, so the door alone judges.
+        let client = client.for_new_names();
+        let line = |&from: &u32| Transfer {
+            from: AccountId(from),
+            to: AccountId(3),
+            amount: 1,
+            reference: String::new(),
+        };
+        let send = async |part, payers: &[u32]| {
+            let name = Name { label: "first".into(), part, job: [9; 16] };
+            client
+                .submit(
+                    &client.sign(&key, Some(name), Action::Transfers(payers.iter().map(line).collect())),
+                    None,
+                )
+                .await
+        };
+        send(0, &[4]).await.unwrap();
+        let answer = send(1, &[4, 2]).await.map(drop);
+        assert!(answer.as_ref().is_err_and(|error| error.is_refusal(Cause::Conflict)), "{answer:?}");
+    });
+}
+
 /// Leaves a validator with no names of version 1, and a note that says that it lacks none. Its door then passes any.
 fn forge_old_names(data: &Path) {
     const SLOT_BYTES: usize = 512;

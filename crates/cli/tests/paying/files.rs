@@ -416,16 +416,58 @@ fn no_part_of_a_series_goes_ahead_of_one_that_another_sender_has_cut_otherwise()
     assert_eq!(pay_in_two_cuts(in_order), 111);
 }
 
-/// A known issue. A part names its job and its number, and not the contents of the part before.
 #[test]
-#[should_panic(expected = "lines were paid twice")]
-fn known_bug_a_program_that_sends_a_part_after_one_that_was_a_conflict_pays_lines_twice() {
+fn a_program_that_sends_a_part_after_one_that_was_a_conflict_pays_no_line_twice() {
     let regardless = async |client: &Client, parts: &[Submission]| {
         for part in parts {
             client.submit(part, None).await.ok();
         }
+        futures_util::future::join_all(parts.iter().map(|part| client.submit(part, None))).await;
+        client.submit_in_order(&parts[1..], None, drop).await.ok();
     };
     assert_eq!(pay_in_two_cuts(regardless), 111, "lines were paid twice");
+}
+
+/// A known issue. A part names its job and its number, and not the contents of the part before.
+#[test]
+#[should_panic(expected = "lines were paid twice")]
+fn known_bug_a_client_that_is_given_only_a_later_part_of_another_cut_pays_lines_twice() {
+    let later = async |client: &Client, parts: &[Submission]| drop(client.submit(&parts[1], None).await);
+    assert_eq!(pay_in_two_cuts(later), 111, "lines were paid twice");
+}
+
+#[test]
+fn two_senders_at_once_whose_cuts_begin_alike_pay_no_line_twice() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100)];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let (client, other) = (connect(), connect());
+        let parts = cut(folder, &client, &lines, 1);
+        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+        let rest = other.sign(&key, parts[1].content.name.clone(), action_of(lines[1..].to_vec()));
+        let overtake = |_| {
+            let sent = other.submit(&rest, None);
+            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(sent)).unwrap();
+        };
+        assert!(client.submit_in_order(&parts, None, overtake).await.is_err());
+        // It follows on the same stream whatever went ahead.
+        client.for_bulk().submit(&client.sign(&key, None, action_of([(1, 5, 1)])), None).await.unwrap();
+    });
+    assert_eq!(balance(folder, 2) - OPENING, 111);
+}
+
+#[test]
+fn parts_that_are_submitted_at_once_all_settle() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let parts = cut(folder, &client, &[(1, 2, 1), (1, 2, 10), (1, 2, 100)], 1);
+        futures_util::future::try_join_all(parts.iter().map(|part| client.submit(part, None))).await.unwrap();
+    });
+    assert_eq!(balance(folder, 2) - OPENING, 111);
 }
 
 #[test]

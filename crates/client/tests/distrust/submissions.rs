@@ -241,6 +241,27 @@ async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_b
     }
 }
 
+/// Only such parts go ahead of a receipt.
+#[tokio::test]
+async fn full_parts_settle_in_order_when_their_validator_fails_midway() {
+    for conduct in [Frozen, Down, Refuses(Cause::Busy), Replays] {
+        let (net, key) = (Fakes::start(&[]), TEST.key(TestKey::Account(AccountId(0))));
+        let lines =
+            vec![net.payment(0, None).content.transfers()[0].clone(); limits::SUBMISSION_TRANSFERS_MAX];
+        let parts: Vec<_> =
+            (0..6).map(|part| net.client.sign(&key, name(part), Action::Transfers(lines.clone()))).collect();
+        let mut heights = Vec::new();
+        let confirmed = |receipt: switchyard_client::Confirmation| {
+            heights.push(receipt.height());
+            if heights.len() == 2 {
+                net.set(0, conduct);
+            }
+        };
+        net.client.submit_in_order(&parts, None, confirmed).await.unwrap();
+        assert!(heights.len() == 6 && heights.is_sorted(), "{conduct:?}: {heights:?}");
+    }
+}
+
 #[tokio::test]
 async fn parts_settle_in_order_when_their_validator_fails_midway() {
     for conduct in [Frozen, Down, Refuses(Cause::Busy), Replays] {

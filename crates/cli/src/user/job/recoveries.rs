@@ -5,7 +5,7 @@ use switchyard_crypto::HashDomain;
 use switchyard_types::limits::NAME_BYTES_MAX;
 use switchyard_types::*;
 
-use super::{Earlier, Job};
+use super::{Earlier, Job, Verdict};
 use crate::failure::Failure;
 
 const AGAIN: HashDomain = HashDomain::new("switchyard 1 again");
@@ -65,6 +65,15 @@ impl Job {
         era.zip(first.result.as_ref()).is_some_and(|(era, result)| result.id.is_tied_to(era))
     }
 
+    /// The mark of a job that pays, unchanged, just the lines whose refusals this chain holds. It paid none that is left.
+    fn mark_of_refused(&self, earlier: &Earlier) -> [u8; 8] {
+        let lines = self.transfers.iter().zip(self.results_of(earlier, Verdict::NotSent).verdicts);
+        let refused = lines.filter(
+            |(_, verdict)| matches!(verdict, Verdict::Final { outcome, .. } if *outcome != Outcome::Settled),
+        );
+        job_mark(&Name::of_job("", &Action::Transfers(refused.map(|(line, _)| line.clone()).collect())).job)
+    }
+
     /// Refused lines that an earlier release sends can settle after a recovery has undone their job. That job
     /// cannot tell which of its lines those were, so it withholds all that the payer has left.
     pub async fn withhold_paid_again(&self, earlier: &mut Earlier) -> Result<(), Failure> {
@@ -72,15 +81,17 @@ impl Job {
         let payers: Vec<_> =
             self.unfinished(earlier).filter(|payer| earlier.reached(*payer) < newest).collect();
         let parts: Vec<_> = payers.iter().map(|payer| self.part(*payer, 0)).collect();
-        let mut label = self.label().to_owned();
+        let (mut label, kept) = (self.label().to_owned(), self.mark_of_refused(earlier));
         for _ in 0..RETRIES_FOLLOWED {
             label = refused_label(&label);
             for (&payer, first) in payers.iter().zip(self.client.first_uses(&label, &parts).await?.uses) {
-                let Some(first) = first.filter(|first| !self.was_bound(first)) else { continue };
+                let Some(first) = first.filter(|first| first.job != kept && !self.was_bound(first)) else {
+                    continue;
+                };
                 let is_between = |height| earlier.reached(payer) < height && height <= first.height;
                 if self.recoveries.0.iter().any(|(height, _)| is_between(*height)) {
                     let detail = format!(
-                        "a recovery has undone this job, but not the payment of its refused lines. `switchyard receipt \
+                        "a recovery may have undone this job, but not the payment of its refused lines. `switchyard receipt \
                          --from {} --name {label:?}` shows those: pay only the others, under a new name",
                         self.account(payer)
                     );
