@@ -30,3 +30,7 @@ differ in their pages, which would then have doubted those names for good. A nam
 - A named payment now needs a quorum that has the names. Where too few have, it waits out its minute, with the rest of its origin's queue, and a leader that proposes it loses its view. Liars can use that to stall
   such a network until enough validators have whole copies, or operators set `accept_lost_names`.
 - A validator with that setting doubts nothing, since copies then differ for good. So the clients keep their own check, which still refuses every name that a copy holds.
+
+**Still open: the stall.** One doubter is enough, if all the liars withhold their votes and keep offering named payments. Every other honest leader proposes those and fails, until the doubter leads.
+In the simulator, payments without names waited up to 6 s among four validators and 12 s among seven. With more doubters than can lie, they did not wait. The expected failure is
+`liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts`. No cure has been tried. A doubt could yield to f + 1 votes, since one of those is honest, but not every protocol shows a validator the others' votes in time.

@@ -41,7 +41,8 @@ restarted while they caught up. The first tests had pilots of one epoch and 20 b
 the engine commits only between two polls of the transport, which closes the links of replaced keys before the next. Keeping them on disk would let a restored image pass for a sound one.
 
 **What is left.** A new disk that restarts between the release of the seals and its first vote, about a round trip, counts as lost after the switch. A switch that began to wait under 0.5.0 has released its seals,
-and the changelog says so.
+and the changelog says so. The first is a known issue, which `new_disks_vote_after_a_switch_out_of_raft_although_they_restart_as_the_seals_leave` shows. A cure would have to keep
+the answers on disk.
 
 **Tests.** The three `new_disks_vote_after_a_switch_out_of_raft_although_…` in the simulator. Each stalls with three voters without the fix.
 

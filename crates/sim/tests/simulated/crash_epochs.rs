@@ -561,6 +561,29 @@ fn new_disks_vote_after_a_switch_out_of_raft_although_they_restart_on_the_way() 
     });
 }
 
+/// A known issue. The new disks lose their answers, and the voters can no longer say that they have yet to seal.
+#[test]
+#[should_panic(expected = "the new epoch has too few voters")]
+fn new_disks_vote_after_a_switch_out_of_raft_although_they_restart_as_the_seals_leave() {
+    let absent = [3, 4];
+    let mut cluster = lose_disks_at_the_switch(quiet(lean("raft", 5)), &absent);
+    let (everyone, before) = (cluster.everyone(), last_seal(&cluster));
+    absent.iter().for_each(|&machine| cluster.restart(machine));
+    cluster.expect("the seals leave", SOON, |cluster| last_seal(cluster) != before);
+    for machine in absent {
+        assert_eq!(cluster.status(machine).unwrap().epoch, PILOT);
+        cluster.kill(machine);
+        cluster.restart(machine);
+    }
+    cluster.expect("it switches", SOON, |cluster| cluster.epoch().config.protocol == "pbft");
+    cluster.run_for(seconds(15));
+    assert!(
+        everyone.iter().filter(|&&one| cluster.is_voting(one)).count() >= 4,
+        "the new epoch has too few voters"
+    );
+    all_settle(&mut cluster, &everyone);
+}
+
 /// Three of seven and two liars go on under PBFT. One other has sealed the pilot's last block, and one has not. The three
 /// lose their disks, and the liars deny the switch to them, which leaves them one answer short of an alibi.
 #[test]

@@ -131,3 +131,31 @@ fn under_the_crash_model_the_origins_door_is_enough() {
         cluster.expect("it is committed", SOON, |cluster| cluster.is_final(&payment));
     });
 }
+
+/// A known issue. One validator lacks the old names. Two liars offer payments under new ones and give no votes, so no
+/// leader that proposes those has a quorum.
+#[test]
+#[should_panic(expected = "payments without names wait")]
+fn liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts() {
+    let mut cluster = quiet(Setup { version: FormatVersion::V1, ..Setup::new("pbft", 7) });
+    let (everyone, lacking, liars) = (cluster.everyone(), [0], [5, 6]);
+    let honest = cluster.others(&liars);
+    cluster.expect("it upgrades", SOON, |cluster| cluster.epoch().version == FormatVersion::V2);
+    cluster.expect_voting(&everyone, SOON);
+    set_doubts(&mut cluster, &lacking, true);
+    let withheld = &[Topic::Vote, Topic::Seal, Topic::Note, Topic::Proposal];
+    cluster.impose(Rule::one_way(&liars, &everyone, Effect::Lose).only(withheld));
+    all_settle(&mut cluster, &honest);
+    let bait_for = |cluster: &mut Cluster, time: std::time::Duration| {
+        for _ in 0..time.as_millis() / 100 {
+            let bait = named(cluster);
+            cluster.submit(liars[0], &bait);
+            offer_to(cluster, liars[0], &honest, &bait);
+            cluster.run_for(millis(100));
+        }
+    };
+    bait_for(&mut cluster, seconds(1));
+    let payment = cluster.pay(honest[1]);
+    bait_for(&mut cluster, SOON);
+    assert!(cluster.is_final(&payment), "payments without names wait");
+}
