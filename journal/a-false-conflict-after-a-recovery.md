@@ -12,4 +12,7 @@
 
 **Test.** `a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them`.
 
-**What is left.** Refused lines that 0.5.0 sends have no tied ids, so the job still withholds the rest after those.
+**Release 0.5.0** ties no ids. So the guard also passes over a payment whose job digest is that of just the lines whose refusals this chain holds. The test is `a_job_is_finished_although_an_earlier_release_paid_its_kept_refusals`.
+
+**What is left.** If 0.5.0 sent them mended, or only some, nothing says which lines they stand for. A count would not do, since the user may have left a kept refusal out and paid an undone one. The job then withholds the rest:
+`known_bug_a_job_is_withheld_once_an_earlier_release_has_paid_its_kept_refusals_as_mended`.

@@ -13,6 +13,15 @@ The command took a part for its own if the job and the number of outcomes agreed
 
 **Cost.** One more commit for each payer with over 2,000 lines. A rerun of a series waits a round trip for each part.
 
-**What is left.** A program that itself sends a part without the receipt of the one before can still pay lines twice, and so can two senders at once whose cuts begin alike. The ledger cannot tell: nothing that is signed
-says what the part before held. It takes a new field in a name, which would mend no program that exists. The libraries could remember conflicts for `submit`, within one process; I did not get to that.
-`known_bug_a_program_that_sends_a_part_after_one_that_was_a_conflict_pays_lines_twice` shows it.
+**The rest of it.** A program could still `submit` a part after a conflict, and two senders at once could overlap if their first parts were alike. Each client now notes the parts that it has been given, until they have receipts.
+A part waits for the calls of the one before. If those failed, it goes only if the chain holds one of their ids there, or another job's part, after which the ledger refuses it. A series sends ahead only behind
+a full part of the same payer: no other cut can have come further, so what follows repeats no line. If that full part is then a conflict, the error is `Unknown`, as later ones may have settled.
+
+**Wrong guess.** A part whose own place is taken seemed safe to send, since the ledger only answers it. But with lines that are all alike it gets the other sender's receipt, and that frees the next part.
+
+**Its tests.** `a_program_that_sends_a_part_after_one_that_was_a_conflict_pays_no_line_twice`, `two_senders_at_once_whose_cuts_begin_alike_pay_no_line_twice`, and `test_a_list_that_another_sender_has_cut_otherwise_is_not_paid_again`.
+
+**Its cost.** Smaller parts take a commit each, and their ids can expire in a long series. A named submission is hashed once more. A part that fails is remembered until it gets a receipt, and a client that has tried two cuts goes on with neither.
+
+**What is left.** A client that is given a later part alone knows only the list's digest, so it cannot tell what the part before should hold. Nor can the ledger. It takes a new field in a name, which would mend no program that exists.
+`known_bug_a_client_that_is_given_only_a_later_part_of_another_cut_pays_lines_twice` shows it.

@@ -14,5 +14,6 @@
 had failed. An open roll now excuses 25 ms at a time.
 
 **What is left.** At 48 kbit/s with a queue of three packets and `--timeout 10`, new connections get no turn on the line in time, and the call ends with "not now". So it does at 24 kbit/s with the default timeout, and at 32 with seven validators. `--validator` needs no roll.
+The first roll fails after 5 s, which is the limit on connecting. Calling it after half a second, or at once, mended one payer of three. `scripts/known-issues/issue_receipt_on_a_slow_line.py` shows it.
 
 **Test.** `a_long_receipt_gets_through`. **Cost.** A liar that trickles can delay a receipt by half the timeout, as it can a block.

@@ -72,8 +72,9 @@ async fn liars_that_promise_nothing_do_not_cost_a_follower_a_question_for_each_b
     tokio::time::sleep(Duration::from_millis(1)).await;
     let (began, _) = (std::time::Instant::now(), follower.next().await.unwrap());
     cast_doubt(&net);
+    let next = tokio::time::timeout(Duration::from_millis(500), follower.next()).await;
     // The word also ages by the wall clock, which a test cannot stop.
-    assert!(follower.next().await.is_ok() || began.elapsed() >= Duration::from_secs(1));
+    assert!(matches!(next, Ok(Ok(_))) || began.elapsed() >= Duration::from_secs(1));
 }
 
 #[tokio::test(start_paused = true)]
