@@ -27,7 +27,7 @@ state in which it can rest. What piles up in an outage is no evidence.
 **Tests.** Those in `line.rs`, of which `an_outage_limits_nothing`, `another_senders_queue_only_lengthens_waits` and `a_line_that_widens_a_hundredfold_is_used_within_five_seconds` fail without the fix.
 
 **Cost.** A narrow line is noticed a little later, and commits on it are less even. One that narrows suddenly is noticed only when its old peak is forgotten, after 2 to 4 s.
-A queue that grows slowly in a router is left to congestion control.
+A queue that grows slowly in a router [was missed](a-queue-in-the-router.md).
 
 A steady loss of 20% is near the limit of TCP itself. With every build, some runs at 10,000 transfers a second leave part of the load unanswered. At 15%, all settled.
 

@@ -8,6 +8,9 @@
 //! the way to every quorum, while the line carries about as much as it lately has. Each kind of traffic then keeps to
 //! its share of that *peak*, times a *gain*. The gain falls only while a backlog stands, and otherwise doubles every
 //! 1.4 s until it is forgotten. So a limit that leaves the line idle cannot last.
+//!
+//! A router takes all that it is sent, and hides the backlog. So once the line is full, and while it carries about the
+//! most that it has since, a queue counts as its own and holds the gain to one.
 
 use std::time::Duration;
 
@@ -34,6 +37,10 @@ const OUTAGE: (f64, Duration) = (8e3, ms(1500));
 /// than a long round trip's worth. Behind a steady queue they do not.
 const FLIGHT_MEMORY: Duration = ms(2000);
 const SURGE_IGNORED: Duration = ms(300);
+/// What a full line carries on average over this time shows its capacity, which bunched acknowledgements do not.
+const CAPACITY_MEMORY: Duration = ms(2000);
+/// A queue that outlasts the limit by so long, with no backlog, is another sender's.
+const OWN_QUEUE_TIME_MAX: Duration = ms(10_000);
 /// The standing backlog, on average, at which the gain is one.
 const BACKLOG_TARGET: Duration = ms(15);
 const BACKLOG_MAX: Duration = ms(1000);
@@ -75,6 +82,13 @@ pub struct Line {
     /// On average.
     flying_bytes: f64,
     outage_cleared: Time,
+    /// For how long the line has carried something without clearing its backlog.
+    uncleared: Duration,
+    /// Bytes a second on average, and the most that this has been since the line was found full.
+    sustained: f64,
+    capacity: f64,
+    /// When there last was no queue, or a backlog that explained it.
+    explained: Time,
     /// The last samples' delays, and their backlogs where those count.
     recent: [(Duration, Duration); STANDING_SAMPLES],
     /// The longest that frames have lately queued, whatever for.
@@ -110,11 +124,28 @@ impl Line {
         if !is_busy && carried < OUTAGE.0 && self.backlog > QUEUEING_MAX {
             self.outage_cleared = now + OUTAGE.1;
         }
-        let evidence = if is_busy && now >= self.outage_cleared { self.backlog } else { Duration::ZERO };
+        if self.backlog <= QUEUEING_MAX {
+            self.uncleared = Duration::ZERO;
+        } else if carried >= OUTAGE.0 {
+            self.uncleared += gap;
+        }
+        // On a very narrow line acknowledgements come in bunches, which look like one outage after another.
+        let counts = is_busy && now >= self.outage_cleared || self.uncleared > OUTAGE.1;
+        let evidence = if counts { self.backlog } else { Duration::ZERO };
         self.recent.rotate_left(1);
         self.recent[STANDING_SAMPLES - 1] = (time, evidence);
         let is_queued = self.recent.iter().all(|(time, _)| *time > QUEUEING_MAX);
         let standing = self.recent.iter().map(|(_, backlog)| *backlog).fold(BACKLOG_MAX, Duration::min);
+
+        self.sustained += weight(CAPACITY_MEMORY) * (carried - self.sustained);
+        self.capacity = if self.is_full { self.capacity.max(self.sustained) } else { 0.0 };
+        if time <= QUEUEING_MAX || evidence > QUEUEING_MAX {
+            self.explained = now;
+        }
+        let is_own = self.delivered > BUSY * self.capacity && now - self.explained < OWN_QUEUE_TIME_MAX;
+        if self.is_full && is_queued && is_own {
+            self.pressure = self.pressure.max(1.0);
+        }
 
         self.delay = self.delay.mul_f64((-gap.div_duration_f64(DELAY_MEMORY)).exp());
         if is_queued {
@@ -306,6 +337,62 @@ mod tests {
     fn a_flood_into_a_deep_router_is_cut_off() {
         let longest = carry(&[50_000; 50], true).into_iter().map(|(_, queue)| queue).max().unwrap();
         assert!(longest < DELAY_MAX, "{longest:?}");
+    }
+
+    #[test]
+    fn a_routers_queue_stays_short_once_the_line_has_been_found_full() {
+        for capacity in [12_000, 50_000, 5_000_000] {
+            let steps = carry(&[capacity; 1200], true).split_off(200);
+            let carried: usize = steps.iter().map(|(bytes, _)| bytes).sum();
+            let longest = steps.iter().map(|(_, queue)| *queue).max().unwrap();
+            assert!(carried > capacity * 500 && longest < ms(500), "{capacity}: {carried}, {longest:?}");
+        }
+    }
+
+    #[test]
+    fn another_senders_queue_does_not_keep_a_line_full() {
+        assert!(limits_nothing(after([FULL; 10].into_iter().chain([(500, 1, 0); 200]))));
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the limit is below the load")]
+    fn a_short_backlog_behind_another_senders_queue_limits_nothing_for_long() {
+        let line = after([FULL; 3].into_iter().chain([(500, 1, 0); 60]));
+        assert!(line.time_for(Share::Batches, LOAD_BYTES) <= STEP, "the limit is below the load");
+    }
+
+    /// Acknowledgements come in every fourth step, while the backlog grows.
+    fn bunched(steps: usize) -> Line {
+        after((1..=steps).map(|step| (100 * step as u64, if step % 4 == 0 { 4 } else { 0 }, step)))
+    }
+
+    #[test]
+    fn bunched_acknowledgements_do_not_pass_for_an_endless_outage() {
+        assert!(!limits_nothing(bunched(100)));
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the flood goes on")]
+    fn a_flood_is_cut_off_within_three_seconds_although_acknowledgements_come_in_bunches() {
+        assert!(!limits_nothing(bunched(30)), "the flood goes on");
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the limit outlasts the dip")]
+    fn a_line_is_used_again_two_seconds_after_a_dip() {
+        let steps = carry(&[[500_000; 200].as_slice(), &[30_000; 30], &[500_000; 20]].concat(), false);
+        assert!(steps[249].0 > 250_000, "the limit outlasts the dip");
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "answers leave the line idle")]
+    fn answers_may_use_a_full_line_that_no_batch_wants() {
+        let line = after([FULL; 10]);
+        assert!(line.copy_time(LOAD_BYTES) < 2 * STEP, "answers leave the line idle");
     }
 
     #[test]
