@@ -47,3 +47,10 @@ Neither setting is enough, and both apply to the whole process. Counting each by
 What is left to try is a term of the cap for that slack, which needs a higher default cap.
 
 Among 49 validators a term for twice the room is 36 MiB. Under today's cap it would cut each peer's share from 2.5 to 1.7 MiB, and taken out of the room it would leave 48 places of 146. Neither has been tried.
+
+Counting calls, requests and replies twice was tried on a release build, and is not enough. It also halves what honest clients may have open.
+
+| MiB of growth, with 30 of room | No requests | Unfinished | Unread | Streams |
+|---|---|---|---|---|
+| As it is | 46 | 48 | 46 | 50 |
+| Counted twice | 30 | 32 | 42 | 48 |
