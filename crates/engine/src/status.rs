@@ -21,13 +21,6 @@ pub enum Phase {
     Voting,
 }
 
-impl Phase {
-    /// Whether the validator began on an empty disk, and has not been readmitted since.
-    pub fn holds_only_a_copy(&self) -> bool {
-        matches!(self, Self::Following { reason } if reason.starts_with(EMPTY_DISK))
-    }
-}
-
 /// What an operator is told while [`Phase::Recovering`] has `may_vouch`.
 pub const VOUCH_ADVICE: &str = "If no other validator can start on its own disk, and this one's was never restored \
      or copied, its operator may start it once with --vouch";

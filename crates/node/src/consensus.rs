@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use switchyard_engine::wire::Lane;
-use switchyard_engine::{Engine, Halt, Input, Output, Phase, Recipient};
+use switchyard_engine::{Engine, Input, Output, Phase, Recipient};
 use switchyard_gateway::Gateway;
 use switchyard_transport::{Event, Transport};
 use switchyard_types::*;
@@ -23,12 +23,7 @@ const DISK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 /// Why the engine ended, if not for a failure.
 pub enum Ending {
     Signalled,
-    SnapshotInstalled {
-        was_voting: bool,
-        unused_start: Option<StartId>,
-    },
-    /// A recovery has given up its chain, all of which it had copied from its peers.
-    CopiedInVain(Halt),
+    SnapshotInstalled { was_voting: bool, unused_start: Option<StartId> },
 }
 
 pub struct Consensus<'a, R> {
@@ -83,14 +78,7 @@ impl<R: Interposer> Consensus<'_, R> {
                 remembered = epochs.current().epoch;
                 self.workers.remember(epochs.clone());
             }
-            match outputs.drain(..).try_for_each(|output| self.carry_out(output)) {
-                Err(NodeError::Halted(halt @ Halt::Stranded { .. }))
-                    if self.engine.status(now).phase.holds_only_a_copy() =>
-                {
-                    return Ok(Ending::CopiedInVain(halt));
-                }
-                carried_out => carried_out?,
-            }
+            outputs.drain(..).try_for_each(|output| self.carry_out(output))?;
             self.interposer.turn(now, &self.engine, &mut self.transport);
             self.transport.flush();
             self.gateway.set_intake(self.engine.intake());

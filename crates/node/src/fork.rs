@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use switchyard_engine::Halt;
-use switchyard_replica::{Disks, Reader, Replica};
+use switchyard_replica::Reader;
 use switchyard_types::*;
 
 use crate::{Config, NodeError};
@@ -38,16 +38,6 @@ pub(crate) fn record(config: &Config, halt: &Halt, reader: &Reader) {
     }
 }
 
-/// The record bars a start on what a crash may leave of the copy.
-pub(crate) fn discard_copy(config: &Config, halt: &Halt, disks: &Disks) -> Result<(), NodeError> {
-    let path = config.data.join(GIVEN_UP);
-    write(&config.data, &path, format!("{halt}\n").as_bytes())
-        .map_err(NodeError::file("write the record", &path))?;
-    Replica::discard(disks)?;
-    disks.data.remove(GIVEN_UP)?;
-    Ok(disks.data.sync()?)
-}
-
 fn newest_certificate(reader: &Reader) -> Option<Certificate> {
     let height = reader.history().tip().height;
     let logged = reader.history().commits_from(height).map_while(Result::ok).last();
@@ -55,17 +45,16 @@ fn newest_certificate(reader: &Reader) -> Option<Certificate> {
 }
 
 /// The name alone bars a start, and a full disk usually has room for that.
-fn write(folder: &Path, path: &Path, contents: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    File::open(folder)?.sync_all()?;
-    file.write_all(contents)?;
-    file.sync_all()
-}
-
 fn keep(folder: &Path, name: &str, contents: &[u8]) -> bool {
     let path = folder.join(name);
-    let (written, path) = (write(folder, &path, contents), path.display());
-    written
+    let write = || -> io::Result<()> {
+        let mut file = File::create(&path)?;
+        File::open(folder)?.sync_all()?;
+        file.write_all(contents)?;
+        file.sync_all()
+    };
+    let path = path.display();
+    write()
         .inspect(|()| tracing::error!(%path, "kept a record of the halt"))
         .inspect_err(|error| tracing::error!(%path, %error, "cannot keep a record of the halt"))
         .is_ok()

@@ -32,29 +32,6 @@ pub struct Replica {
     pub chores: Chores,
 }
 
-impl Replica {
-    /// Removes the chain and all that was made from it. Nothing else may be using the disk.
-    pub fn discard(disks: &Disks) -> Result<(), StoreError> {
-        chain_files(disks)?.iter().try_for_each(|name| disks.data.remove(name))?;
-        disks.data.sync()
-    }
-}
-
-/// The folder also holds the founding accounts, and may hold an operator's files.
-fn chain_files(disks: &Disks) -> Result<Vec<String>, StoreError> {
-    let is_of_chain = |name: &String| match name.split_once('.') {
-        Some((numbers, kind)) => {
-            numbers.len() >= 10
-                && numbers.chars().all(|its| its.is_ascii_digit() || its == '-')
-                && (["log", "patch", "snapshot", "activity"].contains(&kind) || kind.ends_with("-index"))
-        }
-        None => {
-            [PAGES_FILE, "old-names", "further-payers", "scrubbed-"].iter().any(|its| name.starts_with(its))
-        }
-    };
-    Ok(disks.data.list()?.into_iter().filter(is_of_chain).collect())
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum ReplicaError {
     #[error(transparent)]
@@ -105,16 +82,12 @@ fn start<Accounts: Iterator<Item = Account>>(
     settings: Settings,
 ) -> Result<Replica, ReplicaError> {
     let origins = Origins { disks, genesis, network: genesis.id(), protocols };
-    let was_empty = chain_files(disks)?.is_empty();
     let (scan, mut listed) = prepare(&origins, &settings)?;
     let mut keeper = Keeper::open(disks, PAGES_FILE, origins.network, settings.name_pages_per_run)?;
     let archive = keeper.archive.clone();
     let Origin { mut base, snapshot, lacks_names } = origins.choose(&listed, &archive)?;
     let Store { mut recovered, log, history, upkeep } =
         scan.open(settings.me, base.clone(), settings.segment_bytes)?;
-    if was_empty || recovered.is_still_a_copy() {
-        recovered.amnesia = Some(EMPTY_DISK.into());
-    }
     let (start, handoffs, ledger) = match snapshot {
         Some((manifest, ledger)) => (Listed::of(&manifest), manifest.handoffs, ledger),
         None => (Listed::genesis(genesis), Handoffs::default(), Ledger::new(genesis, accounts(), protocols)),

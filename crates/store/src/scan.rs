@@ -144,7 +144,7 @@ impl Scan {
             Some("the log was written under another mark: it is an old copy, or another validator's".into())
         } else if reached < due {
             Some(format!(
-                "{SHORT_OF_MARK}: it ends at checkpoint {} of epoch {}, short of {} of epoch {}",
+                "the log is older than the mark: it ends at checkpoint {} of epoch {}, short of {} of epoch {}",
                 reached.serial, reached.epoch, due.serial, due.epoch
             ))
         } else if self.state.lapses() < marked.lapses {

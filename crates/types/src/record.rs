@@ -63,11 +63,6 @@ pub struct Tip {
     pub anchor: Anchor,
 }
 
-/// The amnesia of a validator that began with nothing. Until it is readmitted, all that it holds is a copy of its peers'.
-pub const EMPTY_DISK: &str = "the data folder was empty";
-/// How the amnesia begins if the log is sound and the validator's own, but ends early.
-pub const SHORT_OF_MARK: &str = "the log is older than the mark";
-
 /// What a validator's disk held at a start.
 #[derive(Clone, Debug)]
 pub struct Recovered {
@@ -83,15 +78,6 @@ pub struct Recovered {
     /// Why the ledger, and with it `tip`, falls short of the log's end. The validator then signs nothing, and is
     /// started again once it has fetched what it lacks.
     pub standstill: Option<String>,
-}
-
-impl Recovered {
-    /// Whether nothing is amiss but that the log began empty. It stays short of the mark until the validator is
-    /// readmitted. A checkpoint's state begins with the amnesia that it was saved under.
-    pub fn is_still_a_copy(&self) -> bool {
-        self.amnesia.as_ref().is_some_and(|reason| reason.starts_with(SHORT_OF_MARK))
-            && self.checkpoint.as_ref().is_some_and(|its| its.state.starts_with(&encode(&Some(EMPTY_DISK))))
-    }
 }
 
 /// Consecutive proposals of one epoch and the certificate of the last: the unit of catch-up.

@@ -20,26 +20,7 @@ fn a_new_disk_is_intact_and_is_set_up_only_once() {
     assert_eq!((recovered.amnesia, recovered.checkpoint, recovered.tip), (None, None, chain.tip.clone()));
     machine.data.wipe();
     assert!(matches!(set_up(&machine.disks(), &chain.genesis), Err(StoreError::AlreadySetUp { .. })));
-    assert_eq!(amnesia(&machine), "the data folder was empty");
-}
-
-#[test]
-fn a_disk_counts_as_empty_once_its_chain_is_discarded_and_not_while_any_of_that_is_left() {
-    let chain = Chain::new(7, 120);
-    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
-    let without_log = machine.backup();
-    machine.files(".log").iter().for_each(|name| without_log.data.remove(name).unwrap());
-    assert_eq!(amnesia(&without_log), "the data folder holds no log");
-
-    let others = ["2027.log", "founding", "validator.key"];
-    others.iter().for_each(|name| _ = machine.data.create(name).unwrap());
-    Replica::discard(&machine.disks()).unwrap();
-    machine.crash(None);
-    let mut left = machine.data.list().unwrap();
-    left.retain(|name| name != "spare");
-    assert_eq!(left, others);
-    machine.data.remove(others[0]).unwrap();
-    assert_eq!(amnesia(&machine), EMPTY_DISK);
+    assert_eq!(amnesia(&machine), "the data folder holds no log");
 }
 
 #[test]
