@@ -54,6 +54,7 @@ class Cluster:
         self.network = Network.load(folder)
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.start(range(VALIDATORS))
+        self.await_all_voting()
 
     def run(self, line: str, check: bool = True) -> Any:
         arguments, environment = command(*line.split(), "--json"), {**os.environ, "SWITCHYARD_NET": "."}

@@ -202,6 +202,7 @@ fn no_guess_of_the_next_account_uses_up_the_ledger() {
     propose("20000000 --highest-account 19999000").done();
     doomed.run("recover show d.json").fails(2, "used up for good");
     doomed.run("recover show d.json --highest-account 19999000").done();
+    doomed.run("recover show d.json --highest-account 20000000").fails(2, "given out again");
 }
 
 #[test]

@@ -1,8 +1,7 @@
 //! The reported batches that a leader has asked of more validators than can lie, and is therefore sure to get.
 //!
 //! A batch is reported no later than the one before it. So it waits for each batch of its origin that was sought by then,
-//! however slow the holders are. That gives a lying origin no time: on a stable network the answer takes a round trip,
-//! which the batch would have waited anyway.
+//! however slow the holders are. Where validators can lie, only a batch that nearly a quorum reports is waited for.
 
 use switchyard_types::*;
 

@@ -146,6 +146,29 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
 }
 
+/// Its one honest holder may be the farthest of all, while the leader's deadline goes by the nearest quorum.
+#[test]
+fn a_leader_waits_for_no_batch_that_only_liars_and_one_other_hold() {
+    let (committee, now) = (Committee::new(7), Time(0));
+    let (mut leader, outlook) =
+        (Mempool::new(ME, committee, SHARE_BYTES, 1), Outlook { quorum: 5, liars_max: 2, ..outlook(now) });
+    let overdue =
+        vec![Overdue { batch: BatchRef { id: batch(0, 100).id(), source: LIAR }, available: false }];
+    for (holder, is_awaited) in [(1, false), (2, false), (3, false), (4, true)] {
+        leader.take_heartbeat(
+            ValidatorId(holder),
+            &Heartbeat { overdue: overdue.clone(), ..Heartbeat::default() },
+        );
+        leader.review(&outlook, committee.validators().collect());
+        leader.asks(&outlook);
+        assert_eq!(
+            leader.reports.review_sought(&outlook, |_| true).contains_key(&LIAR),
+            is_awaited,
+            "{holder} holders"
+        );
+    }
+}
+
 #[test]
 fn a_batch_counts_against_the_leader_only_once_a_quorum_calls_it_available() {
     let missed_after = |available| {

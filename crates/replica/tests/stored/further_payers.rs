@@ -1,5 +1,6 @@
 //! Names that a submission with several payers used under an earlier release. The book has only the first payer's.
 
+use switchyard_engine::LedgerJob;
 use switchyard_store::Disk;
 use switchyard_types::*;
 
@@ -52,6 +53,26 @@ fn a_name_that_several_payers_used_under_an_earlier_release_binds_each_of_them()
             assert!(is_bound(&process, "wages") && !is_bound(&process, "new"));
         }
     }
+}
+
+/// The log's thread may be slower than the ledger's.
+#[test]
+fn the_copy_is_made_although_the_ledger_has_run_ahead_of_the_log() {
+    let chain = wages(FormatVersion::V2);
+    let mut process = Machine::new(&chain, NO_SNAPSHOTS).start().unwrap();
+    for commit in &chain.commits {
+        for Step { proposal, batches, .. } in commit.steps.iter().cloned() {
+            process.replica.executor.run(LedgerJob::Execute { proposal, batches });
+        }
+        process.replica.executor.run(LedgerJob::Commit(commit.clone()));
+    }
+    process.do_chores().unwrap();
+    for commit in &chain.commits {
+        process.replica.writer.append(&[Record::Commit(commit.clone())], None).unwrap();
+    }
+    process.replica.writer.finish().unwrap();
+    (0..100).for_each(|_| process.do_chores().unwrap());
+    assert!(is_bound(&process, "wages"));
 }
 
 /// A known issue. The state has only a hash of such a submission.

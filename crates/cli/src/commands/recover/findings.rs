@@ -244,6 +244,13 @@ impl Findings {
     pub fn require_numbers_spared(&self, decision: &Decision, highest: Option<u32>) -> Result<(), Failure> {
         let (known, next) =
             (self.undone().next_account.max(highest.unwrap_or_default()), decision.undone.next_account);
+        if let Some(highest) = highest.filter(|&highest| decision.accepts_loss && next <= highest) {
+            let message = format!(
+                "account {highest} would be given out again, since the next would be number {next}. Propose with a \
+                 --next-account just above it"
+            );
+            return Err(Failure::input("reuses_accounts", message));
+        }
         if next <= known.saturating_add(ACCOUNTS_ON_HEARSAY_MAX) {
             return Ok(());
         }

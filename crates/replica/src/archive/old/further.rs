@@ -50,7 +50,11 @@ impl FurtherPayers {
             (self.edition, self.seen, self.pass) = (Edition::open(&self.shelves, FILE)?, None, None);
             self.library.show_further_payers(&self.edition);
         }
-        let (oldest, is_revised) = (self.history.oldest(), ledger.read().is_revised());
+        let (oldest, tip) = (self.history.oldest(), self.history.tip().height);
+        // The ledger runs ahead of the history, which must hold a revised block before all earlier ones are there.
+        let is_revised =
+            self.seen.is_some_and(|(_, was_revised)| was_revised) || { ledger.read().is_revised() }
+                && self.unrevised_end(oldest) <= tip;
         let is_news = self.seen.is_none_or(|(held, was_revised)| oldest < held || is_revised && !was_revised);
         if is_news && self.pass.is_none() {
             let held = oldest..self.unrevised_end(oldest);
