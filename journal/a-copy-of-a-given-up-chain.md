@@ -27,3 +27,6 @@ before then, it removes the chain's files and starts again within the process. T
 
 **Not cured by this.** A machine that returns with validator keys that the recovery has undone gets no link, and so never hears of it. The proof would have to go into the handshake, before either side has accepted a key.
 Where most keys were undone it would need the decision's approvals too, since retired keys alone take nobody back. That has not been tried.
+
+**Undone.** A model that tested this had a validator delete the last copy of a block that the recovery had kept, on one heartbeat of a peer whose own disk had failed. That is worse than a machine that must be wiped,
+so the deletion is gone, and both expected failures are back. The next attempt should move the files aside.

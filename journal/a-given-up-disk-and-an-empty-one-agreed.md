@@ -26,4 +26,4 @@ those links. So where only a standstill holds the newest block, `propose --accep
 **Cost.** A lone validator can no longer be audited. If most machines are new, nothing is served until the members have recovered, and those machines may begin to catch up only at `submit`.
 
 **What is left.** A liar that sealed the recovery can still attest the old chain. A validator that missed the recovery may then serve that chain, so one validator's word is not enough for a client.
-Such a liar, or an admitted client with a false decision, can also have a newcomer copy that chain. It then [discards the copy by itself](a-copy-of-a-given-up-chain.md).
+Such a liar, or an admitted client with a false decision, can also have a newcomer copy that chain. It then halts, and [must be wiped again](a-copy-of-a-given-up-chain.md).

@@ -19,3 +19,6 @@ A leader's own report can make a batch available one holder sooner than its pred
 **A lead.** By reading, a leader does not fetch a predecessor that is in quarantine and one report short. That takes exactly a quorum up, and a link that loses one batch and not the next. It was not run.
 
 **Cost.** A slow holder now delays its origin's later batches too. Nothing changes while the leader gets every batch from its origin.
+
+**A bug in the fix.** I reckoned that an answer takes a round trip, but that is the trip to a quorum. A model had two liars of seven give their batches to one far validator alone, and the honest leader was deposed.
+Where validators can lie, a leader now waits only for a batch that is available or one report short. `a_leader_waits_for_no_batch_that_only_liars_and_one_other_hold` shows it.

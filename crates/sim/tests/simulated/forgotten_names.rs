@@ -159,3 +159,18 @@ fn liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts() {
     bait_for(&mut cluster, SOON);
     assert!(cluster.is_final(&payment), "payments without names wait");
 }
+
+/// A known issue. The origin lacks a name that its peers have, and its later batches wait for the one that they doubt.
+#[test]
+#[should_panic(expected = "the next payment waits for the rerun")]
+fn known_bug_a_rerun_that_only_its_origin_passes_holds_up_that_origins_later_payments() {
+    on_old_networks(&["pbft"], |cluster| {
+        let (origin, rerun) = (cluster.others(&[cluster.leader().unwrap()])[0], named(cluster));
+        set_doubts(cluster, &cluster.others(&[origin]), true);
+        cluster.submit(origin, &rerun);
+        cluster.run_for(millis(500));
+        let payment = cluster.pay(origin);
+        cluster.run_for(seconds(10));
+        assert!(cluster.is_final(&payment), "the next payment waits for the rerun");
+    });
+}
