@@ -11,5 +11,3 @@
 **Test.** `a_validator_that_has_used_up_its_rejoins_says_so`.
 
 **Cost.** The outcome is the same in the 5 s after a rejoin, so the line can show briefly then too.
-
-**Undone,** with its test, since it shared a commit with [the discarding of a copy](a-copy-of-a-given-up-chain.md). Nothing was found wrong with it, and it can be taken from f3769f2 again.

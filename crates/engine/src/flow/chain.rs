@@ -146,6 +146,7 @@ impl Core {
         commit.steps.iter().for_each(|step| self.commit_batches(step, before));
         for step in &commit.steps {
             self.router.note_commit(&step.proposal);
+            self.recovery.look_for_refused_rejoin(step);
             self.epoch.last_proposer = Some(step.proposal.proposer);
         }
         self.peers.clock.note_block(self.now, self.chain.tip.time);

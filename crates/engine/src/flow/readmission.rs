@@ -6,6 +6,8 @@ use crate::wire::Report;
 
 /// A report is for operators to read, so a peer cannot make it large.
 const REPORT_TEXT_BYTES_MAX: usize = 1 << 10;
+const RATION_ADVICE: &str = "Its rejoin was refused as too_soon, and it keeps asking. If it has used up its rejoins, it earns \
+     one within 10 minutes, and a new validator key restores them all";
 
 impl Core {
     pub(super) fn follow(&mut self, reason: String) {
@@ -219,6 +221,9 @@ impl Core {
                     "{reason}. It copies no chain until more peers or the members' decision say which stands"
                 ),
             },
+            Phase::Following { reason } if self.recovery.is_rationed => {
+                Phase::Following { reason: format!("{reason}. {RATION_ADVICE}") }
+            }
             phase => phase,
         }
     }

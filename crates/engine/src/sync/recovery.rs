@@ -33,6 +33,8 @@ pub struct Recovery {
     /// What each had saved, and where it was then.
     reported: Vec<Option<(Position, Reported)>>,
     next_rejoin: Time,
+    /// A rejoin of its has been refused as too soon, since it last voted.
+    pub is_rationed: bool,
     /// This start, as a rejoin names it.
     start: Rejoin,
     /// As a decision names it. It outlasts a start from a snapshot within the process, until the validator votes.
@@ -64,6 +66,7 @@ impl Recovery {
             reports,
             reported: vec![None; committee.size()],
             next_rejoin,
+            is_rationed: false,
             start,
             id,
             has_voted: false,
@@ -128,7 +131,7 @@ impl Recovery {
     }
 
     pub fn start_voting(&mut self, now: Time) {
-        (self.state, self.has_voted) = (State::Voting { since: now }, true);
+        (self.state, self.has_voted, self.is_rationed) = (State::Voting { since: now }, true, false);
     }
 
     pub fn unused_start(&self) -> Option<StartId> {
@@ -150,6 +153,14 @@ impl Recovery {
             self.put_off_rejoin(now);
         }
         is_due
+    }
+
+    pub fn look_for_refused_rejoin(&mut self, step: &Step) {
+        if self.amnesia().is_some() && step.execution.outcomes.contains(&Outcome::TooSoon) {
+            let is_own = |entry: &Entry| matches!(entry.submission.content.action, Action::Rejoin(rejoin) if rejoin == self.start);
+            let mut entries = step.blocks().into_iter().flat_map(|block| block.entries);
+            self.is_rationed |= entries.any(|entry| is_own(&entry) && entry.outcomes == [Outcome::TooSoon]);
+        }
     }
 
     pub fn put_off_rejoin(&mut self, now: Time) {

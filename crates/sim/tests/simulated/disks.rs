@@ -209,6 +209,23 @@ fn a_certificate_exposes_a_rollback_after_every_peer_has_restarted() {
 }
 
 #[test]
+fn a_validator_that_has_used_up_its_rejoins_says_so() {
+    let cluster = &mut quiet(lean("pbft", 4));
+    let says_so = |cluster: &Cluster| matches!(cluster.status(2).unwrap().phase, Phase::Following { reason } if reason.contains("used up its rejoins"));
+    for rejoins in 0..=24 {
+        cluster.cut_power(2);
+        cluster.wipe_data(2);
+        cluster.run_for(seconds(5));
+        cluster.restart(2);
+        cluster.expect("it votes, or says why not", seconds(15), |cluster| {
+            says_so(cluster) || cluster.status(2).unwrap().phase == Phase::Voting
+        });
+        assert_eq!(says_so(cluster), rejoins == 24);
+    }
+    cluster.expect_voting(&[2], seconds(600));
+}
+
+#[test]
 fn four_validators_all_restart_with_one_disk_wiped() {
     on_every_protocol(4, |cluster| {
         (0..4).for_each(|machine| cluster.cut_power(machine));
