@@ -8,3 +8,5 @@ committed that block before its own copy arrived was not readmitted by it, and h
 **Fix.** A validator keeps the id of the proposal that began its epoch, for as long as it has signed nothing there. If that turns out to be a decision which names this start, it votes.
 
 **Test.** `a_decision_readmits_a_validator_that_has_seen_it_certified_first`.
+
+**Cost.** One proposal id in memory. It was not timed.

@@ -12,3 +12,5 @@ it is read from the log.
 
 **Tests.** `a_certified_rival_of_the_newest_block_is_a_fork_unless_a_decision_certifies_it`. The simulator's `a_validator_halts_when_a_certified_chain_passes_its_newest_block_by`
 had required the wrong message, and now requires the right one.
+
+**Cost.** One read of the log, only when a validator halts.

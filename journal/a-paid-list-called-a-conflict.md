@@ -13,5 +13,4 @@ Rust has no error that carries outcomes, so it gives `Unknown`, and says how to 
 
 **Cost.** One read after such a conflict.
 
-**The other way round.** `--only-refused` cannot pay a further payer's lines of a program's submission, and blamed a changed cell. It now gives the true cause. It pays nothing, since only the block, which may be
-pruned, shows whose each line was, and a line that is given another payer could be paid once by each. `known_bug_a_further_payers_refused_line_of_a_programs_list_cannot_be_sent_again` is expected to fail.
+**The other way round.** `--only-refused` could not pay a further payer's lines of a program's submission, and blamed a changed cell. That was [mended later](a-further-payers-refused-line.md).

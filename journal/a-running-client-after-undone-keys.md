@@ -15,3 +15,5 @@ which the Python client had refused.
 Python's `test_a_running_client_follows_the_members_back_to_replaced_keys`.
 
 **What is left.** If two thirds of the members had replaced both their keys, nothing that the client trusts has signed. It then needs the recovery's checkpoint.
+
+**Cost.** A decision is longer, and is stored and served with its approvals. A decision file of 0.5.0 cannot be read.

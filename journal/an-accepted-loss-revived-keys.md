@@ -12,3 +12,5 @@
 The keys are shown, and not carried over. A member may have lost the new key in the same disaster, and nobody can tell that from the handoffs. Freezes and accounts' keys are in no handoff, so only the members can list them.
 
 **Test.** `replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_to_them`.
+
+**Cost.** One more file beside the mark, and more for an approver to read.

@@ -14,3 +14,5 @@ Sealing with the new keys was ruled out on paper. Their handoffs lie above the k
 **Test.** `replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_to_them`.
 
 **What is left.** A backup is of no use once more of its keys are lost than the network can spare. So back up after each new key.
+
+**Cost.** Operators keep old keys for as long as their backups.

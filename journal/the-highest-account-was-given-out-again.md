@@ -7,3 +7,5 @@
 **Cause.** The option only raised the upper limit.
 
 **Fix.** `propose` and `show` refuse a next number that is not above it. The last step of `no_guess_of_the_next_account_uses_up_the_ledger` shows that.
+
+**Cost.** One comparison in the command.

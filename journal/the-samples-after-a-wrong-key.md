@@ -9,3 +9,5 @@
 **Fix.** The samples sign anew if the stored bytes are under another key, which the name makes safe. Both clients ask once more after closing the minute.
 
 **Tests.** `test_the_service_pays_once_its_wrong_key_is_mended`, and `a_wrong_key_is_refused_for_good_by_the_first_call_after_its_minute` in both clients.
+
+**Cost.** One more question after a refused submission's minute has closed.

@@ -7,3 +7,5 @@
 **Fix.** Both drop a mark at the start of any line, and refuse a name with anything but letters, digits, spaces and `._-`.
 
 **Test.** The test of Python's sample now reads joined files, and a name with an invisible character. The Rust sample is only compiled.
+
+**Cost.** The samples refuse names with other characters, which they used to pay.
