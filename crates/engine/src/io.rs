@@ -21,8 +21,9 @@ pub struct Config {
     pub verifiers: usize,
     /// Unpredictable, and new at each start.
     pub nonce: u128,
-    /// What [`Engine::unused_start`](crate::Engine::unused_start) gave, if this process has had an engine before.
-    pub earlier_start: Option<StartId>,
+    /// What [`Engine::unused_start`](crate::Engine::unused_start) gave, if this process has had an engine before, and how
+    /// long ago that start was.
+    pub earlier_start: Option<(StartId, std::time::Duration)>,
     /// Unpredictable too, and never shown to a peer.
     pub secret: u128,
     /// The operator's word that this disk is current, in place of the last peer's answer in a crash epoch.

@@ -106,6 +106,9 @@ pub struct EngineStatus {
     /// How long ago that start was. Earlier releases do not say.
     #[serde(default)]
     pub uptime_us: Option<u64>,
+    /// How long before it was sent this status was taken.
+    #[serde(default)]
+    pub age_us: u64,
     #[serde(default)]
     pub key: Option<PublicKey>,
     #[serde(default)]

@@ -121,7 +121,8 @@ struct Sample {
 impl Snapshot {
     pub fn node_status(&self) -> NodeStatus {
         let buffers = self.node_bytes.iter().map(|&(owner, bytes)| (owner.to_owned(), bytes)).collect();
-        NodeStatus { engine: self.engine.clone(), buffers }
+        let age_us = self.taken.elapsed().as_micros() as u64;
+        NodeStatus { engine: EngineStatus { age_us, ..self.engine.clone() }, buffers }
     }
 
     /// Every term of the buffer cap.

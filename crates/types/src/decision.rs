@@ -16,6 +16,18 @@ const START: HashDomain = HashDomain::new("switchyard 2 start");
 const DECIDED_ROUND_MIN: u64 = 1 << 63;
 /// Releases up to 0.5.0 used the rounds below this, by whatever the drafter's clock said.
 const RANKED_ROUND_MIN: u64 = DECIDED_ROUND_MIN + (1 << 62);
+/// What a rank has beyond a multiple of this says where the account numbers go on. An odd multiple is a date.
+pub const RANK_STEP: u64 = 1 << 10;
+
+/// The least rank that is a date, and no earlier than `time`.
+pub fn rank_at(time: Timestamp) -> u64 {
+    time.0.next_multiple_of(RANK_STEP) | RANK_STEP
+}
+
+/// The least rank that follows a `recovery`, and is no date. It serves where wrong clocks have put that in the future.
+pub fn rank_after(recovery: Option<Round>) -> u64 {
+    recovery.and_then(Round::rank).map_or(0, |rank| (rank + 1).next_multiple_of(2 * RANK_STEP))
+}
 
 /// The furthest that a validator has come: its highest seal that may yet be certified, or else its newest
 /// certified proposal. Among validators with one certified chain, the greatest extends what any has sealed
@@ -95,7 +107,13 @@ impl Decision {
         Round(RANKED_ROUND_MIN | self.rank)
     }
 
-    /// The proposal that ends the epoch. Its block has its parent's time, so no clock is trusted.
+    /// When it was drafted, if its rank says so.
+    pub fn date(&self) -> Option<Timestamp> {
+        (self.rank & RANK_STEP != 0).then_some(Timestamp(self.rank))
+    }
+
+    /// The proposal that ends the epoch. If it accepts loss, its block has its date, so that no slow clock can take block
+    /// time back to when the undone ids were valid. Otherwise the block has its parent's time.
     pub fn proposal(&self) -> Proposal {
         let mut memo = DECISION.hash_value(self).0.to_vec();
         if self.accepts_loss {
@@ -108,7 +126,7 @@ impl Decision {
             sequence: self.base.sequence.next(),
             round: self.round(),
             proposer: ValidatorId(0),
-            time: Timestamp(0),
+            time: self.date().filter(|_| self.accepts_loss).unwrap_or_default(),
             memo,
             batches: Vec::new(),
         })
@@ -127,8 +145,8 @@ impl Proposal {
         self.round.is_decided() && self.memo.len() > size_of::<Digest>()
     }
 
-    /// For a decision that accepts loss, its rank, which is no less than the validators' time when it was drafted. A quorum of
-    /// them had lost the later blocks by then, so the chain that it gives up had ended.
+    /// For a decision that accepts loss, its rank, which is no less than the time when it was drafted. A quorum of
+    /// validators had lost the later blocks by then, so the chain that it gives up had ended.
     pub fn loss_accepted_at(&self) -> Option<Timestamp> {
         self.round.rank().filter(|_| self.accepts_loss()).map(Timestamp)
     }

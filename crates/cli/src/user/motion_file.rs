@@ -21,8 +21,8 @@ pub trait Business: Approvable + Serialize + DeserializeOwned + Clone + PartialE
     /// Completes "the motion to".
     fn describe(&self) -> String;
 
-    /// Tells a member what it risks, before it signs.
-    fn confirm(&self) -> Result<(), Failure> {
+    /// Tells a member what it risks, before it signs. The file's handoffs have `_proved` that chain.
+    fn confirm(&self, _proved: &EpochChain) -> Result<(), Failure> {
         Ok(())
     }
 
@@ -41,6 +41,9 @@ pub struct MotionFile<M> {
     /// offline, and count for nothing more: validators know the keys for themselves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     operators: Option<Vec<PublicKey>>,
+    /// Each an encoded [`Handoff`] in hexadecimal, if a member needs them to judge the motion offline.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    handoffs: Vec<String>,
 }
 
 impl<M: Business> Document for MotionFile<M> {
@@ -71,13 +74,24 @@ impl<M: Business> MotionFile<M> {
         motion: M,
         path: &Path,
     ) -> Result<Report, Failure> {
+        Self::propose_with(client, newest, (motion, &[]), path).await
+    }
+
+    pub async fn propose_with(
+        client: &Client,
+        newest: &Header,
+        (motion, handoffs): (M, &[Handoff]),
+        path: &Path,
+    ) -> Result<Report, Failure> {
         if path.exists() {
             return Err(Failure::file(path, "it exists, and may hold approvals: name a new file"));
         }
         let genesis = &client.network().genesis;
         let operators =
             Some(operators_after(client, newest).await?).filter(|keys| *keys != genesis.operators());
-        let file = Self { network: *client.network_id(), motion, approvals: BTreeMap::new(), operators };
+        let handoffs = handoffs.iter().map(|handoff| hex::encode(encode(handoff))).collect();
+        let file =
+            Self { network: *client.network_id(), motion, approvals: BTreeMap::new(), operators, handoffs };
         file.write(path)?;
         Ok(file.report(format!("wrote {}: the motion to", path.display()), genesis))
     }
@@ -90,10 +104,17 @@ impl<M: Business> MotionFile<M> {
         if operators.get(member.index()) != Some(&key.public_key()) {
             return Err(Failure::input("usage", format!("that is not the operator key of member {member}")));
         }
-        file.motion.confirm()?;
+        let proved =
+            file.proved(&genesis).ok_or_else(|| Failure::file(&args.file, "its handoffs do not hold"))?;
+        file.motion.confirm(&proved)?;
         file.approvals.insert(member, file.motion.approve(&file.network, &key));
         file.write(&args.file)?;
         Ok(file.report(format!("member {member} approves the motion to"), &genesis))
+    }
+
+    fn proved(&self, genesis: &Genesis) -> Option<EpochChain> {
+        let decode = |text| borsh::from_slice(&hex::decode(text).ok()?).ok();
+        EpochChain::new(genesis).branch(&self.handoffs.iter().map(decode).collect::<Option<Vec<_>>>()?).ok()
     }
 
     fn operators(&self, genesis: &Genesis) -> Vec<PublicKey> {

@@ -7,7 +7,7 @@ use switchyard_types::*;
 
 use crate::fixture::*;
 use crate::given_up::ALL;
-use crate::recovery::await_stall_from;
+use crate::recovery::{approve, await_stall_from};
 
 /// Each start's replay ends before any key was replaced, so only its log can tell it who its peers now are.
 #[test]
@@ -121,6 +121,39 @@ fn propose_says_what_keeps_each_validator_from_copying_a_standstill() {
         net.folder.run(&format!("{propose} --timeout 1"));
         status["validators"][1]["height"].as_u64() > Some(0)
     });
+}
+
+/// Validator 1 stands still at the draft, and has no link. It then fetches its block, and starts again within its process.
+#[test]
+fn a_draft_holds_although_a_validator_that_it_names_has_since_mended_its_disk() {
+    let net = &mut Net::start(100);
+    net.folder.run("transfer --from 0 --to 1 --amount 2 --reference rotten --validator 1").done();
+    let paid = net.folder.run("transfer --from 0 --to 1 --amount 1 --validator 1").done();
+    net.folder.run("transfer --from 0 --to 1 --amount 1 --validator 1").done();
+    ALL.into_iter().for_each(|its| _ = net.folder.run(&format!("balance 1 --validator {its}")).done());
+    net.processes.kill_all();
+    rot(net, ValidatorId(1), "rotten");
+    (2..4).for_each(|n| fs::remove_dir_all(net.folder.path(format!("validator-{n}/data"))).unwrap());
+    let configs =
+        ALL.map(|its| format!("validator-{its}/config.toml")).map(|path| (net.folder.read(&path), path));
+    cut_links(net, 1);
+    ALL.into_iter().for_each(|validator| net.processes.start(ValidatorId(validator)).unwrap());
+    net.folder.await_status(|status| {
+        let has_block = |its: usize| status["validators"][its]["height"].as_u64() >= paid["height"].as_u64();
+        status["validators"][1]["state"] == "following" && [0, 2, 3].into_iter().all(has_block)
+    });
+    net.folder.await_status(|_| net.folder.run("recover propose decision.json --accept-loss").exit == 0);
+    // That is more than clocks may differ by.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    configs.iter().for_each(|(text, path)| net.folder.write(path, text));
+    net.folder.await_status(|status| {
+        net.folder.read("validator-1/log").contains("starting again with")
+            && status["validators"][1]["height"].as_u64() >= paid["height"].as_u64()
+    });
+    net.folder.run("recover show decision.json").done();
+    approve(&net.folder, "recover approve decision.json");
+    net.folder.run("recover submit decision.json").done();
+    assert!(!net.folder.read("validator-1/log").contains("dated before"));
 }
 
 /// Whoever dials to or from `cut` reaches itself.

@@ -8,6 +8,7 @@ use switchyard_api::{Cause, Refusal, Span};
 use switchyard_types::*;
 use tokio::runtime::Runtime;
 
+use crate::dates::forge;
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
 use crate::recovery::{approve, await_stall_from};
@@ -282,11 +283,14 @@ fn a_recovery_outranks_one_from_the_future_that_only_the_validators_remember() {
     doomed.restore(&ALL);
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
     doomed.run("recover propose first.json --accept-loss").done();
-    let mut first: Value = serde_json::from_str(&doomed.net.folder.read("first.json")).unwrap();
-    first["motion"]["rank"] = json!(number(&first["motion"]["rank"]) + 3600 * 1_000_000);
-    doomed.net.folder.write("first.json", &first.to_string());
-    approve(&doomed.net.folder, "recover approve first.json");
-    doomed.run("recover submit first.json").done();
+    // The commands refuse this rank. Earlier releases gave it among fast clocks.
+    let first = forge(&doomed.net.folder, "first.json", |rank| rank + 3600 * 1_000_000);
+    let runtime = Runtime::new().unwrap();
+    let client = doomed.client(&runtime);
+    doomed.net.folder.await_status(|status| {
+        ALL.into_iter().for_each(|its| _ = runtime.block_on(client.recover(ValidatorId(its), &first)));
+        status["voters"] == 4
+    });
     doomed.await_height(&doomed.pay(500)["height"]);
     await_noted_recovery(&doomed, &ALL);
     doomed.recover(&[1, 2, 3]);

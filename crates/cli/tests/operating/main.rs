@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod checkpoints;
 mod damage;
+mod dates;
 mod fixture;
 mod founding;
 mod given_up;

@@ -22,6 +22,8 @@ pub enum Objection {
     OtherBlock,
     #[error("this validator knows of a recovery that it does not take into account")]
     LaterRecovery,
+    #[error("by the validators' clocks it is dated before this validator's start, which it names")]
+    Backdated,
 }
 
 impl Chain {

@@ -62,10 +62,8 @@ impl Core {
             recovery: Recovery::new(
                 now,
                 committee,
-                (
-                    Rejoin { validator: me, nonce: config.nonce },
-                    config.earlier_start.unwrap_or(start_id(config.nonce)),
-                ),
+                Rejoin { validator: me, nonce: config.nonce },
+                config.earlier_start,
                 mark,
                 config.vouched,
             ),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::chain::Objection;
 use crate::peers::{Peer, heartbeat_interval};
+use crate::tuning::TIME_AHEAD_MAX;
 use crate::wire::{Heartbeat, Position, Request};
 
 /// Members need longer than this to restore their disks and to decide on a recovery.
@@ -120,13 +121,18 @@ impl Core {
             && attesters > epoch.committee().size() - self.chain.epochs.least_quorum()
     }
 
-    /// A decision comes after every recovery that is known, and gives one up only if it accepts loss.
+    /// A decision comes after every recovery that is known, and gives one up only if it accepts loss. It also comes after
+    /// the starts that it names, and so after whatever those validators have forgotten.
     pub(super) fn rank_decision(&mut self, decision: &Decision) -> Result<(), Objection> {
         let (round, newest) = (Some(decision.round()), self.lineages.newest_recovery(&self.chain.epochs));
         // One whose base ends an epoch may make two recoveries in its round.
         let is_later = round > newest || round == newest && !self.lineages.lacks_recovery();
         if !is_later || self.lineages.lacks_recovery() && !decision.accepts_loss {
             return Err(Objection::LaterRecovery);
+        }
+        let age = self.peers.clock.wall_time(self.now) - Timestamp(decision.rank);
+        if self.recovery.is_named_by(decision) && age > self.recovery.uptime(self.now) + TIME_AHEAD_MAX {
+            return Err(Objection::Backdated);
         }
         self.lineages.take_decision(decision);
         Ok(())

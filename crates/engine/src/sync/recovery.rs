@@ -1,6 +1,8 @@
 //! Decides at each start whether this validator may sign. An old disk looks like a current one, so it asks
 //! its peers how far they have seen it sign. One that may have forgotten a vote waits for a new epoch.
 
+use std::time::Duration;
+
 use switchyard_protocol::Reported;
 use switchyard_types::*;
 
@@ -39,6 +41,8 @@ pub struct Recovery {
     start: Rejoin,
     /// As a decision names it. It outlasts a start from a snapshot within the process, until the validator votes.
     pub id: StartId,
+    /// How old that id was when this engine started.
+    earlier_uptime: Duration,
     has_voted: bool,
     /// The members want it to take part in a recovery.
     pub is_summoned: bool,
@@ -50,11 +54,13 @@ impl Recovery {
     pub fn new(
         now: Time,
         committee: Committee,
-        (start, id): (Rejoin, StartId),
+        start: Rejoin,
+        earlier_start: Option<(StartId, Duration)>,
         logged: Mark,
         vouched: bool,
     ) -> Self {
         let (has_suggested_vouching, next_rejoin, readmitting) = Default::default();
+        let (id, earlier_uptime) = earlier_start.unwrap_or((start_id(start.nonce), Duration::ZERO));
         let (state, reports) = (State::Asking, vec![None; committee.size()]);
         Self {
             state,
@@ -69,10 +75,16 @@ impl Recovery {
             is_rationed: false,
             start,
             id,
+            earlier_uptime,
             has_voted: false,
             is_summoned: false,
             readmitting,
         }
+    }
+
+    /// Of the start that a decision names.
+    pub fn uptime(&self, now: Time) -> Duration {
+        self.earlier_uptime + (now - self.started)
     }
 
     pub fn is_asking(&self) -> bool {

@@ -34,15 +34,18 @@ fn freeze(account: u32, frozen: bool) -> MemberOrder {
     MemberOrder::FreezeAccount { account: AccountId(account), frozen }
 }
 
-/// The proposal of a decision that is drafted at `time`.
+/// The proposal of a decision that is ranked at `time`, and does not date its block.
 fn decision(chain: &Chain, time: Timestamp, accepts_loss: bool) -> Proposal {
+    ranked(chain, time.0 & !RANK_STEP, accepts_loss)
+}
+
+fn ranked(chain: &Chain, rank: u64, accepts_loss: bool) -> Proposal {
     let Tip { header, anchor } = chain.tip();
     let (sequence, height, block) = (anchor.sequence, header.height, header.hash());
     let base = Frontier { round: Round(0), sequence, proposal: anchor.id, height, block };
     let (validators, starts, undone) = Default::default();
     let epoch = header.epoch;
-    Decision { rank: time.0, validators, epoch, base, starts, accepts_loss, trusts_answers: true, undone }
-        .proposal()
+    Decision { rank, validators, epoch, base, starts, accepts_loss, trusts_answers: true, undone }.proposal()
 }
 
 fn recover(chain: &mut Chain, proposal: Proposal) {
@@ -184,6 +187,17 @@ fn a_loss_that_goes_back_to_version_1_ends_what_was_signed_before_it_in_both_ver
         let fresh = chain.pay(0, 1, 5);
         assert_eq!(chain.settle(&[late, fresh]).fates, [fate, Fate::Included]);
     }
+}
+
+#[test]
+fn no_slow_clock_brings_back_what_a_dated_loss_has_ended() {
+    let mut chain = Chain::new(8);
+    let (undone, slow_time) = (chain.pay(0, 1, 5), chain.now);
+    chain.wait(30 * SECOND);
+    let closing = ranked(&chain, rank_at(chain.now), true);
+    recover(&mut chain, closing);
+    chain.now = slow_time;
+    assert_eq!(chain.fate(&undone), Fate::Late);
 }
 
 #[test]

@@ -295,23 +295,3 @@ fn a_lying_leader_cannot_hold_block_time_back_after_an_outage() {
         cluster.settle(honest[0], &honest, SOON);
     }
 }
-
-/// A known issue. `recover propose` ranks a decision by the median of these times, and restarted validators hold to the
-/// earliest clock that their newest block does not refute.
-#[test]
-#[should_panic(expected = "one slow clock would date a decision")]
-fn known_bug_one_slow_clock_sets_the_time_by_which_a_decision_is_ranked() {
-    let mut cluster = quiet(lean("pbft", 4));
-    let everyone = cluster.everyone();
-    cluster.settle(1, &everyone, SOON);
-    cluster.run_for(seconds(120));
-    let before = cluster.status(0).unwrap().network_time;
-    everyone.iter().for_each(|&machine| cluster.kill(machine));
-    cluster.machines[3].skew_us -= 60_000_000;
-    everyone.iter().for_each(|&machine| cluster.restart(machine));
-    cluster.run_for(seconds(2));
-    let mut times: Vec<_> =
-        everyone.iter().map(|&machine| cluster.status(machine).unwrap().network_time).collect();
-    times.sort_unstable();
-    assert!(times[2] >= before, "one slow clock would date a decision");
-}

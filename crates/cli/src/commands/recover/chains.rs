@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_api::{HandoffsReply, HandoffsRequest};
-use switchyard_client::{Client, decision_in};
-use switchyard_harness::survey::{View, survey};
+use switchyard_client::{Client, decision_in, now};
+use switchyard_harness::survey::View;
 use switchyard_types::*;
 use tokio::time::timeout;
+
+use super::ranks::Reading;
 
 /// A validator that takes longer to answer counts as down.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -18,6 +20,7 @@ const PAGES_MAX: usize = 64;
 /// One validator's answers. Its chains have been checked from the genesis.
 pub struct Answer {
     pub view: View,
+    pub reading: Reading,
     pub chain: EpochChain,
     pub remembered: EpochChain,
     pub accounts: u32,
@@ -56,10 +59,15 @@ async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Opt
 
 /// Those of the validators that answer, the highest first, and apart from them the validators whose handoffs do not hold.
 pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, Vec<ValidatorId>) {
-    let mut views: Vec<_> = survey(client, ANSWER_WAIT_MAX).await.into_iter().flatten().collect();
-    views.retain(|view| !without.contains(&view.validator));
-    views.sort_by_key(|view| std::cmp::Reverse(view.engine.height));
-    let both = async |view: &View| {
+    let hasty = client.with_timeout(ANSWER_WAIT_MAX);
+    let look = async |validator| {
+        let asked = now();
+        View::of(&hasty, validator).await.ok().map(|view| (Reading::of(&view, asked), view))
+    };
+    let heeded = client.validators().filter(|validator| !without.contains(validator));
+    let mut views: Vec<_> = join_all(heeded.map(look)).await.into_iter().flatten().collect();
+    views.sort_by_key(|(_, view)| std::cmp::Reverse(view.engine.height));
+    let both = async |(_, view): &(Reading, View)| {
         Some((pages(client, view.validator, false).await?, pages(client, view.validator, true).await?))
     };
     let said = join_all(views.iter().map(both)).await;
@@ -73,12 +81,12 @@ pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, 
         }
         proved.get(&names).cloned()
     };
-    let answer = |(view, said): (View, Option<(Pages, Pages)>)| {
+    let answer = |((reading, view), said): ((Reading, View), Option<(Pages, Pages)>)| {
         let (held, noted) = said?;
         let (chain, remembered) = (prove(&held.handoffs)?, prove(&noted.handoffs)?);
-        Some(Answer { view, chain, remembered, accounts: noted.accounts, decision: held.decision })
+        Some(Answer { view, reading, chain, remembered, accounts: noted.accounts, decision: held.decision })
     };
-    let mut unproved: Vec<_> = views.iter().map(|view| view.validator).collect();
+    let mut unproved: Vec<_> = views.iter().map(|(_, view)| view.validator).collect();
     let answers: Vec<_> = views.into_iter().zip(said).filter_map(answer).collect();
     unproved.retain(|validator| answers.iter().all(|answer| answer.view.validator != *validator));
     (answers, unproved)
@@ -213,7 +221,7 @@ mod tests {
         let chain = remembered.branch(&[Handoff { header, certificate }]).unwrap();
         let engine = EngineStatus { height: Height(height), ..sample_status() };
         let view = View { validator: ValidatorId(0), node: Default::default(), engine };
-        Answer { view, chain, remembered, accounts: 0, decision: None }
+        Answer { reading: Reading::of(&view, now()), view, chain, remembered, accounts: 0, decision: None }
     }
 
     #[test]

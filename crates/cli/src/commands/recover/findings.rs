@@ -9,6 +9,7 @@ use switchyard_harness::survey::View;
 use switchyard_types::*;
 
 use super::chains::{self, Answer, Place};
+use super::ranks::Clocks;
 use crate::failure::Failure;
 use crate::report::Report;
 
@@ -16,12 +17,6 @@ use crate::report::Report;
 const ACCOUNTS_UNSEEN: u32 = 1 << 16;
 /// The word of fewer validators than can lie, or a drafter's guess, retires no more than this.
 const ACCOUNTS_ON_HEARSAY_MAX: u32 = 1 << 20;
-/// What a rank has beyond a multiple of this is [`stretch_of`] its decision.
-const RANK_STEP: u64 = 1 << 10;
-/// In microseconds. A rank that is further ahead than this could leave no room for later ones.
-const RANK_LEAD_MAX: u64 = 24 * 3600 * 1_000_000;
-/// In microseconds. The validators' time may differ by this much between two surveys.
-const TIME_ERROR_MAX: u64 = 500_000;
 
 pub struct Findings {
     /// The highest block whose certificate some validator has shown.
@@ -35,6 +30,7 @@ pub struct Findings {
     signers: Signers,
     /// Of the validators on that chain.
     views: Vec<View>,
+    clocks: Clocks,
     /// Those that answer, and may hold more, but have not proved what they say.
     unproved: Vec<ValidatorId>,
     /// The validators on a chain that was given up.
@@ -99,6 +95,7 @@ impl Findings {
                 holder: *holder,
                 signers,
                 views,
+                clocks: Clocks(those(Place::Standing).map(|answer| answer.reading).collect()),
                 unproved,
                 disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),
@@ -157,7 +154,7 @@ impl Findings {
         undone.next_account = (undone.next_account + ACCOUNTS_UNSEEN).max(next_account).min(ACCOUNTS_MAX);
         let undone = if accepts_loss { undone } else { Undone::default() };
         Decision {
-            rank: self.next_rank() + stretch_of(&undone),
+            rank: self.clocks.next_rank(self.newest_recovery()) + stretch_of(&undone),
             validators: self.signers.keys.to_vec(),
             epoch: self.signers.epoch,
             base,
@@ -168,44 +165,17 @@ impl Findings {
         }
     }
 
+    /// The chain with the latest recovery that is proved.
+    pub fn latest(&self) -> &EpochChain {
+        self.lost.iter().chain([&self.epochs]).max_by_key(|its| its.newest_recovery()).unwrap_or(&self.epochs)
+    }
+
     fn newest_recovery(&self) -> Option<Round> {
-        self.epochs.newest_recovery().max(self.lost.as_ref().and_then(EpochChain::newest_recovery))
+        self.latest().newest_recovery()
     }
 
-    /// Above that of every recovery that is proved. It is also no less than the validators' time, which is all that can
-    /// put it after a recovery of which no trace is left.
-    fn next_rank(&self) -> u64 {
-        let above = self.newest_recovery().and_then(Round::rank).map_or(0, |rank| rank + 1);
-        self.time().clamp(above, u64::MAX >> 1).next_multiple_of(RANK_STEP)
-    }
-
-    fn time(&self) -> u64 {
-        let mut times: Vec<_> = self.views.iter().map(|view| view.engine.network_time.0).collect();
-        times.sort_unstable();
-        times[times.len() / 2]
-    }
-
-    /// Refuses a rank that is not the time of the draft, since it would leave ids of lost blocks in force. One from the
-    /// future outdates nothing. Every lost block was sealed in an earlier life of some validator that the decision names.
     pub fn require_timely(&self, decision: &Decision) -> Result<(), Failure> {
-        let (now, readmitted) = (self.time(), self.readmitted_by(decision));
-        let younger = self.those(|View { validator, engine, .. }| {
-            let started =
-                engine.uptime_us.map(|uptime| engine.network_time.0.min(now).saturating_sub(uptime));
-            readmitted.contains(validator) && started > Some(decision.rank.saturating_add(TIME_ERROR_MAX))
-        });
-        let flaw = if decision.rank > self.next_rank() + TIME_ERROR_MAX {
-            "it is dated ahead of the validators' time: propose another decision".into()
-        } else if !younger.is_empty() {
-            format!(
-                "it is dated before these validators, which it names, say they started: {}. Propose another decision. If \
-                 they say so of your own too, go --without them",
-                list(&younger)
-            )
-        } else {
-            return Ok(());
-        };
-        Err(Failure::refused("not_borne_out", flaw))
+        self.clocks.require_timely(decision, self.newest_recovery(), &self.readmitted_by(decision))
     }
 
     /// The most accounts that a validator has known of, as far as it is believed.
@@ -469,7 +439,7 @@ impl Findings {
             let message = "it was drafted before a recovery that is now known: propose another decision";
             Err(Failure::refused("higher_certificate", message).with("height", height))
         } else if !self.bears_out(decision) {
-            let message = "it misstates the keys, the time, or what a loss undoes: propose another decision";
+            let message = "it misstates the keys, or what a loss undoes: propose another decision";
             Err(Failure::refused("not_borne_out", message))
         } else if !left_out.is_empty() {
             let message = format!(
@@ -525,7 +495,6 @@ impl Findings {
         let known = self.undone();
         let expected = Undone { next_account: known.next_account.max(undone.next_account), ..known };
         validators[..] == self.signers.keys[..]
-            && *rank <= self.next_rank() + RANK_LEAD_MAX
             && rank % RANK_STEP == stretch_of(undone)
             && (!accepts_loss || *undone == expected)
     }
@@ -597,7 +566,10 @@ impl Findings {
         let check = |doubt| {
             format!("\nnumbers     {doubt}. Approve only if all that you were ever given are below {next}")
         };
-        Report::new(self.describe(base) + &doubt.map(check).unwrap_or_default(), json)
+        Report::new(
+            self.describe(base) + &doubt.map(check).unwrap_or_default() + &self.clocks.describe(),
+            json,
+        )
     }
 
     /// What is known, and what cannot be.
@@ -680,6 +652,7 @@ mod tests {
             epochs: EpochChain::new(&genesis),
             holder: ValidatorId(0),
             views,
+            clocks: Clocks::default(),
             unproved: Vec::new(),
             strays: Vec::new(),
             disputed: Vec::new(),
@@ -857,22 +830,6 @@ mod tests {
         }
         findings.views.pop();
         assert_eq!(findings.stragglers(&decision), [1, 2, 5].map(ValidatorId));
-    }
-
-    /// The time is 100 s, but validator 2 takes it for 900 s. They started 50, 10 and 30 s ago.
-    #[test]
-    fn a_rank_must_lie_between_the_last_start_that_it_names_and_the_present() {
-        let mut findings = findings(4, FaultModel::Byzantine, (0..3).map(|its| view(its, 9, 0, 9)).collect());
-        for (view, (time, uptime)) in findings.views.iter_mut().zip([(100, 50), (100, 10), (900, 30)]) {
-            view.engine.network_time = Timestamp(time * 1_000_000);
-            view.engine.uptime_us = Some(uptime * 1_000_000);
-        }
-        let draft = findings.draft(true, 0);
-        assert!(findings.require_timely(&draft).is_ok());
-        let is_timely = |seconds: u64| {
-            findings.require_timely(&Decision { rank: seconds * 1_000_000, ..draft.clone() }).is_ok()
-        };
-        assert_eq!([0, 89, 90, 100, 101].map(is_timely), [false, false, true, true, false]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 mod chains;
 mod findings;
+mod ranks;
 mod standstill;
 
 use std::io::{IsTerminal, stderr, stdin};
@@ -146,7 +147,8 @@ impl Business for Decision {
         )
     }
 
-    fn confirm(&self) -> Result<(), Failure> {
+    fn confirm(&self, proved: &EpochChain) -> Result<(), Failure> {
+        ranks::require_passed(self, proved.newest_recovery())?;
         note!("You are about to approve the motion to {}.", self.describe());
         if self.accepts_loss {
             // An approver may be offline, and so cannot know whether the validators bear that number out.
@@ -227,7 +229,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
             }
             let found = findings.report(&decision);
             let client = asking.on_chain(&client, &findings.epochs)?;
-            let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
+            let proof = if decision.date().is_some() { &[][..] } else { findings.latest().handoffs() };
+            let report =
+                MotionFile::propose_with(&client, &findings.certified, (decision, proof), &file).await?;
             Ok(report.followed_by(found))
         }
         Step::Show { retiring, copies: Copies { files, asking } } => {
@@ -267,6 +271,7 @@ async fn submit(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
+        findings.require_timely(decision)?;
         findings.require_fit_to_send(decision)?;
         approved.check(client.network_id(), findings.epochs.operators()).map_err(|error| {
             Failure::refused(

@@ -144,6 +144,7 @@ pub fn sample_status() -> EngineStatus {
         stands_still: false,
         start: Digest::ZERO,
         uptime_us: None,
+        age_us: 0,
         phase: Phase::Voting,
         chain_confirmed: true,
         height: Height(9),
