@@ -131,10 +131,10 @@ impl Aged {
 
     #[track_caller]
     fn assert_is_paid_once(&self, undone: &Submission) {
-        self.pay(500, &[]);
+        self.pay(300, &[]);
         let answer = self.runtime.block_on(self.client().submit(undone, None));
-        assert_eq!(self.run("balance 1").done()["balance"], 1501, "the undone payment has settled too");
-        assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
+        assert_eq!(self.run("balance 1").done()["balance"], 1301, "the undone payment has settled too");
+        assert!(answer.as_ref().is_err_and(|error| error.is_refusal(Cause::Expired)), "{answer:?}");
     }
 }
 
@@ -156,7 +156,7 @@ pub fn forge(folder: &Folder, file: &str, rank: impl Fn(u64) -> u64) -> Approved
 #[test]
 fn an_undone_payment_does_not_settle_again_after_a_recovery_beside_a_slow_clock() {
     let mut aged = Aged::start();
-    let undone = aged.pay(500, &ALL);
+    let undone = aged.pay(300, &ALL);
     aged.restore(&[0, 0, 0, IMAGE]);
     aged.await_hold(&ALL);
     aged.recover("decision.json");
@@ -169,7 +169,7 @@ fn a_recovery_beside_a_slow_clock_outranks_one_of_which_no_trace_is_left() {
     aged.pay(2, &ALL);
     aged.restore(&[0; 4]);
     aged.recover("first.json");
-    aged.pay(500, &ALL);
+    aged.pay(300, &ALL);
     aged.restore(&[0, 0, IMAGE]);
     aged.await_hold(&[1, 2, 3]);
     aged.recover("second.json");
@@ -183,7 +183,7 @@ fn a_recovery_beside_a_slow_clock_outranks_one_of_which_no_trace_is_left() {
 #[test]
 fn no_recovery_is_dated_by_validators_whose_clocks_are_mostly_wrong() {
     let mut aged = Aged::start();
-    let undone = aged.pay(500, &ALL);
+    let undone = aged.pay(300, &ALL);
     aged.restore(&[0, IMAGE, IMAGE, IMAGE]);
     aged.await_median(&ALL, IMAGE);
     aged.propose("slow.json");
@@ -208,7 +208,7 @@ fn no_recovery_is_dated_by_validators_whose_clocks_are_mostly_wrong() {
 #[test]
 fn a_changed_rank_gets_past_neither_the_commands_nor_the_validators() {
     let mut aged = Aged::start();
-    let undone = aged.pay(500, &ALL);
+    let undone = aged.pay(300, &ALL);
     aged.restore(&[0; 4]);
     let (folder, client) = (&aged.net.folder, aged.client());
     aged.propose("true.json");
