@@ -4,6 +4,7 @@
 #
 # usage: write-old-network.sh OLD_BINARY LAST_PROTOCOL ARCHIVE.tar.xz [TRANSFERS_PER_SECOND]
 # With LAPSE=1 it only pays, kills a job, and lets nine days pass so that the release forgets the names.
+# With PROGRAM=1 a program begins two lists with several payers. That needs a PYTHON that has the project's client.
 set -euo pipefail
 old=$(realpath "$1") last=$2 archive=$(realpath "$3") rate=${4:-300}
 folder=$(mktemp -d)
@@ -32,6 +33,27 @@ mkdir receipts
 for validator in 0 1 2 3; do start $validator; done
 await_voters
 pay first
+
+if [ -n "${PROGRAM:-}" ]; then
+  key=$("$PYTHON" -c 'from switchyard import SecretKey; print(SecretKey(bytes([7] * 32)).public_key.hex())')
+  for payer in 1 3; do "$old" account rekey $payer --public-key "$key" >/dev/null; done
+  "$PYTHON" - <<'END'
+import pathlib, tomllib, grpc
+from switchyard import Content, Name, Network, SecretKey, Submission, Transfer, new_id
+from switchyard.v1 import validator_pb2 as api, validator_pb2_grpc as rpc
+
+network, key = Network.load(pathlib.Path()).genesis.network_id, SecretKey(bytes([7] * 32))
+door = rpc.ValidatorStub(grpc.insecure_channel(tomllib.load(open("network.toml", "rb"))["validators"][0]["api"]))
+wages = tuple(Transfer((1, 3)[line % 2], 50, 1) for line in range(4000))
+short = (Transfer(1, 2, 100), Transfer(3, 777777, 700))
+for label, lines in ("wages", wages), ("short", short):
+    content = Content(new_id(), Name.of_job(label, lines), lines[:2000])
+    door.Submit(api.SubmitRequest(submission=Submission.sign(network, key, content).encode()))
+END
+  pay last
+  pack
+  exit
+fi
 
 if [ -n "${LAPSE:-}" ]; then
   printf 'from,to,amount\n5,7,10\n6,7,20\n' >wages.csv

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
-use switchyard_api::{NamePart, NamesReply, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, name_part};
+use switchyard_api::{NamePart, NamesReply, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, UsedBy, name_part};
 use switchyard_types::*;
 
 use crate::link::Link;
@@ -22,6 +22,8 @@ const ANY_JOB: [u8; 16] = [0; 16];
 pub struct FirstUses {
     /// In the order asked. None stands for a part that has not been used so far.
     pub uses: Vec<Option<FirstUse>>,
+    /// One for each of `uses`. It is empty where the validators have not said.
+    pub(crate) used_by: Vec<UsedBy>,
     /// A validator that answered says that it has no receipts from before this block.
     pub oldest: Height,
     /// The blocks before this one are of version 1.
@@ -52,8 +54,22 @@ impl FirstUses {
         self.is_old(first) && has_lapsed(first.time)
     }
 
+    /// Whether the use at this `place` is of a submission that another payer led. That payer has its result.
+    pub fn is_further_payer(&self, place: usize) -> bool {
+        let is_plainly_so = |first: &FirstUse| first.result.is_none() && !self.is_old(first);
+        self.used_by[place].is_further_payer || self.uses[place].as_ref().is_some_and(is_plainly_so)
+    }
+
+    /// Whether the validators say that the use at this `place` is of a submission with another name or action than those
+    /// whose hash is `mark`.
+    pub fn has_other_contents(&self, place: usize, mark: [u8; 8]) -> bool {
+        let contents = &self.used_by[place].contents;
+        self.is_further_payer(place) || !contents.is_empty() && *contents != mark[..]
+    }
+
     fn extend(&mut self, more: Self) {
         self.uses.extend(more.uses);
+        self.used_by.extend(more.used_by);
         (self.oldest, self.upgrade) = (self.oldest.max(more.oldest), more.upgrade);
     }
 }
@@ -134,10 +150,13 @@ fn agreed(answers: &[FirstUses], witnesses: usize) -> FirstUses {
     let Some(upgrade) = common(answers.iter().map(|answer| answer.upgrade), witnesses) else {
         return FirstUses::default();
     };
-    let agreed =
-        |place| common(answers.iter().filter_map(|answer| answer.uses.get(place)), witnesses).cloned();
+    let agreed = |place| {
+        let words = answers.iter().filter_map(|answer| answer.uses.get(place).zip(answer.used_by.get(place)));
+        common(words, witnesses).map(|(first, by)| (first.clone(), by.clone()))
+    };
     let oldest = answers.iter().map(|answer| answer.oldest).min().unwrap_or_default();
-    FirstUses { uses: (0..).map_while(agreed).collect(), oldest, upgrade }
+    let (uses, used_by) = (0..).map_while(agreed).unzip();
+    FirstUses { uses, used_by, oldest, upgrade }
 }
 
 pub(crate) fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
@@ -150,14 +169,16 @@ pub(crate) fn name_part(&(scope, part): &(Scope, u32)) -> NamePart {
 
 async fn ask(link: Arc<Link>, request: NamesRequest) -> Result<FirstUses, Setback> {
     let asked = request.parts.len();
-    let reply: NamesReply = link.witness(Call::GetNames(request)).await?;
+    let mut reply: NamesReply = link.witness(Call::GetNames(request)).await?;
     let is_full = reply.first_uses.iter().map(|first| first.len()).sum::<usize>() >= REPLY_NAMES_BYTES;
     if reply.first_uses.len() > asked || reply.first_uses.len() < asked && !is_full {
         return Err(Setback::lie("it answers another question"));
     }
+    reply.used_by.resize(reply.first_uses.len(), UsedBy::default());
     let uses = reply.first_uses.iter().map(|first| (!first.is_empty()).then(|| decode(first)).transpose());
     Ok(FirstUses {
         uses: uses.collect::<Result<_, _>>()?,
+        used_by: reply.used_by,
         oldest: Height(reply.oldest_height),
         upgrade: Height(reply.upgrade_height),
     })
@@ -172,6 +193,7 @@ mod tests {
             |height| FirstUse { height: Height(height), time: Timestamp(0), job: [0; 8], result: None };
         FirstUses {
             uses: heights.iter().map(|height| height.map(first)).collect(),
+            used_by: vec![UsedBy::default(); heights.len()],
             oldest: Height(oldest),
             upgrade: Height(0),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use switchyard_api::Cause;
+use switchyard_api::{Cause, UsedBy};
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
@@ -168,7 +168,11 @@ impl Client {
         let mut unsure = None;
         while let Some((validator, answer)) = answers.next().await {
             match answer {
-                Ok(proved) => proved.into_iter().for_each(|(place, first)| found.uses[place] = Some(first)),
+                Ok(proved) => {
+                    for (place, (first, by)) in proved {
+                        (found.uses[place], found.used_by[place]) = (Some(first), by);
+                    }
+                }
                 Err(_) => unsure = Some(validator),
             }
             if !places.iter().any(|place| is_doubtful(found, *place)) {
@@ -179,14 +183,17 @@ impl Client {
     }
 
     /// One validator's word for a use counts only with its receipt.
-    async fn proved_use(&self, scope: Scope, name: &Name, claimed: FirstUse) -> Result<FirstUse, Error> {
+    async fn proved_use(&self, scope: Scope, name: &Name, claimed: FirstUse) -> Result<(FirstUse, UsedBy), Error> {
         let unproved = || Error::Unavailable { detail: "no receipt shows that use".into() };
         let receipt = self.receipt(scope, &Lookup::Id(claimed.result.ok_or_else(unproved)?.id)).await?;
-        if receipt.entry().submission.content.name.as_ref() != Some(name) {
+        let content = &receipt.entry().submission.content;
+        if content.name.as_ref() != Some(name) {
             return Err(unproved());
         }
         let result = Some(FirstResult::new(receipt.id(), receipt.index(), receipt.outcomes()));
-        Ok(FirstUse { height: receipt.height(), time: receipt.header().time, job: claimed.job, result })
+        let first = FirstUse { height: receipt.height(), time: receipt.header().time, job: claimed.job, result };
+        let contents = contents_mark(name, &content.action).to_vec().into();
+        Ok((first, UsedBy { contents, is_further_payer: false }))
     }
 
     /// Unlike a read, a submission waits out an outage.

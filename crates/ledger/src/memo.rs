@@ -12,8 +12,6 @@ use crate::register::{KEY_BYTES, Key, Stamp};
 const ID: HashDomain = HashDomain::new("switchyard 1 id memo");
 const TURN: HashDomain = HashDomain::new("switchyard 1 turn memo");
 const NAME: HashDomain = HashDomain::new("switchyard 1 name memo");
-const CONTENTS: HashDomain = HashDomain::new("switchyard 1 contents memo");
-const LONG_CONTENTS: HashDomain = HashDomain::new("switchyard 1 long contents");
 
 /// The key, and 6 bytes for the contents.
 pub const ID_MEMO_BYTES: usize = 20;
@@ -33,19 +31,6 @@ type Padded = [u8; 64];
 fn padded_id(scope: Scope, id: &SubmissionId) -> Padded {
     let mut padded = [0; 64];
     borsh::to_writer(&mut padded[..], &(scope, id)).expect("a scope and an id fit");
-    padded
-}
-
-/// The name and the action, or their hash if they are long, and last a byte that tells these apart.
-fn padded_contents(encoding: &[u8]) -> Padded {
-    let contents = &encoding[Submission::CONTENT_OFFSET + size_of::<SubmissionId>()..];
-    let mut padded = [0; 64];
-    if contents.len() < padded.len() {
-        padded[..contents.len()].copy_from_slice(contents);
-        padded[63] = contents.len() as u8;
-    } else {
-        padded[..32].copy_from_slice(&LONG_CONTENTS.hash(contents).0);
-    }
     padded
 }
 
@@ -116,11 +101,12 @@ impl<'a> Candidate<'a> {
         };
         let mut all: Vec<_> = submissions.map(unhashed).collect();
         let pad = |Self { submission: Submission { content, .. }, encoding, .. }: &Self| {
-            (padded_id(content.scope(), &content.id), padded_contents(encoding))
+            let contents = &encoding[Submission::CONTENT_OFFSET + size_of::<SubmissionId>()..];
+            (padded_id(content.scope(), &content.id), padded_contents(contents))
         };
         let padded: Vec<_> = all.iter().map(pad).collect();
         hash_each(&ID, all.len(), |i| &padded[i].0, |i, hash| all[i].id_key = prefix(Digest(hash)));
-        hash_each(&CONTENTS, all.len(), |i| &padded[i].1, |i, hash| all[i].contents = prefix(Digest(hash)));
+        hash_each(&CONTENTS_MEMO, all.len(), |i| &padded[i].1, |i, hash| all[i].contents = prefix(Digest(hash)));
         all
     }
 

@@ -88,6 +88,16 @@ impl Reader {
         }
     }
 
+    /// Whether `used`, a record of this name, is of a submission that another payer led. Only the ledger's own records from
+    /// version 1 have no result either.
+    pub fn is_further_payer(&self, (scope, part): (Scope, u32), label: &str, used: &NameRecord) -> Result<bool, NameError> {
+        if used.first.result.is_some() || used.first.height >= self.upgrade_height() {
+            return Ok(used.first.result.is_none());
+        }
+        let recall = self.ledger.read().recall(scope, label, part);
+        Ok(recall.record()?.as_ref() != Some(used))
+    }
+
     /// A name's uses under earlier releases, which the ledger may lack.
     pub fn old_uses(&self, scope: Scope, label: &str, part: u32) -> Result<OldUses, NameError> {
         self.old_names.uses(|| name_key(scope, label, part))

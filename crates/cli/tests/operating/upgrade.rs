@@ -193,6 +193,28 @@ fn the_door_refuses_a_later_part_whose_further_payer_had_used_the_name_in_the_ol
     });
 }
 
+/// In that network a program sent the first half of `wages`, and all of `short`, each as one submission with two payers.
+#[test]
+fn lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_paid() {
+    let mut net = Net::unpack("program");
+    net.start_all();
+    let folder = &net.folder;
+    switchyard_client::key_file::write(&folder.path("firm.key"), &[7; 32]).unwrap();
+    let gained = |payee| number(&folder.run(&format!("balance {payee}")).done()["balance"]) - 1_000_000_000;
+    folder.write("wages.csv", &format!("from,to,amount\n{}", "1,50,1\n3,50,1\n".repeat(2_000)));
+    folder.run("submit wages.csv --name wages --key firm.key").fails(4, "cut into other parts");
+    assert_eq!(gained(50), 2_000);
+
+    folder.write("short.csv", "from,to,amount\n1,2,100\n3,777777,700\n");
+    assert_eq!(folder.run("submit short.csv --name short --key firm.key --results results.csv").json["refused"], 1);
+    let results = std::fs::read_to_string(folder.path("results.csv")).unwrap();
+    folder.write("mended.csv", &results.replace(",777777,", ",4,"));
+    for _ in 0..2 {
+        folder.run("submit mended.csv --only-refused --name short+refused --key firm.key").done();
+    }
+    assert_eq!(gained(4), 700);
+}
+
 /// Leaves a validator with no names of version 1, and a note that says that it lacks none. Its door then passes any.
 fn forge_old_names(data: &Path) {
     const SLOT_BYTES: usize = 512;

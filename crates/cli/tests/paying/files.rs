@@ -389,6 +389,22 @@ fn a_list_that_a_program_has_begun_in_other_parts_is_neither_paid_again_nor_call
     assert_eq!(balance(folder, 2) - OPENING, 11);
 }
 
+#[test]
+fn a_programs_part_with_as_many_lines_as_the_commands_is_not_taken_for_it() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [vec![(1, 2, 1); 2_000], vec![(1, 4, 1)]].concat();
+    write_file(folder, lines.clone());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+        let name = Name::of_job("wages", &action_of(lines.clone()));
+        client.submit(&client.sign(&key, Some(name), action_of(lines[1..].to_vec())), None).await.unwrap();
+    });
+    folder.run("submit pay.csv --name wages --key firm.key").fails(4, "cut into other parts");
+    assert_eq!([2, 4].map(|payee| balance(folder, payee) - OPENING), [1_999, 1]);
+}
+
 /// Pays a list of three lines as a file, and then has `send` try it in parts of one line. Returns what the payee got.
 fn pay_in_two_cuts(send: impl AsyncFnOnce(&Client, &[Submission])) -> u64 {
     let Net { folder, processes: _running } = &Net::start(OPENING);

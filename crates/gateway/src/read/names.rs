@@ -39,12 +39,13 @@ pub async fn names(
         while bytes < REPLY_NAMES_BYTES
             && let Some(first) = uses.next()
         {
-            let first = first?.map_or_else(Bytes::new, |first| encode(&first).into());
+            let (first, by) = first?.map(|(first, by)| (Bytes::from(encode(&first)), by)).unwrap_or_default();
             if first.is_empty() && may_be_old_command {
                 return Err(context.refusal(Cause::Malformed, NO_JOB));
             }
             bytes += first.len();
             reply.first_uses.push(first);
+            reply.used_by.push(by);
         }
         let reader = &context.sources.reader;
         Ok(NamesReply {
@@ -95,7 +96,7 @@ pub(super) fn first_uses(
     job: Option<[u8; 8]>,
     parts: &[(Scope, u32)],
     needed: Height,
-) -> Result<impl Iterator<Item = Result<Option<FirstUse>, Refusal>>, Refusal> {
+) -> Result<impl Iterator<Item = Result<Option<(FirstUse, UsedBy)>, Refusal>>, Refusal> {
     let reader = &context.sources.reader;
     let height = reader.ledger().read().certified().height;
     if height < needed {
@@ -111,8 +112,11 @@ pub(super) fn first_uses(
                 Cause::Busy
             }
         };
-        let record = record.map_err(|error| context.refusal(cause(error), error.to_string()))?;
-        Ok(record.map(|record| record.first))
+        let refusal = |error| context.refusal(cause(error), error.to_string());
+        let Some(record) = record.map_err(refusal)? else { return Ok(None) };
+        let is_further_payer = reader.is_further_payer((scope, part), label, &record).map_err(refusal)?;
+        let contents = Bytes::copy_from_slice(&record.contents);
+        Ok(Some((record.first, UsedBy { contents, is_further_payer })))
     };
     Ok(parts.iter().map(first_use))
 }

@@ -33,7 +33,7 @@ pub async fn receipt(
             Lookup::Name { label, part } => {
                 let first =
                     first_uses(context, label, None, &[(scope, *part)], needed)?.next().transpose()?;
-                Ok(first.flatten().map(|first| first.height))
+                Ok(first.flatten().map(|(first, _)| first.height))
             }
         })
     };

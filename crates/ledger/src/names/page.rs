@@ -18,7 +18,7 @@ const HEAD_BYTES: usize = KEY_BYTES + size_of::<u16>();
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NameRecord {
     /// A short hash of the name and the action, which tells a rerun from a conflict.
-    pub(crate) contents: [u8; 8],
+    pub contents: [u8; 8],
     pub first: FirstUse,
 }
 

@@ -335,6 +335,17 @@ fn whole_copies_that_differ_in_their_pages_need_no_word_from_a_silent_peer() {
 }
 
 #[test]
+fn a_restart_needs_no_word_from_any_peer_if_enough_whole_copies_are_on_disk() {
+    let machine = ignorant();
+    let peers = [reader_of(&WHOLE), reader_of(&in_other_pages()), None];
+    talk(&mut machine.start().unwrap(), 30, &peers, honestly);
+    machine.crash(None);
+    let process = machine.start().unwrap();
+    assert_eq!((knowledge(&process), new_name(&process)), ((USES.len(), 0), Ok(None)));
+    assert!(!doubts_new_name(&process));
+}
+
+#[test]
 fn a_network_that_left_version_1_within_a_week_has_lost_no_name() {
     let chain = Chain::with_names_of_version_1(5, 20, 40, Duration::from_secs(3 * 24 * 3600));
     let (mut machine, _) = Machine::at_tip(&chain, SETTINGS);

@@ -74,10 +74,10 @@ async fn find(
             break;
         }
         let uses = client.first_uses(job, &asked).await?;
-        for ((&payer, rows), first) in unseen.iter_mut().zip(&uses.uses) {
+        for (place, (&payer, rows)) in unseen.iter_mut().enumerate() {
             let record = *rows.values().next().expect("it has rows left");
-            let Some(first) = first.clone() else { return Ok(Err((record, not_its_line(payer, job)))) };
-            let is_of_further_payer = first.result.is_none() && !uses.is_old(&first);
+            let Some(first) = uses.uses[place].clone() else { return Ok(Err((record, not_its_line(payer, job)))) };
+            let is_of_further_payer = uses.is_further_payer(place);
             if is_of_further_payer && whole.is_none() {
                 whole =
                     whole_list(client, job, file, rows.keys().next().expect("it has rows left").0).await?;

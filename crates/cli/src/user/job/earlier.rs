@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use switchyard_client::{Cause, Error};
+use switchyard_client::{Cause, Error, FirstUses};
 use switchyard_types::*;
 
 use super::{Job, Keys, Paid, Results, Verdict, finals};
@@ -63,42 +63,33 @@ impl Job {
             self.client.network().checkpoint.as_ref().map(|epochs| epochs.current().first_height);
         let provable_from = found.oldest.max(checkpoint.unwrap_or_default());
         let doubted_from = (self.client.witnesses() == 1).then_some(provable_from);
-        let (mut uses, mut earlier) = (&found.uses[..], Earlier { doubted_from, ..Earlier::default() });
+        let mut earlier = Earlier { doubted_from, ..Earlier::default() };
         earlier.is_old = found.uses.iter().flatten().any(|first| found.is_old(first));
         // A program may have sent the whole list as one submission, whose result only the first payer keeps.
-        let whole = found.uses[0].as_ref().filter(|first| first.result.is_some() && self.payers.len() > 1);
-        if let Some(all) = whole.and_then(|first| self.verdicts_of(first, self.transfers.len())) {
+        let is_one = self.payers.len() > 1 && self.transfers.len() <= limits::SUBMISSION_TRANSFERS_MAX;
+        let whole = is_one.then(|| self.verdicts_of(&found, 0, (0, &Vec::from_iter(0..self.transfers.len()))));
+        if let Some(all) = whole.flatten() {
             let own = |lines: &Vec<usize>| lines.iter().map(|line| all[*line]).collect();
             let verdicts = self.payers.iter().map(own).enumerate().collect();
-            let had_lapsed = whole.is_some_and(|first| found.had_lapsed(first));
+            let had_lapsed = found.uses[0].as_ref().is_some_and(|first| found.had_lapsed(first));
             return Ok(Earlier { verdicts, had_lapsed, ..Earlier::default() });
         }
-        // This job's parts each have one payer, and so a result.
-        let is_cut_otherwise = |(first, lines): (&Option<FirstUse>, &[usize])| {
-            first.as_ref().is_some_and(|first| {
-                let is_further_payer = first.result.is_none() && !found.is_old(first);
-                first.job == job_mark(&self.name.job)
-                    && (is_further_payer || self.verdicts_of(first, lines.len()).is_none())
-            })
-        };
-        if uses
-            .iter()
-            .zip((0..self.payers.len()).flat_map(|payer| self.parts_of(payer)))
-            .any(is_cut_otherwise)
-        {
-            return Err(Failure::unknown("unknown", CUT_OTHERWISE));
-        }
+        let mut uses = found.uses.iter().enumerate();
         for payer in 0..self.payers.len() {
-            let own = uses.split_off(..self.parts_of(payer).len()).expect("each part has an answer");
-            // A further payer of a program's submission has the name, but none of this job's parts.
-            let is_own = |first: &FirstUse| first.result.is_some() || found.is_old(first);
-            let own: Vec<_> = own.iter().map(|first| first.as_ref().filter(|first| is_own(first))).collect();
-            let verdicts = own.iter().zip(self.parts_of(payer));
-            let verdicts = verdicts.map_while(|(first, lines)| self.verdicts_of((*first)?, lines.len()));
-            let verdicts: Vec<_> = verdicts.flatten().collect();
+            let mut verdicts = Vec::new();
+            for ((part, lines), (place, first)) in self.parts_of(payer).enumerate().zip(&mut uses) {
+                let Some(first) = first.as_ref().filter(|first| first.job == job_mark(&self.name.job)) else {
+                    continue;
+                };
+                let own = self.verdicts_of(&found, place, (part, lines));
+                let own = own.ok_or_else(|| Failure::unknown("unknown", CUT_OTHERWISE))?;
+                if verdicts.len() == part * limits::SUBMISSION_TRANSFERS_MAX {
+                    verdicts.extend(own);
+                    earlier.had_lapsed |= part == 0 && found.had_lapsed(first);
+                }
+            }
             if !verdicts.is_empty() {
                 earlier.verdicts.insert(payer, verdicts);
-                earlier.had_lapsed |= own[0].is_some_and(|first| found.had_lapsed(first));
             }
         }
         match found.uses.iter().flatten().next() {
@@ -156,24 +147,27 @@ impl Job {
         Results { verdicts, stopped_by: None, had_lapsed: earlier.had_lapsed, withheld }
     }
 
-    /// None unless `first` is that of a part of this job with so many `lines`.
-    fn verdicts_of(&self, first: &FirstUse, lines: usize) -> Option<Vec<Verdict>> {
+    /// None unless the use at this `place` is of this job's `part` with exactly these `lines`.
+    fn verdicts_of(&self, found: &FirstUses, place: usize, (part, lines): (usize, &[usize])) -> Option<Vec<Verdict>> {
+        let first = found.uses[place].as_ref().filter(|first| first.job == job_mark(&self.name.job))?;
         let verdicts: Vec<_> = match &first.result {
             Some(result) => finals(result.outcomes(), (first.height, result.index), result.id, true)
-                .take(lines + 1)
+                .take(lines.len() + 1)
                 .collect(),
-            None => vec![Verdict::Used; lines],
+            None => vec![Verdict::Used; lines.len()],
         };
-        (first.job == job_mark(&self.name.job) && verdicts.len() == lines).then_some(verdicts)
+        let action = Action::Transfers(lines.iter().map(|line| self.transfers[*line].clone()).collect());
+        let mark = contents_mark(&Name { part: part as u32, ..self.name.clone() }, &action);
+        (verdicts.len() == lines.len() && !found.has_other_contents(place, mark)).then_some(verdicts)
     }
 
     /// Adds the verdicts of the payer's next part, which is final in a block that has been pruned.
     pub(super) async fn recall_next(&self, paid: &mut Paid) -> Result<(), Error> {
         let part = paid.next_part();
-        let lines = self.parts_of(paid.payer).nth(part).expect("it was just sent").len();
+        let lines = self.parts_of(paid.payer).nth(part).expect("it was just sent");
         let found =
             self.client.uses_by_job(&self.name.label, &self.name.job, &[self.part(paid.payer, part)]).await;
-        let verdicts = found.ok().and_then(|found| self.verdicts_of(found.uses[0].as_ref()?, lines));
+        let verdicts = found.ok().and_then(|found| self.verdicts_of(&found, 0, (part, lines)));
         let detail = "a part is final from an earlier run, but its result could not be read".into();
         paid.verdicts.extend(verdicts.ok_or(Error::Unknown { last: Some(Cause::Used), detail })?);
         Ok(())

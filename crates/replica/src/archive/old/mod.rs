@@ -176,11 +176,11 @@ impl OldNames {
         let is_whole = |edition: &Edition| edition.reach(upgrade).is_some_and(|from| from <= Height(1));
         let sources = self.editions.iter().filter(|its| is_whole(its)).flat_map(|its| &its.source);
         let vouchers: ValidatorSet = sources.flat_map(|source| source.witnesses.iter().copied()).collect();
-        if self.is_whole(upgrade) {
+        if self.is_whole(upgrade) || vouchers.len() >= self.shelves.witnesses {
             Knowledge::Enough
         } else if !self.fetcher.has_heard_enough {
             Knowledge::Coming
-        } else if vouchers.len() >= self.shelves.witnesses || upgrade.may_lack_names {
+        } else if upgrade.may_lack_names {
             Knowledge::Enough
         } else {
             Knowledge::Partial
