@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use switchyard_api::question::Call;
-use switchyard_api::{NamePart, NamesReply, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, UsedBy, name_part};
+use switchyard_api::{
+    NamePart, NamesReply, NamesRequest, READ_NAMES_MAX, REPLY_NAMES_BYTES, UsedBy, name_part,
+};
 use switchyard_types::*;
 
 use crate::link::Link;
@@ -150,9 +152,9 @@ fn agreed(answers: &[FirstUses], witnesses: usize) -> FirstUses {
     let Some(upgrade) = common(answers.iter().map(|answer| answer.upgrade), witnesses) else {
         return FirstUses::default();
     };
-    let agreed = |place| {
+    let agreed = |place: usize| {
         let words = answers.iter().filter_map(|answer| answer.uses.get(place).zip(answer.used_by.get(place)));
-        common(words, witnesses).map(|(first, by)| (first.clone(), by.clone()))
+        common(words, witnesses).map(|(first, by)| (FirstUse::clone(first), UsedBy::clone(by)))
     };
     let oldest = answers.iter().map(|answer| answer.oldest).min().unwrap_or_default();
     let (uses, used_by) = (0..).map_while(agreed).unzip();

@@ -183,7 +183,12 @@ impl Client {
     }
 
     /// One validator's word for a use counts only with its receipt.
-    async fn proved_use(&self, scope: Scope, name: &Name, claimed: FirstUse) -> Result<(FirstUse, UsedBy), Error> {
+    async fn proved_use(
+        &self,
+        scope: Scope,
+        name: &Name,
+        claimed: FirstUse,
+    ) -> Result<(FirstUse, UsedBy), Error> {
         let unproved = || Error::Unavailable { detail: "no receipt shows that use".into() };
         let receipt = self.receipt(scope, &Lookup::Id(claimed.result.ok_or_else(unproved)?.id)).await?;
         let content = &receipt.entry().submission.content;
@@ -191,7 +196,8 @@ impl Client {
             return Err(unproved());
         }
         let result = Some(FirstResult::new(receipt.id(), receipt.index(), receipt.outcomes()));
-        let first = FirstUse { height: receipt.height(), time: receipt.header().time, job: claimed.job, result };
+        let first =
+            FirstUse { height: receipt.height(), time: receipt.header().time, job: claimed.job, result };
         let contents = contents_mark(name, &content.action).to_vec().into();
         Ok((first, UsedBy { contents, is_further_payer: false }))
     }

@@ -106,7 +106,12 @@ impl<'a> Candidate<'a> {
         };
         let padded: Vec<_> = all.iter().map(pad).collect();
         hash_each(&ID, all.len(), |i| &padded[i].0, |i, hash| all[i].id_key = prefix(Digest(hash)));
-        hash_each(&CONTENTS_MEMO, all.len(), |i| &padded[i].1, |i, hash| all[i].contents = prefix(Digest(hash)));
+        hash_each(
+            &CONTENTS_MEMO,
+            all.len(),
+            |i| &padded[i].1,
+            |i, hash| all[i].contents = prefix(Digest(hash)),
+        );
         all
     }
 

@@ -90,7 +90,12 @@ impl Reader {
 
     /// Whether `used`, a record of this name, is of a submission that another payer led. Only the ledger's own records from
     /// version 1 have no result either.
-    pub fn is_further_payer(&self, (scope, part): (Scope, u32), label: &str, used: &NameRecord) -> Result<bool, NameError> {
+    pub fn is_further_payer(
+        &self,
+        (scope, part): (Scope, u32),
+        label: &str,
+        used: &NameRecord,
+    ) -> Result<bool, NameError> {
         if used.first.result.is_some() || used.first.height >= self.upgrade_height() {
             return Ok(used.first.result.is_none());
         }

@@ -206,7 +206,10 @@ fn lists_that_a_program_sent_under_the_old_release_are_reported_as_they_were_pai
     assert_eq!(gained(50), 2_000);
 
     folder.write("short.csv", "from,to,amount\n1,2,100\n3,777777,700\n");
-    assert_eq!(folder.run("submit short.csv --name short --key firm.key --results results.csv").json["refused"], 1);
+    assert_eq!(
+        folder.run("submit short.csv --name short --key firm.key --results results.csv").json["refused"],
+        1
+    );
     let results = std::fs::read_to_string(folder.path("results.csv")).unwrap();
     folder.write("mended.csv", &results.replace(",777777,", ",4,"));
     for _ in 0..2 {

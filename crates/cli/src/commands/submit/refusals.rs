@@ -76,7 +76,9 @@ async fn find(
         let uses = client.first_uses(job, &asked).await?;
         for (place, (&payer, rows)) in unseen.iter_mut().enumerate() {
             let record = *rows.values().next().expect("it has rows left");
-            let Some(first) = uses.uses[place].clone() else { return Ok(Err((record, not_its_line(payer, job)))) };
+            let Some(first) = uses.uses[place].clone() else {
+                return Ok(Err((record, not_its_line(payer, job))));
+            };
             let is_of_further_payer = uses.is_further_payer(place);
             if is_of_further_payer && whole.is_none() {
                 whole =

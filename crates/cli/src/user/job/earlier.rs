@@ -67,7 +67,8 @@ impl Job {
         earlier.is_old = found.uses.iter().flatten().any(|first| found.is_old(first));
         // A program may have sent the whole list as one submission, whose result only the first payer keeps.
         let is_one = self.payers.len() > 1 && self.transfers.len() <= limits::SUBMISSION_TRANSFERS_MAX;
-        let whole = is_one.then(|| self.verdicts_of(&found, 0, (0, &Vec::from_iter(0..self.transfers.len()))));
+        let whole =
+            is_one.then(|| self.verdicts_of(&found, 0, (0, &Vec::from_iter(0..self.transfers.len()))));
         if let Some(all) = whole.flatten() {
             let own = |lines: &Vec<usize>| lines.iter().map(|line| all[*line]).collect();
             let verdicts = self.payers.iter().map(own).enumerate().collect();
@@ -148,7 +149,12 @@ impl Job {
     }
 
     /// None unless the use at this `place` is of this job's `part` with exactly these `lines`.
-    fn verdicts_of(&self, found: &FirstUses, place: usize, (part, lines): (usize, &[usize])) -> Option<Vec<Verdict>> {
+    fn verdicts_of(
+        &self,
+        found: &FirstUses,
+        place: usize,
+        (part, lines): (usize, &[usize]),
+    ) -> Option<Vec<Verdict>> {
         let first = found.uses[place].as_ref().filter(|first| first.job == job_mark(&self.name.job))?;
         let verdicts: Vec<_> = match &first.result {
             Some(result) => finals(result.outcomes(), (first.height, result.index), result.id, true)
