@@ -154,7 +154,7 @@ fn agreed(answers: &[FirstUses], witnesses: usize) -> FirstUses {
     };
     let agreed = |place: usize| {
         let words = answers.iter().filter_map(|answer| answer.uses.get(place).zip(answer.used_by.get(place)));
-        common(words, witnesses).map(|(first, by)| (FirstUse::clone(first), UsedBy::clone(by)))
+        common(words, witnesses).map(|(first, by)| (first.clone(), by.clone()))
     };
     let oldest = answers.iter().map(|answer| answer.oldest).min().unwrap_or_default();
     let (uses, used_by) = (0..).map_while(agreed).unzip();
