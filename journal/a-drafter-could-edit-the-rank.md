@@ -11,6 +11,6 @@ Validators now report their uptime, and `show` wants a rank between the last of 
 
 **Tests.** `a_decision_whose_rank_would_outdate_no_id_is_not_borne_out`, `a_rank_must_lie_between_the_last_start_that_it_names_and_the_present`.
 
-**What is left.** `approve` works offline, so it cannot check this, as with all else that rests on the validators. `submit` does not either: whoever holds the approvals could go round it.
+**Later.** `approve`, `submit` and the validators [check it too](one-slow-clock-dates-a-decision.md).
 
 **Cost.** A liar that claims to have just started must be named in `--without`. If the validators' time jumps after the draft, the members may have to propose again.
