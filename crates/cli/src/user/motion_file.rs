@@ -74,21 +74,21 @@ impl<M: Business> MotionFile<M> {
         motion: M,
         path: &Path,
     ) -> Result<Report, Failure> {
-        Self::propose_with(client, newest, (motion, &[]), path).await
+        Self::draft(client, motion, (operators_after(client, newest).await?, &[]), path)
     }
 
-    pub async fn propose_with(
+    /// Writes a file without approvals, for the members with these keys.
+    pub fn draft(
         client: &Client,
-        newest: &Header,
-        (motion, handoffs): (M, &[Handoff]),
+        motion: M,
+        (operators, handoffs): (Vec<PublicKey>, &[Handoff]),
         path: &Path,
     ) -> Result<Report, Failure> {
         if path.exists() {
             return Err(Failure::file(path, "it exists, and may hold approvals: name a new file"));
         }
         let genesis = &client.network().genesis;
-        let operators =
-            Some(operators_after(client, newest).await?).filter(|keys| *keys != genesis.operators());
+        let operators = Some(operators).filter(|keys| *keys != genesis.operators());
         let handoffs = handoffs.iter().map(|handoff| hex::encode(encode(handoff))).collect();
         let file =
             Self { network: *client.network_id(), motion, approvals: BTreeMap::new(), operators, handoffs };

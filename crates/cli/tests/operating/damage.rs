@@ -93,6 +93,37 @@ fn new_machines_copy_from_a_standstill_before_they_go_back_to_old_keys() {
     recover_from_a_standstill_before_new_keys(6, true);
 }
 
+/// The only disk stands still between two switches, and before two new operator keys. It shows all their handoffs.
+#[test]
+fn a_recovery_from_a_standstill_names_what_lay_beyond_the_hole_and_takes_the_old_operator_keys() {
+    let net = &mut Net::start(100);
+    let folder = &net.folder;
+    folder.run("switch now --to hotstuff --in-blocks 3").done();
+    let kept = folder.run("transfer --from 0 --to 1 --amount 1 --validator 0").done()["height"].clone();
+    folder.run("transfer --from 0 --to 1 --amount 2 --reference rotten --validator 0").done();
+    folder.run("switch now --to pbft --in-blocks 3").done();
+    for member in [3, 2] {
+        let key = folder.run(&format!("keygen --out {member}.key")).done()["public_key"].clone();
+        let (file, key) = (format!("{member}.json"), key.as_str().unwrap());
+        folder.run(&format!("operator propose {file} --member {member} --public-key {key}")).done();
+        approve(folder, &format!("operator approve {file}"));
+        let epoch = number(&folder.await_status(|status| status["voters"] == 4)["epoch"]);
+        folder.run(&format!("operator submit {file} --member 0")).done();
+        folder.await_status(|status| number(&status["epoch"]) > epoch);
+    }
+    (0..2).for_each(|_| _ = folder.run("transfer --from 0 --to 1 --amount 3 --validator 0").done());
+    net.processes.kill_all();
+    rot(net, ValidatorId(0), "rotten");
+    (1..4).for_each(|n| fs::remove_dir_all(folder.path(format!("validator-{n}/data"))).unwrap());
+    net.processes.start_all().unwrap();
+    await_stall_from(folder, &ALL, &kept);
+    let undone = &folder.run("recover propose decision.json --accept-loss").done()["undone"];
+    assert_eq!((&undone["protocol"], &undone["operator_keys"]), (&json!("hotstuff"), &json!([2, 3])));
+    approve(folder, "recover approve decision.json");
+    folder.run("recover submit decision.json --timeout 100").done();
+    assert_eq!(folder.run("balance 1").done()["balance"], 101);
+}
+
 /// The others have lost their disks. Validator 1 runs with a key that the only log lacks, and validator 2 has no link.
 #[test]
 fn propose_says_what_keeps_each_validator_from_copying_a_standstill() {

@@ -177,12 +177,15 @@ pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>, m
     answers.iter().filter(remembers).count() > committee.size() - weakest.least_quorum() + liars
 }
 
-/// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or into a later epoch.
-pub fn lost<'a>(kept: &EpochChain, known: impl Iterator<Item = &'a EpochChain>) -> Option<EpochChain> {
+/// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or beyond its `epoch`.
+pub fn lost<'a>(
+    (kept, epoch): (&EpochChain, EpochNumber),
+    known: impl Iterator<Item = &'a EpochChain>,
+) -> Option<EpochChain> {
     let leads_on = |its: &EpochChain| {
         its.later_recoveries(kept).next().is_none()
             && its.has_era(kept.current().era())
-            && its.current().epoch > kept.current().epoch
+            && its.current().epoch > epoch
     };
     let beyond = known.filter(|its| kept.later_recoveries(its).next().is_some() || leads_on(its));
     beyond.max_by_key(|its| (its.newest_recovery(), its.current().epoch)).cloned()
@@ -240,6 +243,6 @@ mod tests {
         let answers = [answer(20, 0, 2), answer(5, 1 << 63, 0)];
         assert_eq!(places(&answers, None), [Place::Standing, Place::Disputed]);
         assert_eq!(places(&answers, Some(&answers[1].chain)), [Place::GivenUp, Place::Standing]);
-        assert!(lost(&answers[0].chain, [&answers[1].chain].into_iter()).is_some());
+        assert!(lost((&answers[0].chain, EpochNumber(2)), [&answers[1].chain].into_iter()).is_some());
     }
 }

@@ -23,7 +23,7 @@ pub struct Findings {
     pub certified: Header,
     /// The slot of that certificate, unless the block ends its epoch.
     slot: Option<Slot>,
-    /// The epochs of its chain, and the validator that showed them.
+    /// The epochs of its chain as far as that block, and the validator that showed them.
     pub epochs: EpochChain,
     holder: ValidatorId,
     /// Those of the epoch that follows that block.
@@ -76,6 +76,8 @@ impl Findings {
             let slot = certificate.filter(|_| certified.next_epoch.is_none()).map(|its| its.statement.slot);
             let epoch = certified.next_epoch.as_ref().map_or(certified.epoch, |next| next.number);
             let Ok(signers) = chain.signers(epoch) else { continue };
+            // A validator in a standstill shows the handoffs of its whole log, also those beyond the hole.
+            let epochs = if chain.current().epoch > epoch { chain.before(epoch) } else { chain.clone() };
             let mut views: Vec<_> = those(Place::Standing).map(|answer| answer.view.clone()).collect();
             unproved.extend(
                 views.extract_if(.., |view| view.engine.height > certified.height).map(|view| view.validator),
@@ -91,7 +93,6 @@ impl Findings {
             return Ok(Self {
                 certified,
                 slot,
-                epochs: chain.clone(),
                 holder: *holder,
                 signers,
                 views,
@@ -99,7 +100,8 @@ impl Findings {
                 unproved,
                 disputed: those(Place::Disputed).map(|answer| answer.view.validator).collect(),
                 strays: strays.into_iter().collect(),
-                lost: chains::lost(chain, known.chain(checkpoint)),
+                lost: chains::lost((&epochs, epoch), known.chain(checkpoint)),
+                epochs,
                 accounts,
                 past_remembered_under,
                 receipted: Vec::new(),
@@ -238,7 +240,8 @@ impl Findings {
         let begun = given_up
             .filter_map(|its| Some((its.recovery()?.rank()? % RANK_STEP) as u32 * ACCOUNTS_UNSEEN))
             .max();
-        let protocol = &self.epochs.current().config.protocol;
+        let protocol = (self.certified.next_epoch.as_ref())
+            .map_or(self.epochs.protocol_of(&self.certified), |next| &next.protocol);
         let replaced = |keys: fn(&EpochChain) -> &[PublicKey]| {
             let differs = |member: &ValidatorId| {
                 self.lost
@@ -252,8 +255,8 @@ impl Findings {
             protocol: self
                 .lost
                 .as_ref()
-                .filter(|lost| lost.current().config.protocol != *protocol)
-                .map(|_| protocol.clone()),
+                .filter(|lost| lost.current().config.protocol != protocol)
+                .map(|_| protocol.into()),
             validator_keys: replaced(|epochs| &epochs.current().keys),
             operator_keys: replaced(EpochChain::operators),
             switch: self.certified.pending_switch.clone(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use switchyard_client::{Client, Options};
+use switchyard_client::Client;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
@@ -108,13 +108,6 @@ impl Asking {
             }
             sleep(DELIVERY_INTERVAL).await;
         }
-    }
-
-    /// A client that believes `epochs`. The folder's checkpoint may pin others, which the recovery is about to give up.
-    fn on_chain(&self, client: &Client, epochs: &EpochChain) -> Result<Client, Failure> {
-        let mut network = client.network().clone();
-        network.checkpoint = Some(epochs.clone());
-        Ok(Client::new(network, Options { only: self.net.validator, timeout: self.net.timeout })?)
     }
 }
 
@@ -228,10 +221,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 findings.require_numbers_known(&decision)?;
             }
             let found = findings.report(&decision);
-            let client = asking.on_chain(&client, &findings.epochs)?;
             let proof = if decision.date().is_some() { &[][..] } else { findings.latest().handoffs() };
-            let report =
-                MotionFile::propose_with(&client, &findings.certified, (decision, proof), &file).await?;
+            let operators = findings.epochs.operators().to_vec();
+            let report = MotionFile::draft(&client, decision, (operators, proof), &file)?;
             Ok(report.followed_by(found))
         }
         Step::Show { retiring, copies: Copies { files, asking } } => {
