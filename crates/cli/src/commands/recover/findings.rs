@@ -26,6 +26,8 @@ pub struct Findings {
     /// The epochs of its chain as far as that block, and the validator that showed them.
     pub epochs: EpochChain,
     holder: ValidatorId,
+    /// The newest in that validator's log, whose keys its links take.
+    pub linked: Signers,
     /// Those of the epoch that follows that block.
     signers: Signers,
     /// Of the validators on that chain.
@@ -94,6 +96,7 @@ impl Findings {
                 certified,
                 slot,
                 holder: *holder,
+                linked: Signers::clone(chain.current()),
                 signers,
                 views,
                 clocks: Clocks(those(Place::Standing).map(|answer| answer.reading).collect()),
@@ -654,6 +657,7 @@ mod tests {
             signers: EpochChain::new(&genesis).signers(EpochNumber(1)).unwrap(),
             epochs: EpochChain::new(&genesis),
             holder: ValidatorId(0),
+            linked: Signers::clone(EpochChain::new(&genesis).current()),
             views,
             clocks: Clocks::default(),
             unproved: Vec::new(),

@@ -50,7 +50,7 @@ pub async fn copy_from(client: &Client, asking: &Asking, findings: &Findings) ->
 /// Says what keeps the `laggards` from the `sources`, whose links take the keys of the last epoch in their logs.
 fn not_copied(findings: &Findings, sources: &[View], laggards: &[View]) -> Failure {
     let numbers = |views: &[View]| views.iter().map(|view| view.validator).collect::<Vec<_>>();
-    let (height, newest, behind) = (findings.certified.height, findings.epochs.current(), numbers(laggards));
+    let (height, newest, behind) = (findings.certified.height, &findings.linked, numbers(laggards));
     let hears_a_source = |view: &View| {
         sources.iter().any(|source| {
             view.engine.peers.iter().any(|peer| peer.live && peer.validator == source.validator)
