@@ -173,6 +173,6 @@ impl Core {
         self.fetcher.committed(self.now, true);
         self.leader = None;
         self.timers.heartbeat = self.now;
-        if self.is_cleared(&ended.exit, last) { self.readmit() } else { self.rejoin_if_named(last) }
+        self.enter_if_cleared(ended.exit, last);
     }
 }

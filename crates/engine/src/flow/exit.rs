@@ -7,32 +7,65 @@
 //! That takes a majority, which may be all the voters that there are. So they hold back their seals of the last block
 //! until enough validators vote or have their answers. Safety does not rest on that.
 //!
-//! The answers go with the epoch, whose keys gave them, and with the engine, which a start from a snapshot replaces. So a
-//! validator says that it has them only once it has caught up with the voter that asks.
+//! The answers go with the epoch, whose keys gave them. So a validator says that it has them only once it has caught up with
+//! the voter that asks, and has saved them. After a restart they show only that no process before the one that asked has
+//! entered the new epoch. The disk has recorded all since then, so the validator asks its peers whether that disk is
+//! current, as any other does.
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::*;
 
 /// How far a validator without its disk may have sealed. No read is ever settled by that answer.
 const ANY_HEIGHT: Height = Height(u64::MAX);
 
-/// The answers to probes that have this start's own nonce, which no read uses.
+/// What each voter of a crash epoch first said that it had sealed.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Alibi {
+    epoch: EpochNumber,
+    era: Era,
+    answers: Vec<Option<Height>>,
+}
+
+impl Alibi {
+    /// Whether its epoch has led into a Byzantine one, by a block that had no certificate when the answers were asked for.
+    /// The members' decision says for itself whom it readmits.
+    fn holds_in(&self, epochs: &EpochChain) -> bool {
+        let (Ok(ended), Ok(next)) = (epochs.signers(self.epoch), epochs.signers(self.epoch.next())) else {
+            return false;
+        };
+        let Some(Handoff { header: last, certificate }) = epochs.handoffs().after(self.epoch).first() else {
+            return false;
+        };
+        let committee = ended.committee();
+        let spared = committee.size() - ended.sealers_needed(FaultModel::Byzantine);
+        let witnesses = self.answers.iter().flatten().filter(|sealed| **sealed < last.height).count();
+        (last.epoch, epochs.before(self.epoch).current().era()) == (self.epoch, self.era)
+            && !certificate.statement.slot.round.is_decided()
+            && ended.model < next.model
+            && witnesses > spared + committee.liars_max()
+    }
+}
+
 pub struct Exit {
-    /// What each voter first said that it had sealed.
-    alibi: Vec<Option<Height>>,
+    /// The answers to probes that have this start's own nonce, which no read uses.
+    answers: Vec<Option<Height>>,
+    /// The same, with those of an earlier start on this disk if there were any, once they are as many as are sure to come.
+    alibi: Option<Alibi>,
+    /// Checkpoints beyond this mark hold the alibi.
+    saved_after: Mark,
     /// When each peer without its disk last said that it is ready to seal the last block.
     seconders: Vec<Option<Time>>,
 }
 
 impl Exit {
     pub fn new(committee: Committee) -> Self {
-        Self { alibi: vec![None; committee.size()], seconders: vec![None; committee.size()] }
+        let (answers, seconders) = (vec![None; committee.size()], vec![None; committee.size()]);
+        Self { answers, alibi: None, saved_after: Mark::default(), seconders }
     }
 
-    /// Whether the block at `last`, which ends the crash `epoch`, had no certificate when this process started.
-    fn has_alibi(&self, epoch: &Signers, last: Height) -> bool {
-        let committee = epoch.committee();
-        let spared = committee.size() - epoch.sealers_needed(FaultModel::Byzantine);
-        self.alibi.iter().flatten().filter(|sealed| **sealed < last).count() > spared + committee.liars_max()
+    pub fn alibi(&self) -> Option<Alibi> {
+        self.alibi.clone()
     }
 }
 
@@ -48,7 +81,9 @@ impl Core {
 
     pub(super) fn ask_for_alibi(&mut self) {
         if self.needs_alibi() {
-            self.probe(|core, peer| core.peers[peer].voting && core.epoch.exit.alibi[peer.index()].is_none());
+            self.probe(|core, peer| {
+                core.peers[peer].voting && core.epoch.exit.answers[peer.index()].is_none()
+            });
         }
     }
 
@@ -65,7 +100,33 @@ impl Core {
         match height {
             _ if era != self.chain.position().era => {}
             ANY_HEIGHT => exit.seconders[from.index()] = Some(self.now),
-            _ => _ = exit.alibi[from.index()].get_or_insert(height),
+            _ => {
+                exit.answers[from.index()].get_or_insert(height);
+                self.note_alibi(from, height);
+            }
+        }
+    }
+
+    fn note_alibi(&mut self, from: ValidatorId, height: Height) {
+        let (epoch, answers) = (self.chain.epochs.current(), self.epoch.exit.answers.clone());
+        if let Some(alibi) = &mut self.epoch.exit.alibi {
+            alibi.answers[from.index()].get_or_insert(height);
+        } else if answers.iter().flatten().count() >= epoch.quorum() && self.needs_alibi() {
+            self.epoch.exit.alibi = Some(Alibi { epoch: epoch.epoch, era: epoch.era(), answers });
+            // The next start must not find the log short of a mark that has outlived the lost disk.
+            self.pass_serial(self.peers.network_time(self.now).0);
+            self.epoch.exit.saved_after = self.mark;
+            self.outbox.want_checkpoint();
+        }
+    }
+
+    /// Starts a validator that may have forgotten a vote, from a disk that has lost nothing since it saved the `alibi`.
+    pub(super) fn resume_with(&mut self, reason: String, alibi: Alibi) {
+        if !alibi.holds_in(&self.chain.epochs) {
+            let epoch = self.chain.epochs.current();
+            self.epoch.exit.alibi =
+                Some(alibi).filter(|its| (its.epoch, its.era) == (epoch.epoch, epoch.era()));
+            self.follow(reason);
         }
     }
 
@@ -77,7 +138,8 @@ impl Core {
             && self.guard.is_listed_in(epoch)
             && its.epoch == own.epoch
             && its <= own
-            && self.epoch.exit.alibi.iter().flatten().count() >= epoch.quorum()
+            && self.epoch.exit.alibi.is_some()
+            && self.outbox.mark.is_some_and(|saved| saved.mark > self.epoch.exit.saved_after)
     }
 
     pub(super) fn offer_to_second(&mut self, to: ValidatorId, nonce: u128) {
@@ -113,13 +175,20 @@ impl Core {
         }
     }
 
-    /// Whether this validator may vote in the epoch that `last` has opened, by the answers that it had in the one before.
-    /// The members' decision says for itself whom it readmits.
-    pub(super) fn is_cleared(&self, exit: &Exit, last: &Commit) -> bool {
-        let Ok(ended) = self.chain.epochs.signers(last.epoch) else { return false };
-        self.may_be_cleared()
-            && !last.certificate.statement.slot.round.is_decided()
-            && ended.model < self.chain.epochs.current().config.model
-            && exit.has_alibi(&ended, self.chain.tip.height)
+    /// `last` has opened an epoch, and `exit` is of the one before.
+    pub(super) fn enter_if_cleared(&mut self, exit: Exit, last: &Commit) {
+        let epochs = &self.chain.epochs;
+        let alibi = exit.alibi.filter(|its| self.may_be_cleared() && its.holds_in(epochs));
+        let is_own = |alibi: &Alibi| Alibi { answers: exit.answers, ..*alibi }.holds_in(epochs);
+        let is_cleared = alibi.is_some();
+        if alibi.as_ref().is_some_and(is_own) {
+            return self.readmit();
+        }
+        self.rejoin_if_named(last);
+        if is_cleared && self.is_following() {
+            // Peers would take a mark of the new epoch for one that the disk has lost. The last checkpoint will do.
+            self.outbox.forgo_checkpoint();
+            self.recovery.ask(self.mark);
+        }
     }
 }

@@ -133,7 +133,7 @@ impl Core {
 
     /// Makes the marks to come outrank those that a lost disk has signed, on this chain or one that was given up.
     /// No disk writes a checkpoint each microsecond, so the time is beyond them all. A wrong clock costs a rejoin.
-    fn pass_serial(&mut self, serial: u64) {
+    pub(super) fn pass_serial(&mut self, serial: u64) {
         self.mark.serial = self.mark.serial.max(serial);
     }
 

@@ -3,15 +3,26 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_protocol::{Note, Place, Reported, Reputation, Start};
 
+use super::exit::Alibi;
 use super::*;
 use crate::chain::Sealed;
 use crate::voting::guard::HighWater;
+
+/// Why the validator may have forgotten a vote.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+enum Amnesia {
+    #[default]
+    None,
+    Whole(String),
+    /// It has cast no such vote beyond a crash epoch, if the alibi holds.
+    Bounded(String, Alibi),
+}
 
 /// A checkpoint's state.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Saved {
     /// Outlives the epoch, until a rejoin. The rest is of the mark's epoch.
-    amnesia: Option<String>,
+    amnesia: Amnesia,
     high_water: HighWater,
     sealed: Sealed,
     /// Comes last, since the log does not write again an ending that has not changed.
@@ -21,7 +32,7 @@ struct Saved {
 /// What still holds of `checkpoint` in the epoch that the disk ends in.
 fn restore(checkpoint: Option<&Checkpoint>, epoch: EpochNumber) -> Saved {
     let Some(Checkpoint { mark, state }) = checkpoint else { return Saved::default() };
-    let lost = |reason: &str| Saved { amnesia: Some(reason.into()), ..Saved::default() };
+    let lost = |reason: &str| Saved { amnesia: Amnesia::Whole(reason.into()), ..Saved::default() };
     match borsh::from_slice::<Saved>(state) {
         Err(_) => lost("its last checkpoint cannot be read"),
         Ok(_) if mark.epoch > epoch => lost("its chain ends before its last checkpoint"),
@@ -41,7 +52,7 @@ impl Core {
         let (me, committee) = (config.me, epochs.current().committee());
         let saved = restore(checkpoint.as_ref(), epochs.current().config.number);
         let mark = checkpoint.map(|checkpoint| checkpoint.mark).unwrap_or_default();
-        let amnesia = amnesia.or(saved.amnesia);
+        let amnesia = amnesia.map_or(saved.amnesia, Amnesia::Whole);
         let pace = Pace::new(committee, None, ms(0), 0.0);
         let mut core = Self {
             now,
@@ -82,8 +93,12 @@ impl Core {
         if let Some(reason) = standstill {
             tracing::warn!(reason, "standing still until its peers have supplied what its disk has lost");
             core.recovery.stand_still(reason);
-        } else if let Some(reason) = amnesia {
-            core.follow(reason);
+        } else {
+            match amnesia {
+                Amnesia::None => {}
+                Amnesia::Whole(reason) => core.follow(reason),
+                Amnesia::Bounded(reason, alibi) => core.resume_with(reason, alibi),
+            }
         }
         let logged: Vec<_> = uncertified.iter().flat_map(|(_, batches)| batches.clone()).collect();
         core.chain.restore(now, uncertified, &mut core.mempool.pool, &mut core.outbox);
@@ -98,7 +113,11 @@ impl Core {
         let epoch = self.epoch_number();
         if self.outbox.needs_checkpoint() {
             let saved = Saved {
-                amnesia: self.recovery.amnesia().map(String::from),
+                amnesia: match (self.recovery.amnesia(), self.epoch.exit.alibi()) {
+                    (None, _) => Amnesia::None,
+                    (Some(reason), None) => Amnesia::Whole(reason.into()),
+                    (Some(reason), Some(alibi)) => Amnesia::Bounded(reason.into(), alibi),
+                },
                 high_water: self.guard.high_water(),
                 sealed: self.chain.sealed().clone(),
                 module: module().map(votes::to_wire).or_else(|| self.epoch.saved_module.take()),

@@ -134,6 +134,12 @@ impl Recovery {
         self.state = State::Following(reason);
     }
 
+    /// As at a start whose log reaches that mark.
+    pub fn ask(&mut self, logged: Mark) {
+        (self.state, self.logged) = (State::Asking, logged);
+        self.reports.fill(None);
+    }
+
     pub fn stand_still(&mut self, reason: String) {
         self.state = State::StandingStill(reason);
     }

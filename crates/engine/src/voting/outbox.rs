@@ -88,6 +88,10 @@ impl Outbox {
         self.checkpoint_wanted = true;
     }
 
+    pub fn forgo_checkpoint(&mut self) {
+        self.checkpoint_wanted = false;
+    }
+
     /// Whether all that has been signed or asked to be saved is on disk.
     pub fn is_durable(&self) -> bool {
         !self.checkpoint_wanted && self.writes.is_empty()

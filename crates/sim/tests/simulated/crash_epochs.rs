@@ -561,9 +561,8 @@ fn new_disks_vote_after_a_switch_out_of_raft_although_they_restart_on_the_way() 
     });
 }
 
-/// A known issue. The new disks lose their answers, and the voters can no longer say that they have yet to seal.
+/// The voters can no longer say that they have yet to seal.
 #[test]
-#[should_panic(expected = "the new epoch has too few voters")]
 fn new_disks_vote_after_a_switch_out_of_raft_although_they_restart_as_the_seals_leave() {
     let absent = [3, 4];
     let mut cluster = lose_disks_at_the_switch(quiet(lean("raft", 5)), &absent);
@@ -582,6 +581,62 @@ fn new_disks_vote_after_a_switch_out_of_raft_although_they_restart_as_the_seals_
         "the new epoch has too few voters"
     );
     all_settle(&mut cluster, &everyone);
+}
+
+/// The new disks cut their power at one moment after another, from when the seals leave until they vote.
+#[test]
+fn new_disks_vote_after_a_switch_out_of_raft_whenever_they_lose_power() {
+    for (validators, is_new_machine) in [(5, false), (7, true)] {
+        for delay in 0..12 {
+            let absent: Vec<_> = (validators / 2 + 1..validators).collect();
+            let mut cluster = lose_disks_at_the_switch(quiet(lean("raft", validators)), &absent);
+            let (everyone, before) = (cluster.everyone(), last_seal(&cluster));
+            absent.iter().filter(|_| is_new_machine).for_each(|&machine| cluster.wipe_mark(machine));
+            absent.iter().for_each(|&machine| cluster.restart(machine));
+            cluster.expect("the seals leave", SOON, |cluster| last_seal(cluster) != before);
+            cluster.run_for(millis(delay));
+            for _ in 0..2 {
+                absent.iter().for_each(|&machine| cluster.cut_power(machine));
+                absent.iter().for_each(|&machine| cluster.restart(machine));
+                cluster.run_for(millis(delay));
+            }
+            cluster.expect_voting(&everyone, seconds(15));
+            assert_eq!(cluster.epoch().config.protocol, "pbft");
+            all_settle(&mut cluster, &everyone);
+            cluster.audit();
+        }
+    }
+}
+
+/// Each backup holds an alibi, and none of the votes after the switch. The others are too few to readmit them.
+#[test]
+fn a_backup_that_holds_an_alibi_does_not_vote_again_after_the_switch() {
+    for is_image in [false, true] {
+        let absent = [3, 4];
+        let mut cluster = lose_disks_at_the_switch(quiet(lean("raft", 5)), &absent);
+        let (everyone, before) = (cluster.everyone(), last_seal(&cluster));
+        absent.iter().for_each(|&machine| cluster.restart(machine));
+        cluster.expect("the seals leave", SOON, |cluster| last_seal(cluster) != before);
+        let backups = absent.map(|machine| (machine, cluster.back_up(machine)));
+        cluster.expect_voting(&everyone, seconds(15));
+        all_settle(&mut cluster, &everyone);
+        absent.iter().for_each(|&machine| cluster.kill(machine));
+        for (machine, backup) in &backups {
+            if is_image {
+                cluster.restore_all(*machine, backup)
+            } else {
+                cluster.restore_data(*machine, backup)
+            }
+            cluster.restart(*machine);
+        }
+        cluster.run_for(seconds(15));
+        for machine in absent {
+            assert!(
+                cluster.status(machine).unwrap().epoch > PILOT && !cluster.is_voting(machine),
+                "{cluster}"
+            );
+        }
+    }
 }
 
 /// Three of seven and two liars go on under PBFT. One other has sealed the pilot's last block, and one has not. The three
