@@ -58,6 +58,10 @@ impl Reader {
             Request::OldNames { upgrade, page } => {
                 stored(Reply::OldNames(self.old_names.serve(upgrade, page, meter)))
             }
+            Request::FurtherPayers(ref question) => match self.answer_survey(question, meter) {
+                Some(answer) => stored(Reply::FurtherPayers(answer)),
+                None => Ok(Vec::new()),
+            },
             Request::Names { number } => {
                 stored(Reply::Names { number, bytes: self.archive.serve(number, meter).as_ref().map(encode) })
             }

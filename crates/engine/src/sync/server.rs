@@ -17,7 +17,11 @@ use crate::wire::{Lane, Message, Position, Request, take_newest};
 const ANSWER_BYTES_MIN: usize = 8 << 10;
 
 fn bytes_of(request: &Request) -> usize {
-    let listed = if let Request::Batches { batches, .. } = request { size_of_val(&batches[..]) } else { 0 };
+    let listed = match request {
+        Request::Batches { batches, .. } => size_of_val(&batches[..]),
+        Request::FurtherPayers(question) => question.len(),
+        _ => 0,
+    };
     size_of::<Request>() + listed
 }
 

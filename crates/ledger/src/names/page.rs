@@ -101,6 +101,10 @@ impl NamePage {
         self.records_from(0).map(|(key, _)| key)
     }
 
+    pub fn records(&self) -> impl Iterator<Item = (Key, NameRecord)> {
+        self.records_from(0).map(|(key, offset)| (*key, self.record_at(offset)))
+    }
+
     /// The ledger's own book has at most one record under a key.
     pub fn find(&self, key: &Key) -> impl Iterator<Item = NameRecord> {
         self.records_from(0).filter(move |(its, _)| *its == key).map(|(_, offset)| self.record_at(offset))

@@ -75,7 +75,12 @@ impl Pass {
                 if joins { before.start.min(held.start)..before.end.max(held.end) } else { held.clone() };
         }
         let newest = Height(held.end.0 - 1);
-        own.source = Some(Source { newest: (newest, history.lineage(newest)), witnesses: Vec::new() });
+        // The edition may have been kept from a disk that had come further.
+        let further = own.source.as_ref().map(|source| source.newest).filter(|(height, _)| *height > newest);
+        own.source = Some(Source {
+            newest: further.unwrap_or((newest, history.lineage(newest))),
+            witnesses: Vec::new(),
+        });
         own.save()
     }
 }

@@ -7,6 +7,7 @@ use switchyard_ledger::{NamePage, Shelf};
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 
+use super::questions::Record;
 use super::{Shelves, Upgrade};
 use crate::archive::Keeper;
 use crate::archive::run::Run;
@@ -88,25 +89,44 @@ impl Edition {
         let mut edition = Self { keeper, covered: first..end, source, is_sure };
         if edition.keeper.archive.pages() < pages {
             tracing::warn!(file = name, "some old names are lost, and will be copied or fetched again");
-            edition.covered = Height(0)..Height(0);
-            edition.salvage(shelves)?;
+            edition.retain(shelves, |_| true)?;
         }
         Ok(edition)
     }
 
-    /// Chains the pages anew, with empty ones in place of the damaged. A crash leaves the rest to the next start.
-    fn salvage(&mut self, Shelves { disks, network, run_pages, .. }: &Shelves) -> Result<(), StoreError> {
-        let (archive, (first, mut before)) = (self.keeper.archive.clone(), self.keeper.archive.end());
+    /// Chains the pages anew, with the records that `is_kept`, and with empty pages in place of the damaged. It returns how
+    /// many it has left out, and no longer claims to lack none. A crash leaves the rest to the next start.
+    pub fn retain(
+        &mut self,
+        Shelves { disks, network, run_pages, .. }: &Shelves,
+        mut is_kept: impl FnMut(&Record) -> bool,
+    ) -> Result<usize, StoreError> {
+        let (archive, mut before, mut left_out) = (self.keeper.archive.clone(), Digest::ZERO, 0);
         let count = archive.slots.count()?;
+        self.covered = Height(0)..Height(0);
         self.write_note(count)?;
-        for number in first..count {
-            let mut page: NamePage = archive.read(number)?.unwrap_or_default();
-            page.before = before;
-            archive.store(number, &page)?;
+        for number in 0..count {
+            let (old, mut page) = (archive.read(number)?, NamePage::after(before));
+            for record in old.iter().flat_map(NamePage::records) {
+                left_out += usize::from(!(is_kept(&record) && page.add(&record.0, &record.1)));
+            }
+            if old.as_ref() != Some(&page) {
+                archive.store(number, &page)?;
+            }
             before = page.digest();
         }
         self.keeper = Keeper::open(disks, &archive.book, *network, *run_pages)?;
-        Ok(())
+        Ok(left_out)
+    }
+
+    /// The newest block of which it has a name. This reads every page.
+    pub fn newest_use(&self) -> Height {
+        let archive = &self.keeper.archive;
+        let pages = (0..archive.pages()).filter_map(|number| archive.stored(number));
+        pages
+            .filter_map(|page| page.records().map(|(_, its)| its.first.height).max())
+            .max()
+            .unwrap_or_default()
     }
 
     pub fn name(&self) -> &str {

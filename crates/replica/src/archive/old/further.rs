@@ -1,7 +1,7 @@
 //! The names that further payers gave before the ledger's revised rules, which the book has only for the first payer.
 //!
-//! A validator copies them from the blocks that it holds, and pruning leaves the copy alone. It asks no peer: nothing shows
-//! that a copy is whole, or that a chain has any such name, so a liar's list could only keep new names from being used.
+//! A validator copies them from the blocks that it holds, and pruning leaves the copy alone. If it lacks blocks, it adds what
+//! a [`Survey`] of its peers' copies shows to be true.
 
 use std::sync::Arc;
 
@@ -11,12 +11,15 @@ use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 
 use super::copy::Pass;
-use super::edition::Edition;
+use super::edition::{Edition, Source};
+use super::questions::{Record, SurveyAnswer, final_block};
+use super::survey::{Own, Survey};
 use super::{Library, Shelves};
+use crate::download::Requests;
 
 const FILE: &str = "further-payers";
 
-pub(super) struct FurtherPayers {
+pub(crate) struct FurtherPayers {
     edition: Edition,
     shelves: Shelves,
     history: History,
@@ -24,37 +27,43 @@ pub(super) struct FurtherPayers {
     /// At the last look: the oldest block held, and whether the revised rules held.
     seen: Option<(Height, bool)>,
     pass: Option<Pass>,
+    survey: Survey,
+    /// The newest block that the edition rested on at the start.
+    reach: Height,
 }
 
 impl FurtherPayers {
     /// Copies all that the history holds and the edition lacks.
-    pub fn open(
+    pub(super) fn open(
         shelves: &Shelves,
+        survey: Survey,
         history: &History,
         ledger: &RwLock<Ledger>,
         library: &Arc<Library>,
     ) -> Result<Self, StoreError> {
         let edition = Edition::open(shelves, FILE)?;
         library.show_further_payers(&edition);
+        let reach = edition.source.as_ref().map_or_else(|| edition.newest_use(), |source| source.newest.0);
         let (shelves, history, library) = (shelves.clone(), history.clone(), library.clone());
-        let mut payers = Self { edition, shelves, history, library, seen: None, pass: None };
+        let mut payers = Self { edition, shelves, history, library, seen: None, pass: None, survey, reach };
         payers.step(ledger, usize::MAX)?;
         Ok(payers)
     }
 
     /// Takes in so many `commits` of those that have come since. True if a new start must mend the edition.
     pub fn step(&mut self, ledger: &RwLock<Ledger>, commits: usize) -> Result<bool, StoreError> {
-        if !self.edition.is_of(&self.history) {
-            tracing::warn!("removing further payers' names that come from a chain that was given up");
-            self.edition.remove()?;
-            (self.edition, self.seen, self.pass) = (Edition::open(&self.shelves, FILE)?, None, None);
-            self.library.show_further_payers(&self.edition);
-        }
         let (oldest, tip) = (self.history.oldest(), self.history.tip().height);
         // The ledger runs ahead of the history, which must hold a revised block before all earlier ones are there.
         let is_revised =
             self.seen.is_some_and(|(_, was_revised)| was_revised) || { ledger.read().is_revised() }
                 && self.unrevised_end(oldest) <= tip;
+        if !self.is_borne_out() {
+            // A history that is still on its way to those blocks says nothing against them.
+            if !is_revised && tip < self.reach {
+                return self.edition.tend();
+            }
+            self.sift()?;
+        }
         let is_news = self.seen.is_none_or(|(held, was_revised)| oldest < held || is_revised && !was_revised);
         if is_news && self.pass.is_none() {
             let held = oldest..self.unrevised_end(oldest);
@@ -69,6 +78,93 @@ impl FurtherPayers {
             self.pass = None;
         }
         self.edition.tend()
+    }
+
+    /// False if the edition may come from a chain that has been given up. An operator may have kept it from another disk,
+    /// with or without its note.
+    fn is_borne_out(&self) -> bool {
+        self.edition.is_of(&self.history) && (self.edition.source.is_some() || self.reach == Height(0))
+    }
+
+    /// Removes the names that this chain shows to be of another, and no others: their blocks may be gone for good.
+    fn sift(&mut self) -> Result<(), StoreError> {
+        let (history, tip) = (&self.history, self.history.tip().height);
+        let recoveries: Vec<_> = history.handoffs().recoveries().map(|its| its.header.height).collect();
+        // Chains part only at a recovery, and a note that disagrees shows that they have.
+        let noted = self.edition.source.as_ref().map(|source| source.newest.0);
+        let parted = noted.and_then(|noted| recoveries.iter().rfind(|height| **height <= noted));
+        let mut last_read: (_, Option<Vec<Record>>) = (Height(0), None);
+        let is_true = |record: &Record| {
+            let height = record.1.first.height;
+            if height > tip || recoveries.first().is_none_or(|first| height < *first) {
+                return height <= tip;
+            }
+            if last_read.0 != height {
+                let of_block = |(Block { header, entries }, _)| {
+                    entries.iter().flat_map(|entry| NameRecord::of_further_payers(entry, &header)).collect()
+                };
+                last_read = (height, final_block(history, height).map(of_block));
+            }
+            last_read
+                .1
+                .as_ref()
+                .map_or(parted.is_none_or(|parted| height < *parted), |its| its.contains(record))
+        };
+        let removed = self.edition.retain(&self.shelves, is_true)?;
+        if removed > 0 {
+            tracing::warn!(removed, "removed further payers' names that come from a chain that was given up");
+        }
+        let newest = self.edition.newest_use();
+        self.edition.source =
+            Some(Source { newest: (newest, history.lineage(newest)), witnesses: Vec::new() });
+        self.edition.save()?;
+        (self.seen, self.pass) = (None, None);
+        self.library.show_further_payers(&self.edition);
+        self.survey.begin_again();
+        Ok(())
+    }
+
+    /// False once it has read every earlier block itself.
+    fn may_lack_some(&self) -> bool {
+        self.history.oldest() > Height(1) && !self.edition.covered.contains(&Height(1))
+    }
+
+    pub fn awaited(&self) -> ValidatorSet {
+        if self.may_lack_some() { self.survey.awaited() } else { ValidatorSet::default() }
+    }
+
+    /// Takes an `answer`, if any, from a peer that is [awaited](Self::awaited), and asks what is due.
+    pub fn ask_peers(
+        &mut self,
+        now: Time,
+        answer: Option<(ValidatorId, SurveyAnswer)>,
+        ledger: &RwLock<Ledger>,
+        requests: &mut Requests,
+    ) -> Result<(), StoreError> {
+        // A pass has begun the next page.
+        if self.pass.is_some() || !self.may_lack_some() || !self.is_borne_out() {
+            return Ok(());
+        }
+        let own = Own { copy: &self.edition.keeper.archive, history: &self.history, ledger };
+        let learnt = self.survey.step(now, answer, &own, requests)?;
+        self.add(learnt)
+    }
+
+    fn add(&mut self, mut records: Vec<Record>) -> Result<(), StoreError> {
+        let Some(newest) = records.iter().map(|(_, record)| record.first.height).max() else { return Ok(()) };
+        tracing::info!(names = records.len(), "learnt names of further payers from peers");
+        let edition = &mut self.edition;
+        // The note goes first, so that no name outlasts its chain.
+        let newest = edition.source.as_ref().map_or(newest, |source| newest.max(source.newest.0));
+        edition.source =
+            Some(Source { newest: (newest, self.history.lineage(newest)), witnesses: Vec::new() });
+        edition.save()?;
+        while !records.is_empty() {
+            let mut page = edition.keeper.next_page();
+            while records.pop_if(|(key, record)| page.add(key, record)).is_some() {}
+            edition.keeper.append(&[page])?;
+        }
+        edition.save()
     }
 
     /// No block from this one on was made under the earlier rules. An unreadable block or an unmarked decision may put it

@@ -95,7 +95,7 @@ impl Library {
     }
 
     /// None if it has no name.
-    fn further_payers(&self) -> Option<Arc<Archive>> {
+    pub(super) fn further_payers(&self) -> Option<Arc<Archive>> {
         self.further_payers.read().as_ref().filter(|archive| archive.pages() > 0).cloned()
     }
 

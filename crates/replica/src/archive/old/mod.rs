@@ -11,6 +11,8 @@ mod edition;
 mod fetch;
 mod further;
 mod library;
+mod questions;
+mod survey;
 
 use std::sync::Arc;
 
@@ -23,6 +25,8 @@ use library::Knowledge;
 pub(crate) use library::Library;
 pub use library::{NameError, OldUses};
 use parking_lot::RwLock;
+pub(crate) use questions::SurveyAnswer;
+use survey::Survey;
 use switchyard_ledger::{Ledger, NameRecord};
 use switchyard_store::{Disks, History, StoreError};
 use switchyard_types::*;
@@ -68,7 +72,7 @@ pub(crate) struct OldNames {
     passed: std::ops::Range<Height>,
     pass: Option<Pass>,
     fetcher: Fetcher,
-    further_payers: FurtherPayers,
+    pub further_payers: FurtherPayers,
 }
 
 impl OldNames {
@@ -85,7 +89,8 @@ impl OldNames {
         let shelves = Shelves { disks: disks.clone(), network: genesis.id(), run_pages, witnesses };
         let editions = if genesis.version == 1 { Edition::open_all(&shelves)? } else { Vec::new() };
         let library = Arc::new(Library::new(genesis, settings));
-        let further_payers = FurtherPayers::open(&shelves, &history, ledger, &library)?;
+        let further_payers =
+            FurtherPayers::open(&shelves, Survey::new(genesis, settings.me), &history, ledger, &library)?;
         let mut names = Self {
             library,
             further_payers,
@@ -119,6 +124,7 @@ impl OldNames {
         requests: &mut Requests,
     ) -> Result<(), StoreError> {
         self.must_reopen |= self.further_payers.step(ledger, COMMITS_PER_STEP)?;
+        self.further_payers.ask_peers(now, None, ledger, requests)?;
         if self.editions.is_empty() {
             return Ok(());
         }
