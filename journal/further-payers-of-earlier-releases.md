@@ -9,20 +9,29 @@
 **Fix.** Each validator copies the further payers' records from the blocks that it holds from before the revised rules. It uses the files and the look-up of [the names of version 1](old-names-from-peers.md), so its door
 refuses such a name, and its verifiers [doubt](a-forgotten-name-through-a-liar.md) a batch that has one. A chain that this release began gets no file. Pruning is off by default, and then a new disk makes the copy again as it mends its history.
 
-**Tests.** The replica's `further_payers.rs`. Its first test replaces an expected failure that asked the ledger alone. As processes, networks of 0.3.0, 0.5.0 and an earlier build of 0.6.0 each refused the line after the upgrade, also at a new disk.
+**Tests.** The replica's `further_payers.rs`. Its first test replaces an expected failure that asked the ledger alone. Others have a validator learn from copies, from one block, and beside a liar. As processes, networks of 0.3.0, 0.5.0 and an earlier build of 0.6.0 each refused the line after the upgrade, also at a new disk.
 
-**What is left, and why.** The name still pays again if the validator that is given it has no copy of that block, unless enough others have one to keep a quorum from it. Under `panel` with a lying leader that takes every honest one,
-and under `raft` the others hold nothing back.
+**Without the block.** At first a validator took nothing from its peers. So the name paid again at one that had pruned the block, and a network that prunes forgot it with each new disk.
+Such a validator now goes through its peers' copies. It keeps a record that more than f of them hold, or that one proves by the certified entry.
 
-Where every validator pruned the block before the upgrade, no exact fix is possible. What remains of the submission is its first payer's record, with two hashes of 8 bytes and the outcomes, and the balances. None of it names a payer
-or a label, and a validator cannot search for the lines that give those hashes. So it cannot tell the chain in which account B was a further payer of `wages` from the one in which C was, and it must refuse `wages` for both or neither.
-That holds for every label and every account. `known_bug_a_further_payers_name_is_lost_with_a_block_that_was_pruned_before_the_upgrade` is expected to fail.
-
-| Option for a validator without the block | Why not |
+| Option | Verdict |
 |---|---|
 | Refuse every name, as for version 1 | Every network that ever pruned would stop all named payments for good. The state does not say whether a chain had an earlier release, so new networks would too. |
 | Take a peer's copy on its word | No copy is whole there, so one liar could block any name that it expects to be used. |
-| Take what f + 1 peers have | It is sound, and would help a new disk on a network that prunes. It needs a bound on a copy's size, which the state does not give. It has not been built. |
+| Store each peer's copy apart, as for version 1 | The state gives no bound on a copy's size, so a liar could fill the disk. |
+| Check a peer's submission against the first payer's record | That hash has 8 bytes. A payer can find two lists with one hash in minutes, and a liar could then show the other. |
+| **Store only what is shown true, page by page** | It needs no bound on a copy. A peer's visit ends at a page with nothing true, or at twice the validator's own pages. |
+
+**Wrong guess.** An answer that came when it was no longer awaited fell through to the download of a snapshot, which took it for that peer's offer. An unchanged test of the download showed it.
+
+**What is left, and why.** Where every validator pruned the block before the upgrade, no exact fix is possible. What remains of the submission is its first payer's record, with two hashes of 8 bytes and the outcomes, and the balances. None of it names a payer
+or a label, and a validator cannot search for the lines that give those hashes. So it cannot tell the chain in which account B was a further payer of `wages` from the one in which C was, and it must refuse `wages` for both or neither.
+That holds for every label and every account. `known_bug_a_further_payers_name_is_lost_with_a_block_that_was_pruned_before_the_upgrade` is expected to fail.
+
+Where no disk holds the block and at most f hold the record, the others cannot tell those from f liars that have made it up. They keep refusing the name themselves. It takes a validator that prunes the block, or loses it, before its peers have asked.
+
+A validator does not hold names back while it learns, since it would have to at every start of every network that prunes. With the few names of the tests that is a fraction of a second. Under `pbft` and `hotstuff`
+f + 1 holders keep a rerun from a quorum meanwhile. Under `raft` and `panel` one that reaches the learner in that time can still pay.
 
 **Cost.** The first start after the upgrade reads every earlier commit that has a name: 75 ms for 2 million transfers in the page cache. A network that has such names pays a look-up for each name at every validator.
-If only a few validators have a name, a payer of that time can have them withhold their votes from its batch. Beside enough silent liars that costs the leader its view, until those few set `accept_lost_names`.
+At each start, a validator that lacks block 1 and a whole copy asks each peer one question, and reads each page that it is offered once. That is a new request in wire version 6.

@@ -77,6 +77,7 @@ fn samples() -> Vec<Message> {
         Message::Request(Request::Recovery { era }),
         Message::Recovery(Vec::new()),
         Message::Request(Request::Anchor { since: Timestamp(15) }),
+        Message::Request(Request::FurtherPayers(vec![16])),
     ]
 }
 

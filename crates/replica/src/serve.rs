@@ -58,7 +58,7 @@ impl Reader {
             Request::OldNames { upgrade, page } => {
                 stored(Reply::OldNames(self.old_names.serve(upgrade, page, meter)))
             }
-            Request::FurtherPayers(ref question) => match self.answer_survey(question, meter) {
+            Request::FurtherPayers(ref question) => match self.answer_inquiry(question, meter) {
                 Some(answer) => stored(Reply::FurtherPayers(answer)),
                 None => Ok(Vec::new()),
             },

@@ -17,7 +17,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use keeper::Keeper;
-pub(crate) use old::{Library, OldNames, OldNamesReply, SurveyAnswer};
+pub(crate) use old::{InquiryAnswer, Library, OldNames, OldNamesReply};
 pub use old::{NameError, OldUses};
 use parking_lot::{Mutex, RwLock};
 pub(crate) use repair::Repair;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_engine::wire::Offer;
 use switchyard_types::*;
 
-use crate::archive::{OldNamesReply, SurveyAnswer};
+use crate::archive::{InquiryAnswer, OldNamesReply};
 use crate::mend::{Anchor, Page};
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -34,5 +34,5 @@ pub(crate) enum Reply {
     OldNames(OldNamesReply),
     Resumption(Option<Box<(Certificate, Header)>>),
     Anchor(Anchor),
-    FurtherPayers(SurveyAnswer),
+    FurtherPayers(InquiryAnswer),
 }

@@ -1,6 +1,11 @@
 //! Names that a submission with several payers used under an earlier release. The book has only the first payer's.
 
+use std::time::Duration;
+
 use switchyard_engine::LedgerJob;
+use switchyard_engine::wire::{Message, Request};
+use switchyard_ledger::{NamePage, name_key};
+use switchyard_replica::{DownloadInput, Reader};
 use switchyard_store::Disk;
 use switchyard_types::*;
 
@@ -75,6 +80,159 @@ fn the_copy_is_made_although_the_ledger_has_run_ahead_of_the_log() {
     assert!(is_bound(&process, "wages"));
 }
 
+/// It has pruned the block before it could copy the name.
+fn lacking(chain: &Chain) -> Machine<'_> {
+    let machine = pruned(chain);
+    remove_copy(&machine);
+    machine
+}
+
+fn reader_of(machine: &Machine) -> Reader {
+    machine.backup().start().unwrap().replica.reader
+}
+
+#[test]
+fn a_validator_without_the_block_learns_the_name_from_enough_copies_or_from_one_block() {
+    for chain in [FormatVersion::V1, FormatVersion::V2].map(wages) {
+        let (archive, _) = Machine::at_tip(&chain, SETTINGS);
+        let [archive, copy, nothing] = [archive, pruned(&chain), lacking(&chain)].map(|its| reader_of(&its));
+        for peers in [[&nothing, &copy, &copy], [&nothing, &nothing, &archive]] {
+            let machine = lacking(&chain);
+            let mut process = machine.start().unwrap();
+            process.ask(&peers, 1).unwrap();
+            assert!(is_bound(&process, "wages") && !is_bound(&process, "new"));
+            machine.crash(None);
+            assert!(is_bound(&machine.start().unwrap(), "wages"));
+        }
+    }
+}
+
+#[test]
+fn a_long_copy_is_learnt_beside_a_silent_peer() {
+    let labels: Vec<_> = (0..1_400).map(|label| label.to_string()).collect();
+    let labels: Vec<_> = labels.iter().map(String::as_str).chain(["wages"]).collect();
+    let chain = Chain::with_further_payers(FormatVersion::V2, &labels, 0).continued(60);
+    let (archive, _) = Machine::at_tip(&chain, SETTINGS);
+    let [archive, copy, nothing] = [archive, pruned(&chain), lacking(&chain)].map(|its| reader_of(&its));
+    for peers in [[None, Some(&copy), Some(&copy)], [None, Some(&nothing), Some(&archive)]] {
+        let mut process = lacking(&chain).start().unwrap();
+        talk(&mut process, 200, |peer, request| Some(stored(peers[peer.index() - 1]?, request)));
+        assert!(labels.iter().all(|label| is_bound(&process, label)));
+    }
+}
+
+fn stored(reader: &Reader, request: &Request) -> Vec<u8> {
+    match reader.serve(request).frames.first().map(|frame| Message::decode(frame)) {
+        Some(Ok(Message::Stored(bytes))) => bytes,
+        _ => Vec::new(),
+    }
+}
+
+/// Returns how many questions were asked.
+fn talk(
+    process: &mut Process,
+    seconds: u64,
+    answer: impl Fn(ValidatorId, &Request) -> Option<Vec<u8>>,
+) -> usize {
+    let (end, mut asked) = (process.now + Duration::from_secs(seconds), 0);
+    while process.now < end {
+        process.do_chores().unwrap();
+        for (peer, frame) in process.replica.chores.take_frames() {
+            let Ok(Message::Request(request @ Request::FurtherPayers(_))) = Message::decode(&frame) else {
+                continue;
+            };
+            asked += 1;
+            if let Some(bytes) =
+                answer(peer, &request).filter(|_| process.replica.chores.awaited().contains(peer))
+            {
+                process.replica.chores.download(process.now, DownloadInput::Reply { peer, bytes }).unwrap();
+            }
+        }
+    }
+    asked
+}
+
+#[test]
+fn a_liars_endless_list_binds_no_name_takes_no_room_and_hides_no_true_one() {
+    /// The first byte of each answer. The second is that of its question.
+    const REPLY: u8 = 10;
+    let chain = wages(FormatVersion::V2);
+    let (archive, nothing) = (reader_of(&Machine::at_tip(&chain, SETTINGS).0), reader_of(&lacking(&chain)));
+    let payer = Scope::Account(AccountId(PAYERS));
+    let true_record = archive.name_record(payer, "wages", 0, |_| true).unwrap().unwrap();
+    let mut page = NamePage::after(Digest([1; 32]));
+    page.add(&name_key(payer, "new", 0), &true_record);
+    let lie = |request: &Request| {
+        let Request::FurtherPayers(question) = request else { unreachable!() };
+        match question[0] {
+            0 => encode(&([REPLY, 0], u64::MAX, page.digest())),
+            1 => encode(&([REPLY, 1], &page)),
+            2 => stored(&archive, request),
+            // The proof of another name.
+            _ => stored(
+                &archive,
+                &Request::FurtherPayers(encode(&(3u8, name_key(payer, "wages", 0), &true_record))),
+            ),
+        }
+    };
+    for (honest, is_held) in [(&nothing, false), (&archive, true)] {
+        let (machine, proofs_asked) = (lacking(&chain), std::cell::Cell::new(0));
+        let mut process = machine.start().unwrap();
+        let asked = talk(&mut process, 120, |peer, request| {
+            let is_proof = matches!(request, Request::FurtherPayers(question) if question[0] == 3);
+            proofs_asked.update(|count| count + usize::from(is_proof && peer == ValidatorId(1)));
+            Some(match peer.0 {
+                1 => lie(request),
+                2 => stored(&nothing, request),
+                _ => stored(honest, request),
+            })
+        });
+        assert!(proofs_asked.get() > 0 && asked < 100, "{proofs_asked:?} proofs among {asked} questions");
+        assert_eq!((is_bound(&process, "new"), is_bound(&process, "wages")), (false, is_held));
+        assert_eq!(machine.files(FILE).is_empty(), !is_held);
+    }
+}
+
+fn put_back(machine: &Machine, backup: &Machine, with_note: bool) {
+    let is_kept = |name: &&String| *name == FILE || with_note && name.contains(FILE);
+    backup.files("").iter().filter(is_kept).for_each(|name| machine.restore(backup, name));
+}
+
+#[test]
+fn a_copy_that_is_kept_for_a_new_disk_outlasts_its_way_through_the_eras() {
+    let chain = wages(FormatVersion::V1);
+    for with_note in [true, false] {
+        let (old, machine) = (pruned(&chain), Machine::new(&chain, SETTINGS));
+        put_back(&machine, &old, with_note);
+        let mut process = machine.start().unwrap();
+        // It answers for no name until it has left version 1, so only what it offers its peers shows the copy.
+        let offer = |reader: &Reader| stored(reader, &Request::FurtherPayers(vec![0]));
+        let kept = offer(&reader_of(&old));
+        for _ in &chain.turns {
+            process.take_turn().unwrap();
+            process.do_chores().unwrap();
+            assert_eq!(offer(&process.replica.reader), kept, "with a note: {with_note}");
+        }
+        assert!(is_bound(&process, "wages"));
+    }
+}
+
+#[test]
+fn a_kept_copy_loses_only_the_names_that_a_recovery_has_undone() {
+    let given_up = Chain::with_further_payers(FormatVersion::V2, &["wages", "undone"], 10).continued(5);
+    let chain = Chain::with_further_payers(FormatVersion::V2, &["wages"], 5).recovered().continued(60);
+    let (backup, _) = Machine::at_tip(&given_up, SETTINGS);
+    let (whole, _) = Machine::at_tip(&chain, SETTINGS);
+    remove_copy(&whole);
+    for (machine, with_note) in [(whole, false), (lacking(&chain), true)] {
+        put_back(&machine, &backup, with_note);
+        for _ in 0..2 {
+            let process = machine.start().unwrap();
+            assert!(is_bound(&process, "wages") && !is_bound(&process, "undone"), "with a note: {with_note}");
+        }
+    }
+}
+
 /// A known issue. The state has only a hash of such a submission.
 #[test]
 #[should_panic(expected = "the name would pay again")]
@@ -82,7 +240,9 @@ fn known_bug_a_further_payers_name_is_lost_with_a_block_that_was_pruned_before_t
     let chain = wages(FormatVersion::V2);
     let machine = pruned(&chain);
     remove_copy(&machine);
-    assert!(is_bound(&machine.start().unwrap(), "wages"), "the name would pay again");
+    let mut process = machine.start().unwrap();
+    process.ask(&[&reader_of(&machine)], 5).unwrap();
+    assert!(is_bound(&process, "wages"), "the name would pay again");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The names that further payers gave before the ledger's revised rules, which the book has only for the first payer.
 //!
 //! A validator copies them from the blocks that it holds, and pruning leaves the copy alone. If it lacks blocks, it adds what
-//! a [`Survey`] of its peers' copies shows to be true.
+//! an [`Inquiry`] of its peers' copies shows to be true.
 
 use std::sync::Arc;
 
@@ -12,8 +12,8 @@ use switchyard_types::*;
 
 use super::copy::Pass;
 use super::edition::{Edition, Source};
-use super::questions::{Record, SurveyAnswer, final_block};
-use super::survey::{Own, Survey};
+use super::inquiry::{Inquiry, Own};
+use super::questions::{InquiryAnswer, Record, final_block};
 use super::{Library, Shelves};
 use crate::download::Requests;
 
@@ -27,7 +27,7 @@ pub(crate) struct FurtherPayers {
     /// At the last look: the oldest block held, and whether the revised rules held.
     seen: Option<(Height, bool)>,
     pass: Option<Pass>,
-    survey: Survey,
+    inquiry: Inquiry,
     /// The newest block that the edition rested on at the start.
     reach: Height,
 }
@@ -36,7 +36,7 @@ impl FurtherPayers {
     /// Copies all that the history holds and the edition lacks.
     pub(super) fn open(
         shelves: &Shelves,
-        survey: Survey,
+        inquiry: Inquiry,
         history: &History,
         ledger: &RwLock<Ledger>,
         library: &Arc<Library>,
@@ -45,7 +45,7 @@ impl FurtherPayers {
         library.show_further_payers(&edition);
         let reach = edition.source.as_ref().map_or_else(|| edition.newest_use(), |source| source.newest.0);
         let (shelves, history, library) = (shelves.clone(), history.clone(), library.clone());
-        let mut payers = Self { edition, shelves, history, library, seen: None, pass: None, survey, reach };
+        let mut payers = Self { edition, shelves, history, library, seen: None, pass: None, inquiry, reach };
         payers.step(ledger, usize::MAX)?;
         Ok(payers)
     }
@@ -120,7 +120,7 @@ impl FurtherPayers {
         self.edition.save()?;
         (self.seen, self.pass) = (None, None);
         self.library.show_further_payers(&self.edition);
-        self.survey.begin_again();
+        self.inquiry.begin_again();
         Ok(())
     }
 
@@ -130,14 +130,14 @@ impl FurtherPayers {
     }
 
     pub fn awaited(&self) -> ValidatorSet {
-        if self.may_lack_some() { self.survey.awaited() } else { ValidatorSet::default() }
+        if self.may_lack_some() { self.inquiry.awaited() } else { ValidatorSet::default() }
     }
 
-    /// Takes an `answer`, if any, from a peer that is [awaited](Self::awaited), and asks what is due.
+    /// Takes an `answer`, if any, from a peer, and asks what is due.
     pub fn ask_peers(
         &mut self,
         now: Time,
-        answer: Option<(ValidatorId, SurveyAnswer)>,
+        answer: Option<(ValidatorId, InquiryAnswer)>,
         ledger: &RwLock<Ledger>,
         requests: &mut Requests,
     ) -> Result<(), StoreError> {
@@ -146,7 +146,7 @@ impl FurtherPayers {
             return Ok(());
         }
         let own = Own { copy: &self.edition.keeper.archive, history: &self.history, ledger };
-        let learnt = self.survey.step(now, answer, &own, requests)?;
+        let learnt = self.inquiry.step(now, answer, &own, requests)?;
         self.add(learnt)
     }
 

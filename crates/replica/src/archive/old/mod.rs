@@ -10,9 +10,9 @@ mod copy;
 mod edition;
 mod fetch;
 mod further;
+mod inquiry;
 mod library;
 mod questions;
-mod survey;
 
 use std::sync::Arc;
 
@@ -21,12 +21,12 @@ use edition::{Edition, OWN_FILE};
 use fetch::Fetcher;
 pub(crate) use fetch::OldNamesReply;
 use further::FurtherPayers;
+use inquiry::Inquiry;
 use library::Knowledge;
 pub(crate) use library::Library;
 pub use library::{NameError, OldUses};
 use parking_lot::RwLock;
-pub(crate) use questions::SurveyAnswer;
-use survey::Survey;
+pub(crate) use questions::InquiryAnswer;
 use switchyard_ledger::{Ledger, NameRecord};
 use switchyard_store::{Disks, History, StoreError};
 use switchyard_types::*;
@@ -90,7 +90,7 @@ impl OldNames {
         let editions = if genesis.version == 1 { Edition::open_all(&shelves)? } else { Vec::new() };
         let library = Arc::new(Library::new(genesis, settings));
         let further_payers =
-            FurtherPayers::open(&shelves, Survey::new(genesis, settings.me), &history, ledger, &library)?;
+            FurtherPayers::open(&shelves, Inquiry::new(genesis, settings.me), &history, ledger, &library)?;
         let mut names = Self {
             library,
             further_payers,

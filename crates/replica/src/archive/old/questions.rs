@@ -1,4 +1,4 @@
-//! What a [survey](super::survey) asks of a peer, and how the peer answers.
+//! What an [inquiry](super::inquiry) asks of a peer, and how the peer answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
@@ -29,7 +29,7 @@ pub(super) enum Question {
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum SurveyAnswer {
+pub(crate) enum InquiryAnswer {
     /// How many pages the copy has, and the digest of the last.
     End(u64, Digest),
     Page(NamePage),
@@ -54,14 +54,14 @@ pub(super) fn final_block(history: &History, height: Height) -> Option<(Block, F
 }
 
 impl Reader {
-    pub(crate) fn answer_survey(&self, question: &[u8], meter: &Meter) -> Option<SurveyAnswer> {
+    pub(crate) fn answer_inquiry(&self, question: &[u8], meter: &Meter) -> Option<InquiryAnswer> {
         let copy = self.old_names.further_payers();
         Some(match borsh::from_slice(question).ok()? {
             Question::End => {
                 let (pages, digest) = copy.map(|copy| copy.end()).unwrap_or_default();
-                SurveyAnswer::End(pages, digest)
+                InquiryAnswer::End(pages, digest)
             }
-            Question::Page(number) => SurveyAnswer::Page(copy?.serve(number, meter)?),
+            Question::Page(number) => InquiryAnswer::Page(copy?.serve(number, meter)?),
             Question::Holds(records) => {
                 let is_held = |record| copy.as_ref().is_some_and(|copy| holds(copy, record));
                 let held: Vec<_> = records.iter().take(RECORDS_ASKED_MAX).map(is_held).collect();
@@ -69,11 +69,11 @@ impl Reader {
                 let found = records.iter().zip(&held).filter(|(_, is_held)| **is_held);
                 let heights: Vec<_> = found.map(|((_, record), _)| record.first.height).collect();
                 meter.count(heights.chunk_by(|one, next| one >= next).count() * PAGE_SLOT_BYTES);
-                SurveyAnswer::Holds(digest_of(&records), held)
+                InquiryAnswer::Holds(digest_of(&records), held)
             }
             Question::Proof(record) => {
                 let fits = |proof: &_| encode(proof).len() + FRAMING_BYTES <= Lane::Bulk.frame_bytes_max();
-                SurveyAnswer::Proof(self.prove(&record).filter(fits).map(Box::new))
+                InquiryAnswer::Proof(self.prove(&record).filter(fits).map(Box::new))
             }
         })
     }

@@ -16,7 +16,7 @@ use switchyard_ledger::{Ledger, NamePage, NameRecord, Shelf};
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 
-use super::questions::{Question, RECORDS_ASKED_MAX, Record, SurveyAnswer, digest_of, holds};
+use super::questions::{InquiryAnswer, Question, RECORDS_ASKED_MAX, Record, digest_of, holds};
 use crate::archive::Archive;
 use crate::download::Requests;
 
@@ -34,7 +34,7 @@ pub(super) struct Own<'a> {
     pub ledger: &'a RwLock<Ledger>,
 }
 
-pub(super) struct Survey {
+pub(super) struct Inquiry {
     me: ValidatorId,
     epochs: EpochChain,
     /// The peers that may have more to tell.
@@ -86,12 +86,12 @@ fn request(peer: ValidatorId, question: &Question) -> (ValidatorId, bytes::Bytes
     (peer, Request::FurtherPayers(encode(question)).frame())
 }
 
-impl Survey {
+impl Inquiry {
     pub fn new(genesis: &Genesis, me: ValidatorId) -> Self {
         let (peers, visits, turn, settled) = Default::default();
-        let mut survey = Self { me, epochs: EpochChain::new(genesis), peers, visits, turn, settled };
-        survey.begin_again();
-        survey
+        let mut inquiry = Self { me, epochs: EpochChain::new(genesis), peers, visits, turn, settled };
+        inquiry.begin_again();
+        inquiry
     }
 
     pub fn begin_again(&mut self) {
@@ -118,7 +118,7 @@ impl Survey {
     pub fn step(
         &mut self,
         now: Time,
-        answer: Option<(ValidatorId, SurveyAnswer)>,
+        answer: Option<(ValidatorId, InquiryAnswer)>,
         own: &Own,
         requests: &mut Requests,
     ) -> Result<Vec<Record>, StoreError> {
@@ -218,20 +218,20 @@ impl Survey {
         turn.learnt
     }
 
-    fn take(&mut self, peer: ValidatorId, answer: SurveyAnswer, own: &Own) -> Result<(), StoreError> {
+    fn take(&mut self, peer: ValidatorId, answer: InquiryAnswer, own: &Own) -> Result<(), StoreError> {
         let witnesses = self.witnesses();
         let turn = self.turn.as_mut().filter(|turn| turn.awaited.contains(peer));
         match (answer, turn) {
-            (SurveyAnswer::End(pages, digest), _) => {
+            (InquiryAnswer::End(pages, digest), _) => {
                 let is_asked = self.peers.get_mut(&peer).is_some_and(|its| its.due.take().is_some());
                 let visit = Visit { peer, rest: (pages, digest), pages_read: 0, has_leftovers: false };
                 self.visits.extend(is_asked.then_some(visit));
             }
-            (SurveyAnswer::Page(page), Some(turn)) if turn.before.is_none() => turn.take_page(&page, own),
-            (SurveyAnswer::Holds(digest, held), Some(turn)) if turn.counting == Some(digest) => {
+            (InquiryAnswer::Page(page), Some(turn)) if turn.before.is_none() => turn.take_page(&page, own),
+            (InquiryAnswer::Holds(digest, held), Some(turn)) if turn.counting == Some(digest) => {
                 turn.take_holder(peer, &held, witnesses);
             }
-            (SurveyAnswer::Proof(proof), Some(turn)) if turn.before.is_some() && turn.counting.is_none() => {
+            (InquiryAnswer::Proof(proof), Some(turn)) if turn.before.is_some() && turn.counting.is_none() => {
                 let (handoffs, known) = (own.history.handoffs(), self.epochs.current().config.number);
                 handoffs.after(known).iter().try_for_each(|handoff| self.epochs.extend(handoff))?;
                 turn.take_proved(
