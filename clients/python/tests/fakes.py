@@ -19,6 +19,7 @@ from switchyard.v1 import validator_pb2_grpc as rpc
 Stance = bytes | str | None
 """A receipt, the cause of a refusal, or silence."""
 
+FIRST_USE_ID = bytes(16)
 FIRST_USE_HEIGHT = 12
 OTHER_USE = "pruned, and it knows each name only with other contents"
 NEW_PAYER = 9
@@ -59,7 +60,7 @@ class Fake(rpc.ValidatorServicer):
         question = api.Question.FromString(request.question)
         if self.stance is not None and question.HasField("get_names"):
             mark = bytes(8) if self.stance == OTHER_USE else digest("job memo", question.get_names.job)[:8]
-            result = b"\1" + bytes(20) + listed([b"\0" + uint(1, 2)])
+            result = b"\1" + FIRST_USE_ID + bytes(4) + listed([b"\0" + uint(1, 2)])
             first_use = uint(FIRST_USE_HEIGHT, 8) + uint(0, 8) + mark + result
             first_uses = [first_use * (part.account != NEW_PAYER) for part in question.get_names.parts]
             upgrade_height = FIRST_USE_HEIGHT + 1 if self._genesis.version == 1 else 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -174,6 +175,21 @@ def test_a_list_that_version_1_paid_payer_by_payer_gets_every_payers_result(
             client.submit(client.sign(key, lines, "wages"))
     assert lapsed.value.outcomes == final.value.outcomes == ("settled", "settled")
     assert not SUBMITTED_TO
+
+
+def test_another_cut_of_a_list_that_version_1_paid_is_a_conflict(monkeypatch: pytest.MonkeyPatch) -> None:
+    genesis = Genesis(vectors("1/genesis")["test"]["genesis"])
+    old = check_receipt(genesis, bytes.fromhex(vectors("1/receipts")["good"][2]["receipt"]))
+    first = old.submission.content
+    assert not isinstance(first.action, bytes)
+    monkeypatch.setattr(sys.modules[fakes.__module__], "FIRST_USE_ID", first.id.bytes)
+    other = replace(old.submission, content=Content(new_id(), first.name, (first.action[0],) * 9))
+    with fakes(genesis, [old.receipt] * 4) as network, Client(network, 0, timeout_seconds=5) as client:
+        # The fakes serve no handoffs.
+        check_receipt(client._client._proved.epochs, old.receipt)
+        with pytest.raises(Refused) as refusal:
+            client.submit(other)
+    assert (SUBMITTED_TO, refusal.value.cause) == ([], "conflict")
 
 
 @pytest.mark.parametrize("part", [0, 1])

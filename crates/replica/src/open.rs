@@ -199,6 +199,11 @@ fn prune(
     listed: &mut Vec<Listed>,
     settings: &Settings,
 ) -> Result<(), StoreError> {
+    // Old names may have yet to be copied from an earlier release's blocks. The next snapshot prunes them, unless it cannot wait.
+    let is_upgrading = settings.retain.is_some() && listed.last().is_some_and(|newest| !newest.is_revised);
+    if is_upgrading && has_room(disks, settings.segment_bytes) {
+        return Ok(());
+    }
     let (expired, oldest) = take_expired(listed, settings);
     expired.iter().try_for_each(|old| disks.data.remove(&SnapshotFile::name(old.height)))?;
     if let Some(oldest) = oldest {

@@ -5,6 +5,7 @@ could have it ordered. It is therefore not sent.
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import compress
 
@@ -45,9 +46,9 @@ async def receipt_of_old_name(
 ) -> Confirmation | None:
     """None if it is safe to send."""
 
-    async def find(request: api.ReceiptRequest) -> Confirmation:
+    async def find(request: api.ReceiptRequest, is_sought: Callable[[Content], bool]) -> Confirmation:
         request.account, request.known_epoch = payer, ALL_EPOCHS
-        ask = in_tasks(lambda validator, _: signed_receipt(validator, "GetReceipt", request, content.repeats))
+        ask = in_tasks(lambda validator, _: signed_receipt(validator, "GetReceipt", request, is_sought))
         return confirmation_of(await Race(reads, ask, witnesses_needed, may_be_old=True).run())
 
     try:
@@ -55,7 +56,7 @@ async def receipt_of_old_name(
     except (Refused, MaybePruned) as doubt:
         # Too few have a record, but a receipt needs only one.
         with suppress(Refused, Unanswered):
-            return await find(api.ReceiptRequest(name=name.label))
+            return await find(api.ReceiptRequest(name=name.label), content.repeats)
         raise Unanswered(f"this call has sent nothing: {doubt}") from None
     # An old use without a result is the ledger's own record.
     if first is None or first.id is None or not is_old:
@@ -64,11 +65,17 @@ async def receipt_of_old_name(
         return await _receipt_of_lost_use(reads, payer, name, content, first)
     # A job that was sent payer by payer has only that payer's lines here.
     lines = () if isinstance(content.action, bytes) else content.action
+    conflict = Refused("conflict", f"the name is in block {first.height} with other contents")
     if any(line.payer != payer for line in lines) and len(first.outcomes or ()) < len(lines):
-        raise Refused("conflict", f"the name is in block {first.height} with other contents")
-    with suppress(Refused, MaybePruned):
-        return await find(api.ReceiptRequest(id=first.id.bytes))
-    raise await rerun_without_receipt(reads, payer, name, content.id)
+        raise conflict
+    request = api.ReceiptRequest(id=first.id.bytes)
+    try:
+        found = await find(request, lambda its: its.id == first.id or content.repeats(its))
+    except (Refused, MaybePruned):
+        raise await rerun_without_receipt(reads, payer, name, content.id) from None
+    if not content.repeats(found.submission.content):
+        raise conflict
+    return found
 
 
 async def require_free_at_further_payers(sieve: Sieve, payer: int, name: Name, content: Content) -> None:

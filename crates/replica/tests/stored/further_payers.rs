@@ -108,6 +108,33 @@ fn a_validator_without_the_block_learns_the_name_from_enough_copies_or_from_one_
 }
 
 #[test]
+fn the_first_start_copies_the_names_before_it_prunes() {
+    let chain = Chain::with_further_payers(FormatVersion::V2, &["wages"], 70);
+    let (mut machine, _) = Machine::at_tip(&chain, SETTINGS);
+    remove_copy(&machine);
+    machine.settings = PRUNING;
+    assert!(is_bound(&machine.start().unwrap(), "wages"));
+}
+
+#[test]
+fn a_name_whose_block_is_damaged_at_the_first_start_is_learnt_from_a_peer() {
+    let chain = wages(FormatVersion::V2);
+    let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+    let peer = reader_of(&machine);
+    remove_copy(&machine);
+    for segment in machine.files(".log") {
+        let file = machine.data.open(&segment).unwrap().unwrap();
+        let bytes = file.read(0, file.size().unwrap() as usize).unwrap();
+        let places = (0..).zip(bytes.windows(5)).filter(|(_, its)| *its == b"wages");
+        places.for_each(|(offset, _)| machine.spoil(&segment, offset));
+    }
+    let mut process = machine.start().unwrap();
+    assert!(!is_bound(&process, "wages"), "the damage has missed the name");
+    process.ask(&[&peer], 1).unwrap();
+    assert!(is_bound(&process, "wages"));
+}
+
+#[test]
 fn a_long_copy_is_learnt_beside_a_silent_peer() {
     let labels: Vec<_> = (0..1_400).map(|label| label.to_string()).collect();
     let labels: Vec<_> = labels.iter().map(String::as_str).chain(["wages"]).collect();

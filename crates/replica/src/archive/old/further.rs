@@ -30,6 +30,8 @@ pub(crate) struct FurtherPayers {
     inquiry: Inquiry,
     /// The newest block that the edition rested on at the start.
     reach: Height,
+    /// The end of the blocks that the last pass was to read.
+    passed_to: Height,
 }
 
 impl FurtherPayers {
@@ -45,7 +47,17 @@ impl FurtherPayers {
         library.show_further_payers(&edition);
         let reach = edition.source.as_ref().map_or_else(|| edition.newest_use(), |source| source.newest.0);
         let (shelves, history, library) = (shelves.clone(), history.clone(), library.clone());
-        let mut payers = Self { edition, shelves, history, library, seen: None, pass: None, inquiry, reach };
+        let mut payers = Self {
+            edition,
+            shelves,
+            history,
+            library,
+            seen: None,
+            pass: None,
+            inquiry,
+            reach,
+            passed_to: Height(0),
+        };
         payers.step(ledger, usize::MAX)?;
         Ok(payers)
     }
@@ -68,6 +80,7 @@ impl FurtherPayers {
         if is_news && self.pass.is_none() {
             let held = oldest..self.unrevised_end(oldest);
             if !held.is_empty() {
+                self.passed_to = held.end;
                 self.pass = Pass::begin(&self.edition, &self.history, held, NameRecord::of_further_payers);
             }
             self.seen = Some((oldest, is_revised));
@@ -126,7 +139,8 @@ impl FurtherPayers {
 
     /// False once it has read every earlier block itself.
     fn may_lack_some(&self) -> bool {
-        self.history.oldest() > Height(1) && !self.edition.covered.contains(&Height(1))
+        let covered = &self.edition.covered;
+        self.history.oldest() > Height(1) && !covered.contains(&Height(1)) || covered.end < self.passed_to
     }
 
     pub fn awaited(&self) -> ValidatorSet {
