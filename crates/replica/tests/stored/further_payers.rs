@@ -181,8 +181,6 @@ fn talk(
 
 #[test]
 fn a_liars_endless_list_binds_no_name_takes_no_room_and_hides_no_true_one() {
-    /// The first byte of each answer. The second is that of its question.
-    const REPLY: u8 = 10;
     let chain = wages(FormatVersion::V2);
     let (archive, nothing) = (reader_of(&Machine::at_tip(&chain, SETTINGS).0), reader_of(&lacking(&chain)));
     let payer = Scope::Account(AccountId(PAYERS));
@@ -192,8 +190,8 @@ fn a_liars_endless_list_binds_no_name_takes_no_room_and_hides_no_true_one() {
     let lie = |request: &Request| {
         let Request::FurtherPayers(question) = request else { unreachable!() };
         match question[0] {
-            0 => encode(&([REPLY, 0], u64::MAX, page.digest())),
-            1 => encode(&([REPLY, 1], &page)),
+            0 => encode(&([REPLY_FURTHER_PAYERS, 0], u64::MAX, page.digest())),
+            1 => encode(&([REPLY_FURTHER_PAYERS, 1], &page)),
             2 => stored(&archive, request),
             // The proof of another name.
             _ => stored(
