@@ -38,12 +38,25 @@ restarted while they caught up. The first tests had pilots of one epoch and 20 b
 **Fix.** It says so only once it has caught up with the voter that asks, and voters ask only while they hold the last seal. One that stands still or lacks a recovery could not use an alibi, and no longer claims one.
 
 **Weighed** and dropped: keeping the answers from epoch to epoch. An answer belongs to a seat, and an earlier epoch's key for that seat may have been retired since. Within an epoch that cannot be:
-the engine commits only between two polls of the transport, which closes the links of replaced keys before the next. Keeping them on disk would let a restored image pass for a sound one.
+the engine commits only between two polls of the transport, which closes the links of replaced keys before the next.
 
-**What is left.** A new disk that restarts between the release of the seals and its first vote, about a round trip, counts as lost after the switch. A switch that began to wait under 0.5.0 has released its seals,
-and the changelog says so. The first is a known issue, which `new_disks_vote_after_a_switch_out_of_raft_although_they_restart_as_the_seals_leave` shows. A cure would have to keep
-the answers on disk.
+**What is left.** A switch that began to wait under 0.5.0 has released its seals, and the changelog says so.
 
 **Tests.** The three `new_disks_vote_after_a_switch_out_of_raft_although_…` in the simulator. Each stalls with three voters without the fix.
 
 **Cost.** The seals wait until the new disks have caught up. Those could not have sealed sooner.
+
+## A restart as the seals left
+
+**Found by** the model that made that fix.
+
+**How it showed.** New disks that restarted between the release of the seals and their first vote had no answers, and could get none. Three of five voted, and the members had to recover.
+
+**Fix.** The answers go into the checkpoint before the validator says that it has them. After a restart they prove less: that no process before the one that asked entered the new epoch. All later ones wrote to this disk.
+So the validator is then like any other with its own disk. The store must find the log whole and as far as the mark, and the peers are asked for its marks before it votes. A backup or an image that holds the answers fails those checks.
+
+**Weighed.** Asking whether the new epoch has begun takes 33 answers of 49, and the stall has fewer voters.
+
+**Tests.** `new_disks_vote_after_a_switch_out_of_raft_although_they_restart_as_the_seals_leave`, `new_disks_vote_after_a_switch_out_of_raft_whenever_they_lose_power`, `a_backup_that_holds_an_alibi_does_not_vote_again_after_the_switch`.
+
+**Cost.** One more checkpoint for each new disk under `raft`, in a form that earlier builds take for amnesia. Nothing on the path of a transfer.
