@@ -55,6 +55,8 @@ pub struct Outlook {
     pub network_time: Timestamp,
     /// The round trip within which a quorum answers.
     pub round_trip: Duration,
+    /// The validators that answer about as soon as that.
+    pub near: ValidatorSet,
     /// From sending a batch until a prompt leader's proposal of it is back.
     pub trip: Duration,
     pub quorum: usize,

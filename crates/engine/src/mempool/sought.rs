@@ -1,14 +1,18 @@
 //! The reported batches that a leader has asked of more validators than can lie, and is therefore sure to get.
 //!
-//! A batch is reported no later than the one before it. So it waits for each batch of its origin that was sought by then,
-//! however slow the holders are. Where validators can lie, only a batch that nearly a quorum reports is waited for.
+//! A batch is reported no later than the one before it. So it waits for each batch of its origin that was sought by then.
+//! The leader's deadline goes by the nearest quorum, and a lying origin chooses its holders. So unless an honest
+//! validator that near has surely been asked, the wait lasts only as long as a near one takes to answer.
 
 use switchyard_types::*;
 
+use super::Outlook;
 use crate::Map;
+use crate::tuning::TICK;
 
 struct Search {
     since: Time,
+    asked: ValidatorSet,
     /// The leader has asked since the last sweep.
     is_fresh: bool,
 }
@@ -17,8 +21,9 @@ struct Search {
 pub struct Sought(Map<(BatchId, ValidatorId), Search>);
 
 impl Sought {
-    pub fn note_asked(&mut self, now: Time, BatchRef { id, source }: BatchRef) {
-        self.0.entry((id, source)).or_insert(Search { since: now, is_fresh: true }).is_fresh = true;
+    pub fn note_asked(&mut self, now: Time, BatchRef { id, source }: BatchRef, asked: ValidatorSet) {
+        let search = self.0.entry((id, source)).or_insert(Search { since: now, asked, is_fresh: true });
+        (search.asked, search.is_fresh) = (asked, true);
     }
 
     /// An answer ends the search even if its batch finds no room.
@@ -26,14 +31,27 @@ impl Sought {
         self.0.remove(&(id, source));
     }
 
-    /// Ends the search for all but the `wanted`, and says since when a batch of each origin has been sought.
-    pub fn review(&mut self, is_wanted: impl Fn(BatchRef) -> bool) -> Map<ValidatorId, Time> {
-        self.0.retain(|&(id, source), _| is_wanted(BatchRef { id, source }));
+    /// Ends the search for each batch that has too few `holders`, which are none once it is no longer lacking.
+    /// Says since when a batch of each origin has been sought that is still waited for.
+    pub fn review(
+        &mut self,
+        outlook: &Outlook,
+        holders: impl Fn(BatchRef) -> ValidatorSet,
+    ) -> Map<ValidatorId, Time> {
         let mut oldest = Map::default();
-        for (&(_, origin), search) in &self.0 {
-            let since = oldest.entry(origin).or_insert(search.since);
-            *since = search.since.min(*since);
-        }
+        self.0.retain(|&(id, source), search| {
+            let holders = holders(BatchRef { id, source });
+            let near = holders.iter().filter(|&its| search.asked.contains(its) && outlook.near.contains(its));
+            let is_awaited = outlook.liars_max == 0
+                || near.count() > outlook.liars_max
+                || outlook.now - search.since <= outlook.round_trip + TICK;
+            let goes_on = holders.len() > outlook.liars_max;
+            if goes_on && is_awaited {
+                let since = oldest.entry(source).or_insert(search.since);
+                *since = search.since.min(*since);
+            }
+            goes_on
+        });
         oldest
     }
 

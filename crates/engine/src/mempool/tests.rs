@@ -21,7 +21,8 @@ fn mempool() -> Mempool {
 }
 
 fn outlook(now: Time) -> Outlook {
-    Outlook { network_time: Timestamp(0), now, round_trip: TRIP, trip: TRIP, quorum: 3, liars_max: 1 }
+    let near = Committee::new(7).validators().collect();
+    Outlook { network_time: Timestamp(0), now, near, round_trip: TRIP, trip: TRIP, quorum: 3, liars_max: 1 }
 }
 
 fn idle() -> Progress {

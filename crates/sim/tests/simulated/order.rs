@@ -69,6 +69,29 @@ fn batches_keep_their_order_when_the_holders_that_the_leader_asks_are_slow() {
     }
 }
 
+/// The leader's own report makes a later batch available, while the lost one stays a report short.
+#[test]
+fn batches_keep_their_order_when_just_a_quorum_is_up_and_the_leader_loses_some() {
+    for (protocol, validators) in [("pbft", 4), ("panel", 7)] {
+        let mut cluster = evenly_spread(protocol, validators, millis(40));
+        let leader = cluster.leader().unwrap();
+        let others = cluster.others(&[leader]);
+        others[1..=validators / 3].iter().for_each(|&machine| cluster.kill(machine));
+        cluster.run_for(seconds(2));
+        let mut cut = None;
+        expect_order(&mut cluster, others[0], |cluster, number| match number % 40 {
+            10 => {
+                cut = Some(
+                    cluster
+                        .impose(Rule::one_way(&others[..1], &[leader], Effect::Lose).only(&[Topic::Batch])),
+                )
+            }
+            12 => cluster.lift(cut.unwrap()),
+            _ => {}
+        });
+    }
+}
+
 #[test]
 fn batches_keep_their_order_when_the_leader_dies_with_some_proposed() {
     from_a_follower(|cluster, origin, leader| {

@@ -1,0 +1,117 @@
+//! Lying origins choose who holds their batches, and some honest validators are much farther away than the rest.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use switchyard_engine::wire::{Message, Overdue, Rank};
+
+use crate::fixture::*;
+
+struct Plot {
+    cluster: Cluster,
+    leader: MachineId,
+    liars: Vec<MachineId>,
+    far: Vec<MachineId>,
+    /// The other honest followers.
+    near: Vec<MachineId>,
+    /// What all the liars report. Their engines send no batch, even on request.
+    reports: Rc<RefCell<Vec<Overdue>>>,
+}
+
+impl Plot {
+    fn new(protocol: &'static str, validators: usize, far: usize) -> Self {
+        let mut cluster = evenly_spread(protocol, validators, millis(2));
+        let leader = cluster.leader().unwrap();
+        let mut near = cluster.others(&[leader]);
+        let liars = near.split_off(near.len() - (validators - 1) / 3);
+        let far = near.split_off(near.len() - far);
+        cluster.impose(Rule::between(&far, &cluster.others(&far), Effect::Delay(millis(600))));
+        let reports = Rc::<RefCell<Vec<Overdue>>>::default();
+        for &liar in &liars {
+            let reports = reports.clone();
+            lie_with(&mut cluster, liar, move |_, mut message| {
+                match &mut message {
+                    Message::Batch(..) | Message::Spread(..) | Message::Fetched(..) => {
+                        return Some(Vec::new());
+                    }
+                    Message::Heartbeat(its) => {
+                        (its.overdue, its.overdue_stands) = (reports.borrow().clone(), false)
+                    }
+                    _ => return None,
+                }
+                Some(vec![message])
+            });
+        }
+        cluster.run_for(seconds(4));
+        assert_eq!(cluster.leader(), Some(leader));
+        Self { cluster, leader, liars, far, near, reports }
+    }
+
+    /// A payment whose hash would have the leader ask the liars and the far validators before any other holder.
+    fn bait(&mut self) -> Submission {
+        let payments = std::iter::repeat_with(|| self.cluster.payment(1));
+        let mut baits = payments.filter(|payment| {
+            let place = |holder: &MachineId| batch_of(payment).id().digest.0[*holder];
+            self.liars.iter().chain(&self.far).map(place).max() < self.near.iter().map(place).min()
+        });
+        baits.next().unwrap()
+    }
+
+    /// The first liar gives the `holders` a batch, and all the liars report it.
+    fn give(&mut self, holders: &[MachineId], payment: &Submission, rank: Rank, available: bool) {
+        let (origin, batch) = (self.liars[0], batch_of(payment));
+        for &to in holders {
+            self.cluster.inject(origin, id(to), &Message::Batch(batch.clone(), rank));
+        }
+        let (batch, mut reports) =
+            (BatchRef { id: batch.id(), source: id(origin) }, self.reports.borrow_mut());
+        reports.retain(|report| report.batch != batch);
+        reports.push(Overdue { batch, available });
+    }
+
+    /// The near followers get it, and so do the liars' engines, which then join in any complaint.
+    fn show(&mut self, payment: &Submission) {
+        self.cluster.submit(self.liars[0], payment);
+        self.give(&[&self.near, &self.liars[1..]].concat(), payment, Rank::default(), true);
+    }
+
+    fn expect_the_leader_to_order(&mut self, payment: &Submission) {
+        self.cluster.expect("it is committed", SOON, |cluster| cluster.is_final(payment));
+        self.cluster.run_for(seconds(1));
+        assert_eq!(self.cluster.leader(), Some(self.leader), "the honest leader was replaced");
+    }
+}
+
+fn with_far_validators(scenario: impl Fn(&mut Plot)) {
+    for (protocol, validators, far) in [("pbft", 7, 1), ("pbft", 7, 2), ("panel", 10, 1), ("panel", 10, 3)] {
+        println!("{protocol} among {validators}, of which {far} are far");
+        scenario(&mut Plot::new(protocol, validators, far));
+    }
+}
+
+/// One batch stays a report short of a quorum. The leader alone is told that another follows one that never comes.
+#[test]
+fn a_batch_that_is_sought_far_away_does_not_cost_the_leader_its_place() {
+    with_far_validators(|plot| {
+        let (hidden, shown) = (plot.bait(), plot.cluster.payment(1));
+        let rest = plot.near[..plot.liars.len() - plot.far.len()].to_vec();
+        plot.give(&plot.far.clone(), &hidden, Rank::default(), false);
+        plot.cluster.run_for(millis(1300));
+        plot.give(&rest, &hidden, Rank::default(), false);
+        let never = batch_of(&plot.cluster.payment(1)).id();
+        plot.give(&[plot.leader], &shown, Rank { number: 9, after: Some(never) }, true);
+        plot.show(&shown);
+        plot.expect_the_leader_to_order(&shown);
+    });
+}
+
+#[test]
+fn a_leader_asks_near_holders_for_a_batch_that_it_owes() {
+    with_far_validators(|plot| {
+        let withheld = plot.bait();
+        plot.give(&plot.far.clone(), &withheld, Rank::default(), true);
+        plot.cluster.run_for(millis(1300));
+        plot.show(&withheld);
+        plot.expect_the_leader_to_order(&withheld);
+    });
+}
