@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
-use switchyard_types::limits::BATCH_BYTES_MAX;
+use switchyard_protocol::CHAIN_DEPTH_MAX;
+use switchyard_types::limits::{BATCH_BYTES_MAX, MEMO_BYTES_MAX, PROPOSAL_BATCHES_MAX};
 use switchyard_types::link::{Lane, handshake_bytes_max, held_bytes_max};
-use switchyard_types::{Committee, Signature, ValidatorId};
+use switchyard_types::{BatchRef, Committee, Signature, ValidatorId};
 
 pub const CAP_BYTES_DEFAULT: usize = 256 << 20;
 
@@ -87,6 +88,12 @@ pub fn manifests_bytes_max(committee: Committee) -> usize {
     committee.size() * crate::mempool::manifests::bytes_per_origin_max(committee)
 }
 
+/// The proposals that a module has been offered and has yet to accept: a leader's chain, or one from each validator.
+fn offered_bytes_max(committee: Committee) -> usize {
+    let largest = PROPOSAL_BATCHES_MAX * size_of::<BatchRef>() + MEMO_BYTES_MAX + 256;
+    committee.size().max(CHAIN_DEPTH_MAX as usize) * largest
+}
+
 /// All but the connections' term and the elastic ones, which grow with the cap.
 fn fixed_bytes(committee: Committee) -> usize {
     let per_peer = PEER_STATE_BYTES_MAX
@@ -99,6 +106,7 @@ fn fixed_bytes(committee: Committee) -> usize {
         + held_bytes_max(committee)
         + staggered_bytes_max(committee)
         + manifests_bytes_max(committee)
+        + offered_bytes_max(committee)
         + committee.size() * per_peer
 }
 

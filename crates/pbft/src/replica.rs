@@ -179,6 +179,8 @@ impl Replica {
         let anchor = Place::of_anchor(&certified);
         (self.anchor, self.anchor_memo) = (anchor, certified.memo);
         self.backlog.settle(anchor.sequence);
+        // Without a tip, nothing else drops them while an earlier view goes on.
+        self.offers.retain(|sequence, _| *sequence > anchor.sequence);
         self.follow(now, anchor);
         if anchor.round == self.view {
             self.failures = 0;

@@ -2,6 +2,8 @@ use std::time::Duration;
 
 use switchyard_pbft::PROTOCOL;
 use switchyard_protocol::*;
+use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
+use switchyard_types::{Batch, BatchRef, ProposalContent, Timestamp};
 
 use crate::network::Network;
 use crate::world::Packet;
@@ -310,4 +312,36 @@ fn after_a_view_that_failed_a_doubt_passes_nobody_over() {
     network.world.standings[2] = Standing::Doubtful;
     network.suspect(1, 0..7);
     assert_eq!(network.proposers(), [2]);
+}
+
+/// Validator 3 alone has left for the view of validator 1, which offers it a proposal for each that the others certify.
+#[test]
+fn offers_do_not_pile_up_in_a_validator_that_waits_for_a_view_while_the_last_goes_on() {
+    let mut network = Network::new(PROTOCOL, 4);
+    network.lose(|packet| packet.to != 3);
+    network.suspect(0, 1..4);
+    network.cut_off(&[3]);
+    network.run(3000);
+    assert_eq!([0, 1, 2, 3].map(|index| network.leader(index).unwrap()), [0, 0, 0, 1]);
+    let (round, proposer) = (network.status(3).round, ValidatorId(1));
+    let named = BatchRef { id: Batch::new(vec![0].into()).unwrap().id(), source: proposer };
+    let (batches, mut kept_bytes) = (vec![named; PROPOSAL_BATCHES_MAX], 0);
+    for certified in 1..=2 * CHAIN_DEPTH_MAX {
+        network.submit(1);
+        let weighed = allocation_counter::measure(|| {
+            network.catch_up(3);
+            let (parent, sequence, time) = (Digest::ZERO, Sequence(certified + 1), Timestamp(0));
+            let (memo, batches) = (Vec::new(), batches.clone());
+            let offer =
+                Proposal::new(ProposalContent { parent, sequence, round, proposer, time, memo, batches });
+            let note = Note { proposals: vec![offer], ..Note::of(&0u8) };
+            network.step(3, Event::Note(proposer, note)).unwrap();
+        });
+        kept_bytes += weighed.bytes_current;
+    }
+    assert_eq!(network.certified(), [2 * CHAIN_DEPTH_MAX; 4]);
+    assert!(
+        kept_bytes <= CHAIN_DEPTH_MAX as i64 * size_of_val(&batches[..]) as i64,
+        "it keeps {kept_bytes} bytes"
+    );
 }
