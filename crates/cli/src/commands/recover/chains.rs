@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use switchyard_api::{HandoffsReply, HandoffsRequest};
-use switchyard_client::{Client, decision_in};
-use switchyard_harness::survey::{View, survey};
+use switchyard_client::{Client, decision_in, now};
+use switchyard_harness::survey::View;
 use switchyard_types::*;
 use tokio::time::timeout;
+
+use super::ranks::Reading;
 
 /// A validator that takes longer to answer counts as down.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -18,6 +20,7 @@ const PAGES_MAX: usize = 64;
 /// One validator's answers. Its chains have been checked from the genesis.
 pub struct Answer {
     pub view: View,
+    pub reading: Reading,
     pub chain: EpochChain,
     pub remembered: EpochChain,
     pub accounts: u32,
@@ -56,10 +59,15 @@ async fn pages(client: &Client, validator: ValidatorId, remembered: bool) -> Opt
 
 /// Those of the validators that answer, the highest first, and apart from them the validators whose handoffs do not hold.
 pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, Vec<ValidatorId>) {
-    let mut views: Vec<_> = survey(client, ANSWER_WAIT_MAX).await.into_iter().flatten().collect();
-    views.retain(|view| !without.contains(&view.validator));
-    views.sort_by_key(|view| std::cmp::Reverse(view.engine.height));
-    let both = async |view: &View| {
+    let hasty = client.with_timeout(ANSWER_WAIT_MAX);
+    let look = async |validator| {
+        let asked = now();
+        View::of(&hasty, validator).await.ok().map(|view| (Reading::of(&view, asked), view))
+    };
+    let heeded = client.validators().filter(|validator| !without.contains(validator));
+    let mut views: Vec<_> = join_all(heeded.map(look)).await.into_iter().flatten().collect();
+    views.sort_by_key(|(_, view)| std::cmp::Reverse(view.engine.height));
+    let both = async |(_, view): &(Reading, View)| {
         Some((pages(client, view.validator, false).await?, pages(client, view.validator, true).await?))
     };
     let said = join_all(views.iter().map(both)).await;
@@ -73,12 +81,12 @@ pub async fn answers(client: &Client, without: &[ValidatorId]) -> (Vec<Answer>, 
         }
         proved.get(&names).cloned()
     };
-    let answer = |(view, said): (View, Option<(Pages, Pages)>)| {
+    let answer = |((reading, view), said): ((Reading, View), Option<(Pages, Pages)>)| {
         let (held, noted) = said?;
         let (chain, remembered) = (prove(&held.handoffs)?, prove(&noted.handoffs)?);
-        Some(Answer { view, chain, remembered, accounts: noted.accounts, decision: held.decision })
+        Some(Answer { view, reading, chain, remembered, accounts: noted.accounts, decision: held.decision })
     };
-    let mut unproved: Vec<_> = views.iter().map(|view| view.validator).collect();
+    let mut unproved: Vec<_> = views.iter().map(|(_, view)| view.validator).collect();
     let answers: Vec<_> = views.into_iter().zip(said).filter_map(answer).collect();
     unproved.retain(|validator| answers.iter().all(|answer| answer.view.validator != *validator));
     (answers, unproved)
@@ -169,12 +177,15 @@ pub fn is_past_remembered(answers: &[Answer], checkpoint: Option<&EpochChain>, m
     answers.iter().filter(remembers).count() > committee.size() - weakest.least_quorum() + liars
 }
 
-/// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or into a later epoch.
-pub fn lost<'a>(kept: &EpochChain, known: impl Iterator<Item = &'a EpochChain>) -> Option<EpochChain> {
+/// The furthest of the `known` chains that has gone where `kept` does not: to a later recovery, or beyond its `epoch`.
+pub fn lost<'a>(
+    (kept, epoch): (&EpochChain, EpochNumber),
+    known: impl Iterator<Item = &'a EpochChain>,
+) -> Option<EpochChain> {
     let leads_on = |its: &EpochChain| {
         its.later_recoveries(kept).next().is_none()
             && its.has_era(kept.current().era())
-            && its.current().epoch > kept.current().epoch
+            && its.current().epoch > epoch
     };
     let beyond = known.filter(|its| kept.later_recoveries(its).next().is_some() || leads_on(its));
     beyond.max_by_key(|its| (its.newest_recovery(), its.current().epoch)).cloned()
@@ -213,7 +224,7 @@ mod tests {
         let chain = remembered.branch(&[Handoff { header, certificate }]).unwrap();
         let engine = EngineStatus { height: Height(height), ..sample_status() };
         let view = View { validator: ValidatorId(0), node: Default::default(), engine };
-        Answer { view, chain, remembered, accounts: 0, decision: None }
+        Answer { reading: Reading::of(&view, now()), view, chain, remembered, accounts: 0, decision: None }
     }
 
     #[test]
@@ -232,6 +243,6 @@ mod tests {
         let answers = [answer(20, 0, 2), answer(5, 1 << 63, 0)];
         assert_eq!(places(&answers, None), [Place::Standing, Place::Disputed]);
         assert_eq!(places(&answers, Some(&answers[1].chain)), [Place::GivenUp, Place::Standing]);
-        assert!(lost(&answers[0].chain, [&answers[1].chain].into_iter()).is_some());
+        assert!(lost((&answers[0].chain, EpochNumber(2)), [&answers[1].chain].into_iter()).is_some());
     }
 }

@@ -1,5 +1,6 @@
 mod chains;
 mod findings;
+mod ranks;
 mod standstill;
 
 use std::io::{IsTerminal, stderr, stdin};
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use switchyard_client::{Client, Options};
+use switchyard_client::Client;
 use switchyard_types::*;
 use tokio::time::{Instant, sleep};
 
@@ -108,13 +109,6 @@ impl Asking {
             sleep(DELIVERY_INTERVAL).await;
         }
     }
-
-    /// A client that believes `epochs`. The folder's checkpoint may pin others, which the recovery is about to give up.
-    fn on_chain(&self, client: &Client, epochs: &EpochChain) -> Result<Client, Failure> {
-        let mut network = client.network().clone();
-        network.checkpoint = Some(epochs.clone());
-        Ok(Client::new(network, Options { only: self.net.validator, timeout: self.net.timeout })?)
-    }
 }
 
 #[derive(clap::Args)]
@@ -146,7 +140,8 @@ impl Business for Decision {
         )
     }
 
-    fn confirm(&self) -> Result<(), Failure> {
+    fn confirm(&self, proved: &EpochChain) -> Result<(), Failure> {
+        ranks::require_passed(self, proved.newest_recovery())?;
         note!("You are about to approve the motion to {}.", self.describe());
         if self.accepts_loss {
             // An approver may be offline, and so cannot know whether the validators bear that number out.
@@ -226,8 +221,9 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
                 findings.require_numbers_known(&decision)?;
             }
             let found = findings.report(&decision);
-            let client = asking.on_chain(&client, &findings.epochs)?;
-            let report = MotionFile::propose(&client, &findings.certified, decision, &file).await?;
+            let proof = if decision.date().is_some() { &[][..] } else { findings.latest().handoffs() };
+            let operators = findings.epochs.operators().to_vec();
+            let report = MotionFile::draft(&client, decision, (operators, proof), &file)?;
             Ok(report.followed_by(found))
         }
         Step::Show { retiring, copies: Copies { files, asking } } => {
@@ -267,6 +263,7 @@ async fn submit(
         findings.require_receipts_kept(decision)?;
     } else {
         findings.require_sound(decision)?;
+        findings.require_timely(decision)?;
         findings.require_fit_to_send(decision)?;
         approved.check(client.network_id(), findings.epochs.operators()).map_err(|error| {
             Failure::refused(
