@@ -181,6 +181,11 @@ impl Cursor {
         }
     }
 
+    /// The next entry past any holes, damaged ones too.
+    pub fn next_sound(&mut self) -> Option<IndexEntry> {
+        std::iter::from_fn(|| self.next().transpose()).find_map(Result::ok)
+    }
+
     pub fn next_stored(&mut self) -> Result<Option<StoredCommit>, ReadError> {
         self.next()?.map(|entry| self.stored(entry)).transpose()
     }

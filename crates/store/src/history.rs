@@ -184,10 +184,10 @@ impl History {
         since: Timestamp,
     ) -> Result<Option<(Certificate, Header)>, ReadError> {
         let mut young = Cursor::seek(self, |reach| reach.point > after && reach.time >= since)?;
-        let Some((first, _)) = young.next_held()? else { return Ok(None) };
+        let Some(first) = young.next_sound() else { return Ok(None) };
         let before = young.start().point;
         let mut cursor = Cursor::seek(self, |reach| reach.point > after && reach.point >= before)?;
-        let last = cursor.next_held()?.map(|(entry, _)| cursor.stored(entry)).transpose()?;
+        let last = cursor.next_sound().map(|entry| cursor.stored(entry)).transpose()?;
         // A commit without blocks that opens its epoch bears a header of the epoch before.
         let mut ends = last.into_iter().chain([young.stored(first)?]);
         Ok(ends.find(|end| end.tip.header.epoch == end.epoch).map(|end| (end.certificate, end.tip.header)))

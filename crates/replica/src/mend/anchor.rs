@@ -5,7 +5,7 @@
 //! its certificate, and the [`Mender`] fills the gap from there.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -89,14 +89,18 @@ pub(crate) struct Anchorer {
     surveys: u32,
     /// How often each peer's anchor has been chosen.
     tries: BTreeMap<ValidatorId, u32>,
+    /// The last of them.
+    chosen: BTreeMap<ValidatorId, Height>,
+    /// The snapshots that this process has fetched and still keeps.
+    fetched: BTreeSet<Height>,
     /// Every peer has said that it has nothing better.
     is_in_vain: bool,
 }
 
 impl Anchorer {
     pub fn new(me: ValidatorId, genesis: Arc<Genesis>, catalog: Arc<Catalog>) -> Self {
-        let (idle, surveys, tries, is_in_vain) = Default::default();
-        Self { me, genesis, catalog, phase: Phase::Idle, idle, surveys, tries, is_in_vain }
+        let (idle, surveys, tries, chosen, fetched, is_in_vain) = Default::default();
+        Self { me, genesis, catalog, phase: Phase::Idle, idle, surveys, tries, chosen, fetched, is_in_vain }
     }
 
     /// The first snapshot that accounts can be read from, if that is a downloaded one, and younger than history is kept for.
@@ -220,6 +224,8 @@ impl Anchorer {
             return Ok(());
         };
         *self.tries.entry(peer).or_default() += 1;
+        self.chosen.insert(peer, place.height);
+        self.remove_spares(mender)?;
         let own = self.catalog.newest_up_to(place.height).filter(|own| own.height == place.height);
         let Some(manifest) = manifest.filter(|_| own.is_none()) else {
             mender.floor = Some(reach_of(place));
@@ -231,6 +237,15 @@ impl Anchorer {
             Transfer { peer, manifest, checker, writer, began: now, bytes: 0, asked: None, next_ask: now };
         self.phase = Phase::Transfer(Box::new(transfer));
         Ok(())
+    }
+
+    /// A liar can offer another true snapshot at every survey. So one stays only while it is some peer's last offer, or the
+    /// first that accounts are read from.
+    fn remove_spares(&mut self, mender: &Mender) -> Result<(), StoreError> {
+        let first = self.too_young(mender).map(|first| first.height);
+        let is_spare =
+            |height: &Height| Some(*height) != first && !self.chosen.values().any(|its| its == height);
+        self.fetched.extract_if(.., is_spare).try_for_each(|height| self.catalog.remove(height))
     }
 
     pub fn take_piece(
@@ -257,6 +272,7 @@ impl Anchorer {
             let place = Listed::of(&transfer.manifest);
             transfer.writer.finish(&transfer.manifest)?;
             self.catalog.add_older(place);
+            self.fetched.insert(height);
             (mender.floor, self.idle.0) = (Some(reach_of(place)), now);
             tracing::info!(%height, "fetched an older snapshot");
         }

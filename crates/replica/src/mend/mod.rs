@@ -2,6 +2,9 @@
 //!
 //! One peer at a time is asked for the page of history that follows the patch. Nothing of a commit is kept
 //! until its certificate has proved all of it.
+//!
+//! A liar chooses where its own patch stands. So a peer that lacks that place is not blamed: the patch ends, and that
+//! peer begins one at the next hole of its own turns.
 
 mod anchor;
 mod lengths;
@@ -69,6 +72,8 @@ pub(crate) struct Mender {
 struct Job {
     patch: Patch,
     from: Reach,
+    /// The peer for which it was begun.
+    owner: ValidatorId,
     /// The first commit with a block must be no older, or it would be pruned again.
     since: Timestamp,
     turn: Turn,
@@ -172,15 +177,19 @@ impl Mender {
             self.fail(now, job)?;
         }
         if self.seek.as_ref().and_then(|seek| seek.asked).is_some_and(|asked| now - asked > PATIENCE) {
-            self.pass_seek(now)?;
+            self.end_seek(now);
         }
         // Within a commit the peer's time is running, so a rest there would count against it.
         let rests = now < self.rests_until && self.job.as_ref().is_none_or(|job| job.turn.bytes == 0);
         if rests || now + STEP_INTERVAL < self.paid_until {
             return Ok(());
         }
-        if self.job.is_none() && self.seek.is_none() && !self.has_cleared_the_way() {
-            self.begin(now)?;
+        if self.job.is_none()
+            && self.seek.is_none()
+            && !self.has_cleared_the_way()
+            && let Some(peer) = self.sources.next(now)
+        {
+            self.begin(now, peer)?;
         }
         if let Some(seek) = self.seek.as_mut().filter(|seek| seek.asked.is_none()) {
             seek.asked = Some(now);
@@ -230,8 +239,7 @@ impl Mender {
             || self.history.is_damaged_after(point)
     }
 
-    fn begin(&mut self, now: Time) -> Result<(), StoreError> {
-        let Some(peer) = self.sources.next(now) else { return Ok(()) };
+    fn begin(&mut self, now: Time, peer: ValidatorId) -> Result<(), StoreError> {
         if let Some(tip) = &self.readable {
             return self.begin_patch(now, peer, Reach::of(tip), Timestamp(0));
         }
@@ -256,7 +264,7 @@ impl Mender {
         since: Timestamp,
     ) -> Result<(), StoreError> {
         let patch = Patch::begin(&self.history, self.epochs.network(), from)?;
-        self.job = Some(Job { patch, from, since, turn: Turn::new(now, peer, from) });
+        self.job = Some(Job { patch, from, owner: peer, since, turn: Turn::new(now, peer, from) });
         Ok(())
     }
 
@@ -275,13 +283,12 @@ impl Mender {
         self.lacking.entry(seek.gap.start.point).or_default().insert(peer);
         let gaps = self.gaps();
         self.lacking.retain(|start, _| gaps.iter().any(|gap| gap.start.point == *start));
-        self.pass_seek(now)
+        self.end_seek(now);
+        Ok(())
     }
 
-    fn pass_seek(&mut self, now: Time) -> Result<(), StoreError> {
-        let Some(seek) = self.seek.take() else { return Ok(()) };
-        self.sources.shun(now, seek.peer, Duration::ZERO);
-        self.sources.next(now).map_or(Ok(()), |peer| self.begin_gap(now, peer, &seek.gap))
+    fn end_seek(&mut self, now: Time) {
+        self.seek.take().into_iter().for_each(|seek| self.sources.shun(now, seek.peer, Duration::ZERO));
     }
 
     fn learn_epochs(&mut self) -> Result<(), StoreError> {
@@ -299,7 +306,7 @@ impl Mender {
         let before = job.patch.reach().point;
         let added = self.add(&mut job, page);
         let (after, peer) = (job.patch.reach().point, job.turn.peer);
-        if added.as_ref().is_err_and(|flaw| !matches!(flaw, Flaw::Overrun { .. })) {
+        if added.as_ref().is_err_and(|flaw| !matches!(flaw, Flaw::Overrun { .. } | Flaw::TooOld)) {
             self.lengths.excuse(after, peer);
         }
         match added {
@@ -317,7 +324,15 @@ impl Mender {
                     self.fail(now, job)?;
                 }
             },
-            Err(Flaw::Missing) => {
+            Err(Flaw::Missing | Flaw::TooOld) if peer != job.owner && !self.stands_still() => {
+                let wasted = job.turn.wasted(now, self.committee());
+                self.sources.put_off(now, peer, wasted);
+                self.finish(job)?;
+                if wasted.is_zero() {
+                    self.begin(now, peer)?;
+                }
+            }
+            Err(Flaw::Missing | Flaw::TooOld) => {
                 match self.gaps().into_iter().find(|gap| gap.start.point == after) {
                     // The peer may hold a later part of the gap.
                     Some(gap) if job.from.point == gap.start.point => {
@@ -335,7 +350,7 @@ impl Mender {
         Ok(())
     }
 
-    fn add(&mut self, Job { patch, turn, from, since }: &mut Job, page: Page) -> Result<(), Flaw> {
+    fn add(&mut self, Job { patch, turn, from, since, .. }: &mut Job, page: Page) -> Result<(), Flaw> {
         for Passage { step, end } in page.join(&mut turn.page)? {
             turn.proof.take_step(self.epochs.network(), &step)?;
             patch.push(&step)?;
@@ -350,7 +365,7 @@ impl Mender {
             turn.proof.check_end(&self.epochs, &certificate, &header)?;
             let has_first_block = patch.reach().height == from.height && header.height > from.height;
             if has_first_block && header.time < *since {
-                return Err(Flaw::Missing);
+                return Err(Flaw::TooOld);
             }
             // History must not run ahead of the ledger. A new start takes in all that a patch adds.
             if self.history.end() < turn.proof.point() && !self.stands_still() {

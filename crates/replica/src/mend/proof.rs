@@ -8,20 +8,24 @@ use switchyard_store::{Point, Reach, StoreError};
 use switchyard_types::*;
 
 use super::lengths::Doublings;
+use super::page::PAGE_BYTES_MAX;
 
 /// Holds the batches that a validator has room for, their executions, and a whole window of steps. This much
 /// can go to disk before a certificate shows it to be false.
 const COMMIT_BYTES_MAX: usize = PINNED_OR_UNWRITTEN_BYTES_MAX * 5 / 3;
 /// What even an empty step counts for.
 const STEP_BYTES_MIN: usize = 4 << 10;
-/// Any peer may send so many steps or bytes without a certificate.
+/// Any peer may send so many steps or bytes without a certificate. The bytes hold one full step beside small ones.
 const ALLOWED_STEPS: u64 = 64;
-const ALLOWED_BYTES: u64 = 2 << 20;
+const ALLOWED_BYTES: u64 = PAGE_BYTES_MAX as u64 + ALLOWED_STEPS * STEP_BYTES_MIN as u64;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Flaw {
     #[error("it lacks this history")]
     Missing,
+    /// The peer does hold a commit here, so it is no reason to take another's long one.
+    #[error("it is older than this validator keeps history for")]
+    TooOld,
     #[error("it cannot be decoded")]
     Malformed,
     #[error("it is longer than any commit")]

@@ -251,6 +251,22 @@ impl Chain {
         self.epochs.current().sign(ValidatorId(signer), &key, statement).into_inner()
     }
 
+    /// Adds a commit of one full proposal and two empty ones.
+    pub fn with_a_full_proposal(mut self) -> Self {
+        let names_per_batch = std::mem::replace(&mut self.names_per_batch, 100);
+        let mut room = limits::PROPOSAL_BYTES_MAX;
+        let batches = std::iter::repeat_with(|| self.batch());
+        let fits =
+            |batch: &Batch| room.checked_sub(batch.bytes().len()).inspect(|left| room = *left).is_some();
+        let batches = batches.take_while(fits).collect();
+        let mut steps = vec![self.vote(&self.tip.anchor.clone(), batches)];
+        for last in 0..2 {
+            steps.push(self.vote(&steps[last].proposal.anchor(), Vec::new()));
+        }
+        self.certify(steps);
+        Self { names_per_batch, ..self }
+    }
+
     fn grow(&mut self) {
         let (mut parent, mut steps) = (self.tip.anchor.clone(), Vec::new());
         for _ in 0..self.random.random_range(1..=3) {
@@ -262,6 +278,11 @@ impl Chain {
             parent = step.proposal.anchor();
             steps.push(step);
         }
+        self.certify(steps);
+    }
+
+    fn certify(&mut self, steps: Vec<Step>) {
+        let parent = steps.last().unwrap().proposal.anchor();
         let newest = steps.iter().flat_map(|step| &step.execution.headers).next_back();
         let claim = self.epochs.current().claim_of(newest.unwrap_or(&self.tip.header));
         let slot = Slot { kind: SEAL, round: self.round, sequence: parent.sequence };

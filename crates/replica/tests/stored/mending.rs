@@ -37,7 +37,11 @@ type Lie = fn(&mut Vec<Passage>);
 type Peer = (&'static LazyLock<Reader>, Lie);
 const TRUTH: Lie = |_| {};
 
-fn reply((reader, lie): Peer, frame: &[u8]) -> Vec<u8> {
+fn reply(peer: Peer, frame: &[u8]) -> Vec<u8> {
+    reply_of(12, peer, frame)
+}
+
+fn reply_of(steps_max: usize, (reader, lie): Peer, frame: &[u8]) -> Vec<u8> {
     let Ok(Message::Request(request)) = Message::decode(frame) else { panic!("not a request") };
     let Ok(Message::Stored(bytes)) = Message::decode(&reader.serve(&request).frames[0]) else {
         panic!("no reply")
@@ -47,7 +51,7 @@ fn reply((reader, lie): Peer, frame: &[u8]) -> Vec<u8> {
         return bytes;
     };
     let mut rest = &page[..];
-    let mut passages = std::iter::from_fn(|| Passage::deserialize(&mut rest).ok()).take(12).collect();
+    let mut passages = std::iter::from_fn(|| Passage::deserialize(&mut rest).ok()).take(steps_max).collect();
     lie(&mut passages);
     encode(&(REPLY_HISTORY, ask, passages.iter().flat_map(encode).collect::<Vec<_>>(), true))
 }
@@ -234,6 +238,35 @@ fn steps_of_several_parts_are_mended_at_the_pace_at_which_a_large_network_serves
         }
     }
     assert!(process.history().gaps().is_empty() && is_readable(&process), "the hole is still there");
+}
+
+#[test]
+fn a_commit_with_one_full_proposal_is_fetched_only_once() {
+    let chain = Chain::among(Committee::new(49), 2).with_a_full_proposal().continued(4);
+    let (machine, peer) = Machine::at_tip(&chain, SETTINGS);
+    let machine = machine.backup();
+    let logs = machine.files(".log");
+    let size = |name: &&String| machine.data.open(name).unwrap().unwrap().size().unwrap();
+    machine.data.remove(logs.iter().max_by_key(size).unwrap()).unwrap();
+
+    let (mut process, mut sent) = (machine.start_alone().unwrap(), 0);
+    let end = process.now + Duration::from_secs(120);
+    while process.now < end {
+        process.do_chores().unwrap();
+        for (asked, frame) in process.replica.chores.take_frames() {
+            let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
+            let frames = peer.replica.reader.serve(&request).frames;
+            let Ok(Message::Stored(bytes)) = Message::decode(&frames[0]) else { continue };
+            sent += bytes.len();
+            process
+                .replica
+                .chores
+                .download(process.now, DownloadInput::Reply { peer: asked, bytes })
+                .unwrap();
+        }
+    }
+    assert!(is_readable(&machine.start().unwrap()), "the hole is still there");
+    assert_eq!(sent / limits::PROPOSAL_BYTES_MAX, 1, "peers have sent {sent} bytes");
 }
 
 #[test]
@@ -514,4 +547,140 @@ fn a_patch_from_a_chain_that_was_given_up_is_removed() {
     for Block { header, .. } in chain.blocks().into_iter().filter(|block| block.header.height >= parted) {
         assert_eq!(process.history().header(header.height).unwrap(), header);
     }
+}
+
+/// Validator 1 answers by the `lie`, after `delay_ms`. The others answer truly from the `honest` history.
+fn run_beside(
+    process: &mut Process,
+    honest: &Reader,
+    (seconds, delay_ms): (u64, u64),
+    mut lie: impl FnMut(Request) -> Option<Vec<u8>>,
+) {
+    let (end, mut answers) = (process.now + Duration::from_secs(seconds), Vec::new());
+    while process.now < end {
+        process.do_chores().unwrap();
+        for (peer, frame) in process.replica.chores.take_frames() {
+            let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
+            let (delay, bytes) = match peer.index() {
+                1 => (Duration::from_millis(delay_ms), lie(request)),
+                _ => (Duration::ZERO, answer(honest, &request)),
+            };
+            answers.extend(bytes.map(|bytes| (process.now + delay, DownloadInput::Reply { peer, bytes })));
+        }
+        for (_, answer) in answers.extract_if(.., |(due, _)| *due <= process.now) {
+            process.replica.chores.download(process.now, answer).unwrap();
+        }
+    }
+}
+
+fn answer(reader: &Reader, request: &Request) -> Option<Vec<u8>> {
+    let Ok(Message::Stored(bytes)) = Message::decode(reader.serve(request).frames.first()?) else {
+        return None;
+    };
+    Some(bytes)
+}
+
+fn keeping(seconds: u64) -> Settings {
+    Settings { retain: Some(Duration::from_secs(seconds)), ..SETTINGS }
+}
+
+static PRUNER: LazyLock<Reader> = LazyLock::new(|| Machine::at_tip(&CHAIN, keeping(40)).1.replica.reader);
+
+/// The first commit that a peer holds only shows where to begin.
+#[track_caller]
+fn assert_holds_what_the_pruner_does(process: &Process) {
+    let first = PRUNER.history().commit(PRUNER.history().oldest()).unwrap();
+    let second = first.headers().next_back().unwrap().height.next();
+    assert!(process.history().commits_from(second).all(|commit| commit.is_ok()), "blocks are missing");
+}
+
+#[test]
+fn a_liar_that_drips_the_oldest_history_keeps_no_other_hole_open() {
+    let one_commit: Lie =
+        |page| page.truncate(page.iter().position(|passage| passage.end.is_some()).map_or(0, |end| end + 1));
+    let drip = |request: Request| Some(reply((&PLAIN, one_commit), &request.frame()));
+    let machine = jumper(0, SETTINGS);
+    let mut process = machine.start().unwrap();
+    run_beside(&mut process, &PRUNER, (15, 900), drip);
+    assert_holds_what_the_pruner_does(&process);
+
+    let patches = machine.files(".patch").into_iter().map(|name| machine.data.open(&name).unwrap().unwrap());
+    patches.for_each(|patch| patch.truncate(500).unwrap());
+    assert!(process.history().commits_from(process.history().oldest()).any(|commit| commit.is_err()));
+    run_beside(&mut process, &PRUNER, (50, 900), drip);
+    assert_holds_what_the_pruner_does(&process);
+}
+
+#[test]
+fn a_liar_that_names_a_place_which_nobody_serves_keeps_no_gap_open() {
+    let decoy = |request: Request| match request {
+        Request::Resumption { epoch, after, .. } => {
+            answer(&PLAIN, &Request::Resumption { epoch, after, since: CHAIN.blocks()[5].header.time })
+        }
+        Request::History { .. } => Some(reply((&PLAIN, LIES[0]), &request.frame())),
+        _ => None,
+    };
+    let mut process = jumper(0, SETTINGS).start().unwrap();
+    run_beside(&mut process, &PRUNER, (60, 300), decoy);
+    assert_holds_what_the_pruner_does(&process);
+}
+
+#[test]
+fn a_liar_gets_no_long_commit_stored_from_a_place_that_is_too_old() {
+    let lie = |request: Request| match request {
+        Request::Resumption { epoch, after, since } => {
+            answer(&HOLDER, &Request::Resumption { epoch, after, since: Timestamp(since.0 - 5_000_000) })
+        }
+        Request::History { after: Sequence(0), .. } => Some(reply((&HOLDER, LIES[0]), &request.frame())),
+        Request::History { .. } => Some(reply_of(usize::MAX, (&HOLDER, ONE_COMMIT), &request.frame())),
+        _ => None,
+    };
+    let mut process = jump(Machine::new(&EPOCH, keeping(80)), 0, [(&HOLDER, TRUTH); 3]).start().unwrap();
+    let honest = Machine::at_tip(&EPOCH, SETTINGS).1.replica.reader;
+    run_beside(&mut process, &honest, (200, 0), lie);
+    let (history, mut longest) = (process.history(), 0);
+    assert!(
+        EPOCH.tip.header.time - history.header(history.oldest()).unwrap().time >= Duration::from_secs(78)
+    );
+    history
+        .commits_from(history.oldest())
+        .for_each(|commit| longest = commit.unwrap().steps.len().max(longest));
+    assert_eq!(longest, 3);
+}
+
+#[test]
+fn a_liar_that_offers_one_old_snapshot_after_another_has_only_its_last_kept() {
+    let settings = Settings { snapshot_every_transfers: 1, ..SETTINGS };
+    let turns = (1..=6).map(|part| CHAIN.turns.len() * part / 12);
+    let stages: Vec<_> =
+        turns.map(|turns| Machine::new(&CHAIN, settings).run_to(turns).replica.reader).collect();
+    let (mut surveys, mut offered) = (0, std::collections::BTreeSet::new());
+    let lie = |request: Request| match request {
+        Request::Anchor { .. } => {
+            surveys += 1;
+            answer(&stages[surveys % stages.len()], &Request::Anchor { since: Timestamp(u64::MAX) })
+        }
+        Request::SnapshotPiece { height, .. } => {
+            offered.insert(height);
+            answer(&stages[surveys % stages.len()], &request)
+        }
+        _ => None,
+    };
+    let machine = jumper(0, SETTINGS);
+    let before = machine.files(".snapshot").len();
+    run_beside(&mut machine.start().unwrap(), &PRUNER, (600, 0), lie);
+    assert!(offered.len() > 3, "{offered:?}");
+    // The other is the honest peers' oldest.
+    assert_eq!(machine.files(".snapshot").len(), before + 2);
+}
+
+#[test]
+fn history_that_follows_a_hole_of_its_only_holder_is_fetched() {
+    let (holder, process) = Machine::at_tip(&CHAIN, SETTINGS);
+    drop(process);
+    holder.data.remove(&holder.files(".log")[2]).unwrap();
+    let (holder, mut process) =
+        (holder.start().unwrap().replica.reader, jumper(0, SETTINGS).start().unwrap());
+    process.ask(&[&holder], 120).unwrap();
+    assert!(process.history().commits_from(Height(50)).all(|commit| commit.is_ok()), "blocks are missing");
 }
