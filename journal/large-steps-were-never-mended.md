@@ -14,4 +14,5 @@
 
 **Cost.** Among 49, a peer that trickles can keep its turn 1.7 times as long, and is put off for that much longer.
 
-**A lead.** A commit with such a step may count as [too long](../crates/replica/src/mend/lengths.rs) until 17 peers have each sent it. The finder put that at 160 s, and did not see it end.
+**One full step was too long.** A commit with such a step counted as [too long](../crates/replica/src/mend/lengths.rs) until 17 peers had each sent it, which the finder put at 160 s. The first allowance was smaller than one step can be.
+It now holds one, beside 64 small ones. In `a_commit_with_one_full_proposal_is_fetched_only_once`, peers sent it 18 times before. A commit with two full steps before its last is still sent by 17 peers first.
