@@ -65,6 +65,8 @@ pub enum Input {
     Summoned(StartId),
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
+    /// A peer with which there is no link holds this chain, which has been checked, and gives this decision for its newest recovery.
+    Notice { from: ValidatorId, proof: Box<(EpochChain, Option<Approved<Decision>>)> },
 }
 
 #[derive(Debug)]

@@ -18,7 +18,7 @@ pub enum Letter {
     Failed(NodeError),
 }
 
-/// It needs no limit of its own: each letter answers a job of the engine's, or has passed the gateway's door.
+/// It needs no limit of its own: each letter answers a job of the engine's, or has passed the gateway's door or the connector's.
 #[derive(Clone)]
 pub struct Mailbox {
     letters: Arc<Mutex<Vec<Letter>>>,

@@ -37,7 +37,7 @@ pub(crate) fn handshake_bytes(committee: Committee) -> usize {
     TLS_STATE_BYTES + TLS_BYTES_MAX + handoff_bytes_max(committee)
 }
 
-fn handoff_bytes_max(committee: Committee) -> usize {
+pub(crate) fn handoff_bytes_max(committee: Committee) -> usize {
     HELLO_BYTES_MAX + committee.size() * HANDOFF_BYTES_PER_VALIDATOR
 }
 
@@ -54,6 +54,8 @@ pub(crate) struct Hello {
     pub attempt: u64,
     /// Random, and the same in all that one process sends.
     pub process: u64,
+    /// The connection carries a [notice](crate::notice), and makes no link.
+    pub notice: bool,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -111,6 +113,18 @@ pub enum LinkError {
     Io(#[from] io::Error),
 }
 
+impl LinkError {
+    /// Whether the two validators may go by the keys of different chains.
+    pub(crate) fn is_over_keys(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(Refusal::WrongKey { .. })
+                | Self::RefusedByPeer(Refusal::WrongKey { .. })
+                | Self::Proof(_)
+        )
+    }
+}
+
 pub(crate) struct Greeting<'a> {
     pub stream: TlsStream<Metered<'a>>,
     pub me: ValidatorId,
@@ -134,14 +148,26 @@ impl Greeting<'_> {
         Ok((theirs, self.settle(&ours, &theirs).await?))
     }
 
-    /// Returns the peer's hello and its key.
-    pub async fn answer(&mut self) -> Result<(Hello, PublicKey), LinkError> {
+    /// Sends the hello that a notice begins with.
+    pub async fn open_notice(&mut self, to: ValidatorId) -> Result<(), LinkError> {
+        let ours = self.hello(Hello { to, notice: true, ..Hello::default() });
+        self.write(&ours).await?;
+        let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?)?;
+        ((theirs.network, theirs.from) == (ours.network, to)).then_some(()).ok_or(LinkError::OutOfTurn)
+    }
+
+    /// Returns the peer's hello, and its key unless a notice follows.
+    pub async fn answer(&mut self) -> Result<(Hello, Option<PublicKey>), LinkError> {
         let theirs = decode_hello(&self.read_bytes(HELLO_BYTES_MAX).await?);
         let echo = theirs.as_ref().map_or(Hello::default(), |theirs| Hello { to: theirs.from, ..*theirs });
         let ours = self.hello(echo);
         self.write(&ours).await?;
         let theirs = theirs?;
-        Ok((theirs, self.settle(&ours, &theirs).await?))
+        Ok((theirs, if theirs.notice { None } else { Some(self.settle(&ours, &theirs).await?) }))
+    }
+
+    pub fn peer_key(&self) -> Option<PublicKey> {
+        crate::tls::peer_key(self.stream.get_ref().1)
     }
 
     fn hello(&self, rest: Hello) -> Hello {
@@ -185,8 +211,7 @@ impl Greeting<'_> {
                 return Err(Refusal::WrongAddress { expected, found });
             }
         }
-        let key = crate::tls::peer_key(self.stream.get_ref().1);
-        check_key(&self.epochs.lock(), theirs.from, key)
+        check_key(&self.epochs.lock(), theirs.from, self.peer_key())
     }
 
     async fn prove_epochs(&mut self, from: EpochNumber, to: EpochNumber) -> Result<(), LinkError> {
@@ -214,12 +239,12 @@ impl Greeting<'_> {
         Ok(())
     }
 
-    async fn write(&mut self, message: &impl BorshSerialize) -> io::Result<()> {
+    pub async fn write(&mut self, message: &impl BorshSerialize) -> io::Result<()> {
         self.stream.write_all(&encode(&encode(message))).await?;
         self.stream.flush().await
     }
 
-    async fn read<T: BorshDeserialize>(&mut self, bytes_max: usize) -> Result<T, LinkError> {
+    pub async fn read<T: BorshDeserialize>(&mut self, bytes_max: usize) -> Result<T, LinkError> {
         Ok(borsh::from_slice(&self.read_bytes(bytes_max).await?)?)
     }
 
@@ -272,6 +297,7 @@ mod tests {
             bulk: true,
             attempt: 5,
             process: 6,
+            notice: false,
         };
         let bytes = [
             &WIRE_VERSION.to_le_bytes()[..],
@@ -280,6 +306,7 @@ mod tests {
             &[3, 0, 4, 0, 1],
             &5u64.to_le_bytes(),
             &6u64.to_le_bytes(),
+            &[0],
         ]
         .concat();
         assert_eq!(decode_hello(&bytes).unwrap(), hello);

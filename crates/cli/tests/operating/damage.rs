@@ -26,7 +26,7 @@ fn validators_with_new_keys_that_have_each_lost_another_old_block_mend_each_othe
 }
 
 /// Returns once the member has its new key. The old one is left as `old-N.key`.
-fn replace_key(net: &mut Net, member: ValidatorId) {
+pub fn replace_key(net: &mut Net, member: ValidatorId) {
     let key = net.processes.folder(member).join("validator.key");
     net.folder.run("keygen --out next.key").done();
     net.folder.run(&format!("validator rekey --member {member} --new-key next.key")).done();

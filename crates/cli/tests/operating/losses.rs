@@ -8,6 +8,7 @@ use switchyard_api::{Cause, Refusal, Span};
 use switchyard_types::*;
 use tokio::runtime::Runtime;
 
+use crate::damage::replace_key;
 use crate::dates::forge;
 use crate::fixture::*;
 use crate::given_up::{ALL, Doomed};
@@ -371,6 +372,34 @@ fn replaced_keys_are_named_before_anybody_signs_and_a_running_client_goes_back_t
     await_stall_from(&doomed.net.folder, &ALL, &json!(1));
     assert_eq!(decide(&doomed, "decision.json", "")["undone"]["validator_keys"], json!([0, 1, 2]));
     assert_eq!(balance(), 1001);
+}
+
+/// Validator 0 is away while the others go back to the keys from before these members replaced theirs.
+fn halts_although_a_recovery_has_undone_the_keys_of(members: &[u16]) {
+    let mut doomed = Doomed::start();
+    members.iter().for_each(|&member| replace_key(&mut doomed.net, ValidatorId(member)));
+    doomed.await_height(&doomed.pay_each(2..4)["height"]);
+    doomed.net.processes.kill_all();
+    for member in members.iter().filter(|member| **member != 0) {
+        let path = |name: String| doomed.net.folder.path(name);
+        fs::rename(path(format!("old-{member}.key")), path(format!("validator-{member}/validator.key")))
+            .unwrap();
+    }
+    doomed.recover(&[1, 2, 3]);
+    start(&mut doomed, &[0]);
+    await_halt_of_validator_0(&doomed);
+    doomed.pay(5);
+}
+
+#[test]
+fn a_machine_that_returns_with_an_undone_key_halts() {
+    halts_although_a_recovery_has_undone_the_keys_of(&[0]);
+}
+
+/// Only the decision's approvals can then show it that the old keys are the members' again.
+#[test]
+fn a_machine_halts_although_a_recovery_has_undone_every_key_that_it_knows() {
+    halts_although_a_recovery_has_undone_the_keys_of(&ALL);
 }
 
 /// With no trace of the first recovery, only the members know of the numbers that its chain gave out.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::chain::Objection;
 use crate::peers::{Peer, heartbeat_interval};
+use crate::sync::lineage::is_on_another_chain;
 use crate::tuning::TIME_AHEAD_MAX;
 use crate::wire::{Heartbeat, Position, Request};
 
@@ -14,7 +15,7 @@ const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
 impl Core {
     pub fn on_remembered(&mut self, epochs: EpochChain) {
         self.lineages.remembers = true;
-        self.learn_chain(epochs);
+        self.learn_chain(epochs, None);
     }
 
     pub fn remembers(&self) -> bool {
@@ -31,13 +32,29 @@ impl Core {
             if let Ok(theirs) = own.branch(handoffs)
                 && self.lineages.is_enough_for(own, &theirs)
             {
-                self.learn_chain(theirs);
+                self.learn_chain(theirs, None);
             }
         }
     }
 
-    fn learn_chain(&mut self, theirs: EpochChain) {
-        self.lineages.learn(&self.chain.epochs, theirs);
+    /// Takes a peer's word and proof together, if its recovery has given up this validator's newest block.
+    pub fn on_notice(
+        &mut self,
+        from: ValidatorId,
+        (theirs, decision): (EpochChain, Option<Approved<Decision>>),
+    ) {
+        let own = &self.chain.epochs;
+        if is_on_another_chain(&theirs, self.chain.position()) && own.gives_way_to(&theirs, decision.as_ref())
+        {
+            self.lineages.note_holder(from, &theirs);
+            if self.lineages.is_enough_for(own, &theirs) {
+                self.learn_chain(theirs, decision.as_ref());
+            }
+        }
+    }
+
+    fn learn_chain(&mut self, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
+        self.lineages.learn(&self.chain.epochs, theirs, decision);
         let own = self.chain.position();
         self.chain.forget_certificates_if(|seal| self.lineages.rules_out(own, seal));
         self.leave_if_given_up();

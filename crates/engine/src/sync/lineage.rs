@@ -53,10 +53,14 @@ pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
 
 impl Lineages {
     /// Takes a chain that has been checked, if it stands in place of `own` and of any that was taken before.
-    pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain) {
-        if own.gives_way_to(&theirs, None) && theirs.newest_recovery() > self.newest_recovery(own) {
+    pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
+        if own.gives_way_to(&theirs, decision) && theirs.newest_recovery() > self.newest_recovery(own) {
             self.later = Some(theirs);
         }
+    }
+
+    pub fn note_holder(&mut self, peer: ValidatorId, theirs: &EpochChain) {
+        self.recovered.insert(peer, theirs.newest_recovery());
     }
 
     /// Whether the proof of `theirs` will do. Where both chains have recovered since they parted, only their ranks tell

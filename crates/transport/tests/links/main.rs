@@ -4,11 +4,12 @@ mod fixture;
 
 use std::io::Read;
 use std::net::TcpStream;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fixture::*;
-use switchyard_transport::Options;
+use switchyard_transport::{Notice, Noticer, Options};
 use switchyard_types::link::Lane;
 use switchyard_types::link::Recipient;
 use switchyard_types::link::handshake_bytes_max;
@@ -132,22 +133,39 @@ fn the_keys_of_a_recovery_displace_those_of_a_longer_chain_that_it_gave_up() {
     link(&mut nodes);
 }
 
-/// A known issue. Only over a link does a validator hear of the recovery, and halt.
-#[test]
-#[should_panic(expected = "it never hears of the recovery")]
-fn known_bug_a_machine_that_returns_with_undone_keys_gets_no_link() {
+/// Validator 1 holds a recovery with the keys of epoch 2, and shows that of `its_epoch`. Validator 0 has gone on to epoch 3.
+fn returned_machine(its_epoch: u64) -> ([Node; 2], mpsc::Receiver<Notice>, EpochChain) {
     let network = Network::new(2);
-    let options = |me, epochs: EpochChain| Options {
-        key_seed: key_seed(me, epochs.current().epoch.0),
-        epochs,
-        ..network.options(me)
-    };
-    let standing = network.epochs_ended_in(Round(1 << 63), 2);
-    let mut nodes = [options(0, network.epochs(3)), options(1, standing)].map(Node::start);
-    run_until(&mut nodes, |[a, _]| a.is_linked(1) || a.fails_with(1, "not its key in epoch 3"));
-    let redialled_by = Instant::now() + Duration::from_secs(3);
-    run_until(&mut nodes, |[a, _]| a.is_linked(1) || Instant::now() > redialled_by);
-    assert!(nodes[0].is_linked(1), "it never hears of the recovery");
+    let (standing, (arrive, notices)) = (network.epochs_ended_in(Round(1 << 63), 2), mpsc::channel());
+    let nodes = [(0, network.epochs(3), 3), (1, standing.clone(), its_epoch)].map(|(me, epochs, key)| {
+        let node = Node::start(Options {
+            key_seed: key_seed(me, key),
+            epochs: epochs.clone(),
+            ..network.options(me)
+        });
+        let arrive = arrive.clone();
+        let noticer =
+            Noticer { decision: Box::new(|_| None), take: Box::new(move |its| drop(arrive.send(its))) };
+        node.transport.connector().exchange_notices(&epochs, noticer);
+        node
+    });
+    (nodes, notices, standing)
+}
+
+#[test]
+fn a_machine_that_returns_with_undone_keys_hears_of_the_recovery_without_a_link() {
+    let (mut nodes, notices, standing) = returned_machine(2);
+    let notice = notices.recv_timeout(PATIENCE).expect("it never hears of the recovery");
+    assert_eq!((notice.from, notice.epochs.handoffs()), (ValidatorId(1), standing.handoffs()));
+    nodes.iter_mut().for_each(Node::turn);
+    assert!(nodes.iter().all(|node| node.links.is_empty()));
+}
+
+#[test]
+fn a_stranger_that_shows_a_true_recovery_is_not_taken_for_its_holder() {
+    let (mut nodes, notices, _) = returned_machine(7);
+    run_until(&mut nodes, |[_, b]| b.fails_with(0, "not its key"));
+    assert!(notices.recv_timeout(Duration::from_secs(3)).is_err());
 }
 
 #[test]

@@ -1,0 +1,97 @@
+//! Tells of a recovery where keys allow no link. A validator that has missed one may hold keys that it has undone, or know
+//! only such keys of its peers. It would otherwise never learn that its chain was given up.
+//!
+//! The validator that holds the recovery dials, so handoffs go to no stranger. It proves its chain from the genesis, and
+//! that chain must list the key that it has shown.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use switchyard_types::*;
+
+use crate::hello::{Greeting, LinkError, check_key, handoff_bytes_max};
+
+/// No notice is taken sooner after the last, since each costs the engine a check of the approvals.
+const NOTICE_INTERVAL_MIN: Duration = Duration::from_millis(50);
+
+/// `from` holds the chain of these `epochs`, which have been checked. The `decision` has not.
+pub struct Notice {
+    pub from: ValidatorId,
+    pub epochs: EpochChain,
+    pub decision: Option<Approved<Decision>>,
+}
+
+/// The rest of a validator, as notices need it.
+pub struct Noticer {
+    /// The decision of this round, if it has been kept.
+    pub decision: Box<dyn Fn(Round) -> Option<Approved<Decision>> + Send + Sync>,
+    pub take: Box<dyn Fn(Notice) + Send + Sync>,
+}
+
+pub(crate) struct Notices {
+    noticer: Noticer,
+    /// Those of the chain that the engine holds. The links may know more, but knowing of a recovery must halt nobody.
+    pub held: Mutex<Handoffs>,
+    /// One notice is checked at a time, so strangers cannot have many chains built.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Notices {
+    pub fn new(held: Handoffs, noticer: Noticer) -> Self {
+        Self { noticer, held: Mutex::new(held), turn: Default::default() }
+    }
+
+    pub fn newest_recovery(&self) -> Option<Round> {
+        self.held.lock().recoveries().next_back()?.recovery()
+    }
+
+    pub async fn give(&self, greeting: &mut Greeting<'_>) -> Result<(), LinkError> {
+        let theirs: Option<Round> = greeting.read(size_of::<Option<Round>>()).await?;
+        let Some(round) = self.newest_recovery().filter(|ours| Some(*ours) > theirs) else { return Ok(()) };
+        for place in 0.. {
+            let handoff = self.held.lock().get(place).cloned();
+            greeting.write(&handoff).await?;
+            if handoff.is_none() {
+                break;
+            }
+        }
+        greeting.write(&(self.noticer.decision)(round)).await?;
+        // The peer closes the connection once it has read all that.
+        greeting.read::<()>(0).await.ok();
+        Ok(())
+    }
+
+    pub async fn take(&self, greeting: &mut Greeting<'_>, from: ValidatorId) -> Result<(), LinkError> {
+        let bytes_max = handoff_bytes_max(greeting.epochs.lock().current().committee());
+        greeting.write(&self.newest_recovery()).await?;
+        // A peer that has no later recovery hangs up.
+        let Ok(mut next) = greeting.read::<Option<Handoff>>(bytes_max).await else { return Ok(()) };
+        let _turn = self.turn.lock().await;
+        let (mut epochs, mut has_parted) = (greeting.epochs.lock().clone(), false);
+        let mut reached = EpochNumber(1);
+        while let Some(handoff) = next {
+            if has_parted {
+                epochs.extend(&handoff)?;
+            } else if !epochs.holds(&handoff) {
+                (epochs, has_parted) = (epochs.branch(std::slice::from_ref(&handoff))?, true);
+            }
+            reached = handoff.header.epoch.next();
+            next = greeting.read(bytes_max).await?;
+        }
+        // The peer is not known to hold more than it has shown.
+        let epochs = if has_parted { epochs } else { epochs.before(reached) };
+        let decision = greeting.read(bytes_max).await?;
+        check_key(&epochs, from, greeting.peer_key()).map_err(LinkError::Refused)?;
+        leave_given_up_keys(&mut greeting.epochs.lock(), &epochs, Option::as_ref(&decision));
+        (self.noticer.take)(Notice { from, epochs, decision });
+        tokio::time::sleep(NOTICE_INTERVAL_MIN).await;
+        Ok(())
+    }
+}
+
+/// Where both chains have recovered since they parted, one peer's proof is not enough.
+fn leave_given_up_keys(pinned: &mut EpochChain, theirs: &EpochChain, decision: Option<&Approved<Decision>>) {
+    if pinned.handoffs().recoveries().all(|its| theirs.holds(its)) && pinned.gives_way_to(theirs, decision) {
+        *pinned = theirs.clone();
+    }
+}
