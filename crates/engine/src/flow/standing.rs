@@ -48,8 +48,11 @@ impl Core {
     /// Takes a peer's word and proof together, if its recovery has given up this validator's newest block.
     fn on_notice(&mut self, from: ValidatorId, (theirs, decision): (EpochChain, Option<Approved<Decision>>)) {
         let own = &self.chain.epochs;
-        if is_on_another_chain(&theirs, self.chain.position()) && own.gives_way_to(&theirs, decision.as_ref())
-        {
+        let newest = theirs.current();
+        // Of two chains, only the one in the later epoch can rule the other out.
+        let has_parted = is_on_another_chain(&theirs, self.chain.position())
+            || own.rules_out(newest.era(), newest.epoch, newest.first_height);
+        if has_parted && own.gives_way_to(&theirs, decision.as_ref()) {
             self.lineages.note_holder(from, &theirs);
             if self.lineages.is_enough_for(own, &theirs) {
                 self.learn_chain(theirs, decision.as_ref());

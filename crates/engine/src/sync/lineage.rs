@@ -59,8 +59,10 @@ impl Lineages {
         }
     }
 
+    /// `peer` holds `theirs`, which lacks this validator's newest block.
     pub fn note_holder(&mut self, peer: ValidatorId, theirs: &EpochChain) {
         self.recovered.insert(peer, theirs.newest_recovery());
+        self.disowning.insert(peer);
     }
 
     /// Whether the proof of `theirs` will do. Where both chains have recovered since they parted, only their ranks tell
