@@ -86,6 +86,42 @@ def test_a_list_that_another_sender_has_cut_otherwise_is_not_paid_again(
     assert asyncio.run(at_once(2)) == [Confirmation] * 2
 
 
+def confirmed_by_a_new_client(network: Network, parts: list[Submission]) -> list[bool]:
+    confirmed = [False] * len(parts)
+    with Client(network) as client:
+        for place, part in enumerate(parts):
+            with suppress(Refused, Unanswered):
+                confirmed[place] = bool(client.submit(part))
+    return confirmed
+
+
+def test_a_later_part_alone_is_sent_only_if_it_repeats_no_line(network: Network, client: Client) -> None:
+    """The second sender's part leaves a gap, in which the first finds room for two of its own."""
+    lines, before = [Transfer(46, 47, 2**power) for power in range(6)], client.account(47).balance
+    assert confirmed_by_a_new_client(network, cut(network, "gap", lines, 1)[:1]) == [True]
+    assert confirmed_by_a_new_client(network, cut(network, "gap", lines, 4)[1:]) == [True]
+    assert confirmed_by_a_new_client(network, cut(network, "gap", lines, 1)[2:5]) == [True, True, False]
+    assert client.account(47).balance == before + 0b111101
+
+
+def test_lines_that_are_alike_need_the_parts_before(network: Network, client: Client) -> None:
+    lines, before = [Transfer(46, 47, 1)] * 5, client.account(47).balance
+    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)[:2]) == [True] * 2
+    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 1)[2:]) == [False] * 3
+    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)[1:]) == [True, False]
+    assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)) == [True] * 3
+    assert client.account(47).balance == before + 5
+
+
+def test_parts_settle_whatever_the_order_of_their_calls(network: Network) -> None:
+    async def backwards() -> list[Confirmation]:
+        async with AsyncClient(network) as client:
+            parts = cut(network, "backwards", [Transfer(46, 47, 1)] * 4, 1)
+            return await asyncio.gather(*map(client.submit, reversed(parts)))
+
+    assert len(asyncio.run(backwards())) == 4
+
+
 def test_the_command_line_shares_names_and_receipts(folder: Path, network: Network, client: Client) -> None:
     file = folder / "receipt.json"
     transfer = ("--from", 8, "--to", 9, "--amount", 5, "--name", "shared", "--receipt", file)

@@ -19,6 +19,7 @@ use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
 use crate::parts::OpenParts;
 use crate::race::{Kind, Plan, Verdict};
+use crate::repeats::Jobs;
 use crate::roll::{ROLL_INTERVAL, Roll, roll_delay};
 use crate::setback::Setback;
 use crate::sieve::Sieve;
@@ -59,6 +60,8 @@ pub struct Client {
     pub(crate) is_bulk: bool,
     /// See [`Self::for_new_names`].
     pub(crate) has_new_names: bool,
+    /// See [`Self::for_known_cuts`].
+    pub(crate) has_known_cuts: bool,
     /// A read waits at least this long for the last few validators, although they may all be liars.
     pub(crate) least_wait: Duration,
 }
@@ -80,6 +83,7 @@ pub(crate) struct Shared {
     timeout: Duration,
     pub sieve: Sieve,
     pub open_parts: OpenParts,
+    pub jobs: Jobs,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
@@ -127,6 +131,7 @@ impl Client {
             timeout: options.timeout,
             sieve: Sieve::new(),
             open_parts: OpenParts::default(),
+            jobs: Jobs::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,
@@ -140,6 +145,7 @@ impl Client {
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
             has_new_names: false,
+            has_known_cuts: false,
             least_wait: Duration::ZERO,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;

@@ -25,6 +25,7 @@ mod network;
 mod old_names;
 mod parts;
 mod race;
+mod repeats;
 mod roll;
 mod setback;
 mod sieve;

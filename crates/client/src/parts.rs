@@ -27,43 +27,45 @@ struct Attempt {
     call: watch::Receiver<()>,
 }
 
+impl OpenParts {
+    fn attempts(&self, place: &Place) -> Vec<Attempt> {
+        self.0.lock().get(place).cloned().unwrap_or_default()
+    }
+}
+
 /// A part's call, while it runs.
 pub(crate) struct Sending<'a> {
-    open: &'a OpenParts,
+    client: &'a Client,
+    content: &'a Content,
     places: Vec<Place>,
     lines: [u8; 16],
     _call: watch::Sender<()>,
 }
 
-impl OpenParts {
+impl<'a> Sending<'a> {
     /// None for a submission that is a whole job, as no part follows it.
-    pub fn begin(&self, content: &Content) -> Option<Sending<'_>> {
+    pub fn begin(client: &'a Client, content: &'a Content) -> Option<Self> {
         let Name { label, part, job } = content.name.as_ref()?;
         let lines = Some(Name::of_job("", &content.action).job).filter(|lines| lines != job)?;
         let payers: BTreeSet<_> = content.transfers().iter().map(|transfer| transfer.from).collect();
         let places: Vec<_> = payers.into_iter().map(|payer| (payer, label.clone(), *job, *part)).collect();
-        let ((_call, call), open) = (watch::channel(()), &mut *self.0.lock());
+        let ((_call, call), open) = (watch::channel(()), &mut *client.shared.open_parts.0.lock());
         for place in &places {
             let attempts = open.entry(place.clone()).or_default();
             attempts
                 .retain(|old| (old.id, old.lines) != (content.id, lines) || old.call.has_changed().is_ok());
             attempts.push(Attempt { id: content.id, lines, call: call.clone() });
         }
-        Some(Sending { open: self, places, lines, _call })
+        Some(Self { client, content, places, lines, _call })
     }
 
-    fn attempts(&self, place: &Place) -> Vec<Attempt> {
-        self.0.lock().get(place).cloned().unwrap_or_default()
-    }
-}
-
-impl Sending<'_> {
     pub fn end<T>(self, answer: &Result<T, Error>) {
         // `used` is said of the same contents in a pruned block.
         if answer.as_ref().is_err_and(|error| !error.is_refusal(Cause::Used)) {
             return;
         }
-        let open = &mut *self.open.0.lock();
+        self.client.note_own_part(self.content);
+        let open = &mut *self.client.shared.open_parts.0.lock();
         for place in &self.places {
             let Some(attempts) = open.get_mut(place) else { continue };
             attempts.retain(|attempt| attempt.lines != self.lines);
@@ -83,12 +85,12 @@ pub(crate) fn may_overlap(part: &Content, next: &Content) -> bool {
 }
 
 impl Client {
-    pub(crate) async fn await_part_before(&self, content: &Content) -> Result<(), Error> {
-        let (Some(name @ Name { part: 1.., .. }), scope @ Scope::Account(payer)) =
-            (&content.name, content.scope())
-        else {
-            return Ok(());
-        };
+    pub(crate) fn is_sending_part_before(&self, payer: AccountId, name: &Name) -> bool {
+        let attempts = self.shared.open_parts.attempts(&(payer, name.label.clone(), name.job, name.part - 1));
+        attempts.iter().any(|attempt| attempt.call.has_changed().is_ok())
+    }
+
+    pub(crate) async fn await_part_before(&self, payer: AccountId, name: &Name) -> Result<(), Error> {
         let (open, before) = (&self.shared.open_parts, name.part - 1);
         let (place, deadline) =
             ((payer, name.label.clone(), name.job, before), Instant::now() + self.timeout);
@@ -106,7 +108,8 @@ impl Client {
                 "this call has sent nothing, since part {before} has no receipt. Send that one first"
             ),
         };
-        let found = timeout_at(deadline, self.first_uses(&name.label, &[(scope, before)])).await;
+        let found =
+            timeout_at(deadline, self.first_uses(&name.label, &[(Scope::Account(payer), before)])).await;
         let Ok(Ok(found)) = found else { return Err(unsent()) };
         let is_own = |result: &FirstResult| {
             attempts.iter().any(|attempt| attempt.id == result.id)
@@ -115,7 +118,10 @@ impl Client {
         match &found.uses[..] {
             // The ledger calls this one a conflict too.
             [Some(first)] if first.job != job_mark(&name.job) => Ok(()),
-            [Some(first)] if first.result.as_ref().is_some_and(is_own) => Ok(()),
+            [Some(first)] if first.result.as_ref().is_some_and(is_own) => {
+                self.note_own_place(payer, &Name { part: before, ..name.clone() });
+                Ok(())
+            }
             [Some(_)] => Err(Error::Unknown {
                 last: Some(Cause::Conflict),
                 detail: format!(

@@ -18,7 +18,7 @@ use crate::confirmation::judge_receipts;
 use crate::history::check_receipt;
 use crate::link::{Link, Ticket};
 use crate::old_names::Past;
-use crate::parts::may_overlap;
+use crate::parts::{Sending, may_overlap};
 use crate::race::{Kind, Plan};
 use crate::setback::Setback;
 use crate::{Client, Confirmation, Error, now};
@@ -34,6 +34,9 @@ const SERIES_BYTES_AHEAD: usize = 2 << 20;
 const BULK_BYTES_MIN: usize = 16 << 10;
 /// A call that has taken longer asks the witnesses even about a new submission, as a recovery may have come meanwhile.
 const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
+
+/// A series can do without knowing which of its parts the chain holds.
+const TAKEN_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
@@ -123,7 +126,7 @@ impl Client {
 
     /// Sends `submission`, to other validators too if need be, until it has a checked receipt. It starts
     /// at `prefer`, or else at the validator of the payer's member. Calls may run in any number at once.
-    /// A part of a name waits for the receipt of the part before, if this client has been given that one.
+    /// A part of a name waits until the chain holds the parts before, and is not sent if those may have paid its lines.
     pub async fn submit(
         &self,
         submission: &Submission,
@@ -135,7 +138,7 @@ impl Client {
         let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: true };
         let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
         let send = |validator| client.link(validator).send(outgoing.bytes.clone());
-        let sending = self.shared.open_parts.begin(&outgoing.content);
+        let sending = Sending::begin(self, &outgoing.content);
         let answer = client.confirm(&outgoing, plan, send).await;
         sending.into_iter().for_each(|sending| sending.end(&answer));
         match answer {
@@ -160,14 +163,20 @@ impl Client {
         let mut prefer = self.first_choice(&first.content, prefer)?;
         let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
         let (mut verdict, mut is_in_front) = (Ok(()), false);
-        let sendings: Vec<_> = parts.iter().map(|part| self.shared.open_parts.begin(&part.content)).collect();
-        let mut sent = 0;
+        let sendings: Vec<_> = parts.iter().map(|part| Sending::begin(self, &part.content)).collect();
+        let (mut sent, mut taken, mut counted) = (0, 0, self.asking());
         for (place, (part, sending)) in parts.iter().zip(sendings).enumerate() {
-            let mut may_go_ahead = is_in_front;
+            if self.has_news(counted) {
+                taken = 0;
+            }
+            let mut may_go_ahead = place < taken || is_in_front && self.has_own_parts_before(&part.content);
             let send = |validator| {
                 if std::mem::take(&mut may_go_ahead) {
-                    let ticket = pipeline.advance(client, validator, &parts[place..]);
-                    sent = sent.max(place + 1 + pipeline.tickets.len());
+                    let ticket =
+                        pipeline.advance(client, validator, &parts[place..], taken.saturating_sub(place));
+                    if place >= taken {
+                        sent = sent.max(place + 1 + pipeline.tickets.len());
+                    }
                     return ticket;
                 }
                 // Parts that went ahead of a failed one are refused as out of order.
@@ -193,8 +202,26 @@ impl Client {
             (prefer, is_in_front) = (Some(confirmation.validator), confirmation.id() == part.content.id);
             verdict = verdict.and_then(|()| part.require_fresh(&confirmation));
             confirmed(confirmation);
+            if place == 0 && parts.len() > 2 && !(self.has_known_cuts || part.is_new && is_in_front) {
+                counted = self.asking();
+                taken = Box::pin(self.count_taken(&parts)).await;
+            }
         }
         verdict
+    }
+
+    /// How many of the first `parts` have their places taken, as far as is known. The ledger only answers those, so they
+    /// can go at once. One by one, a rerun of a long series would spend the life of its ids on them.
+    async fn count_taken(&self, parts: &[Arc<Outgoing>]) -> usize {
+        let Some(Name { label, .. }) = &parts[0].content.name else { return 0 };
+        let place = |Outgoing { content, .. }: &Outgoing| {
+            content.name.as_ref().filter(|name| name.label == *label).map(|name| (content.scope(), name.part))
+        };
+        let places: Vec<_> = parts.iter().map_while(|part| place(part)).collect();
+        let found = self.with_timeout(TAKEN_WAIT_MAX.min(self.timeout)).first_uses(label, &places).await;
+        let found = found.unwrap_or_default();
+        // Version 1 let a name lapse.
+        found.uses.iter().take_while(|first| first.as_ref().is_some_and(|first| !found.is_old(first))).count()
     }
 
     async fn admit(&self) -> Result<SemaphorePermit<'_>, Error> {
@@ -249,7 +276,7 @@ impl Client {
             Past::New | Past::Unknown => self,
         };
         if outgoing.content.name.as_ref().is_some_and(|name| name.part > 0) {
-            Box::pin(self.await_part_before(&outgoing.content)).await?;
+            Box::pin(self.require_no_repeat(&outgoing.content)).await?;
         }
         let mut has_closed = false;
         loop {
@@ -301,16 +328,26 @@ struct Pipeline {
 }
 
 impl Pipeline {
-    /// Has the front of `parts` on its way to `validator`, and returns the ticket of the first.
-    fn advance(&mut self, client: &Client, validator: ValidatorId, parts: &[Arc<Outgoing>]) -> Ticket {
+    /// Has the front of `parts` on its way to `validator`, and returns the ticket of the first. While some have their
+    /// places `taken`, only those go.
+    fn advance(
+        &mut self,
+        client: &Client,
+        validator: ValidatorId,
+        parts: &[Arc<Outgoing>],
+        taken: usize,
+    ) -> Ticket {
         if self.validator.replace(validator) != Some(validator) {
             self.tickets.clear();
         }
         let (mut bytes, mut before) = (0, None);
+        let parts = if taken > 0 { &parts[..taken] } else { parts };
         let window = parts.iter().take_while(|&part| {
             bytes += part.bytes.len();
             bytes <= SERIES_BYTES_AHEAD
-                && before.replace(&part.content).is_none_or(|before| may_overlap(before, &part.content))
+                && before
+                    .replace(&part.content)
+                    .is_none_or(|before| taken > 0 || may_overlap(before, &part.content))
         });
         let unsent = window.skip(self.tickets.len());
         self.tickets.extend(unsent.map(|part| client.link(validator).send(part.bytes.clone())));

@@ -23,6 +23,7 @@ from .parts import OpenParts
 from .proved import Proved
 from .race import Race, in_tasks
 from .receipt import Confirmation
+from .repeats import Jobs
 from .results import (
     ALL_EPOCHS,
     confirmation_of,
@@ -74,7 +75,7 @@ class AsyncClient:
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
         self._unsent, self._founders = Unsent(), Founders(self._genesis)
-        self._parts = OpenParts(self._reader)
+        self._parts = OpenParts(self._reader, Jobs(self._reader, self.receipt))
         self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 

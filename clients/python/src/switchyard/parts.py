@@ -5,18 +5,20 @@ that very one.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field, replace
 from uuid import UUID
 
 from .errors import MaybePruned, Refused, Unanswered
 from .receipt import Confirmation
+from .repeats import Doubtful, Jobs, Missing
 from .results import name_use
-from .submission import Content, Name
+from .submission import Content, Name, Transfer
 from .validators import Validators
 
 # A long job may get on for as long as its ids live.
 WAIT_MAX_SECONDS = 60.0
+RETRY_PAUSE_SECONDS = 0.1
 
 
 @dataclass
@@ -28,8 +30,8 @@ class Attempts:
 class OpenParts:
     """The parts that this client has been given, and has no receipt for."""
 
-    def __init__(self, reader: Callable[[], Validators]) -> None:
-        self._reader = reader
+    def __init__(self, reader: Callable[[], Validators], jobs: Jobs) -> None:
+        self._reader, self._jobs = reader, jobs
         self._open: dict[tuple[int, Name], dict[bytes, Attempts]] = {}
         """By payer and part, and then by the digest of the lines."""
 
@@ -37,7 +39,7 @@ class OpenParts:
         name, transfers = content.name, content.action
         if name is None or isinstance(transfers, bytes) or not transfers:
             return await send()
-        if (lines := Name.of_job(name.label, transfers).job) == name.job:
+        if (lines := Name.of_job(name.label, transfers).job) == name.job and name.part == 0:
             return await send()
         call = asyncio.get_running_loop().create_future()
         places = {(transfer.payer, name) for transfer in transfers}
@@ -47,7 +49,8 @@ class OpenParts:
             attempts.calls.add(call)
         is_held = False
         try:
-            await self._await_part_before(transfers[0].payer, name)
+            if name.part > 0:
+                await self._require_no_repeat(transfers, name)
             receipt, is_held = await send(), True
             return receipt
         except Refused as refusal:
@@ -55,6 +58,8 @@ class OpenParts:
             is_held = refusal.cause == "used"
             raise
         finally:
+            if is_held:
+                self._jobs.of(name).note(transfers, name.part, is_own=True)
             call.set_result(None)
             for attempts in noted:
                 attempts.calls.discard(call)
@@ -62,6 +67,24 @@ class OpenParts:
                 self._open[place].pop(lines, None)
                 if not self._open[place]:
                     del self._open[place]
+
+    async def _require_no_repeat(self, transfers: Sequence[Transfer], name: Name) -> None:
+        payer, reads, deadline = transfers[0].payer, self._reader(), None
+        while True:
+            await self._await_part_before(payer, name)
+            deadline = deadline or reads.loop.time() + reads.timeout_seconds
+            try:
+                async with asyncio.timeout_at(deadline):
+                    return await self._jobs.require_no_repeat(transfers, name)
+            except (Missing, Refused, MaybePruned, Unanswered, TimeoutError) as lack:
+                # Calls that run at once need not begin in order.
+                before = self._open.get((payer, replace(name, part=name.part - 1)), {})
+                if isinstance(lack, Doubtful) and not any(attempts.calls for attempts in before.values()):
+                    raise
+                if reads.is_closed or reads.loop.time() + RETRY_PAUSE_SECONDS >= deadline:
+                    cause = lack if isinstance(lack, Missing) else "the parts before it could not be read"
+                    raise Unanswered(f"this call has sent nothing, since {cause}") from None
+            await asyncio.sleep(RETRY_PAUSE_SECONDS)
 
     async def _await_part_before(self, payer: int, name: Name) -> None:
         before = name.part - 1
@@ -84,8 +107,10 @@ class OpenParts:
             return
         if first is None:
             raise Unanswered(f"{unsent}. Send that one first")
+        if len(cuts) == 1 and first.id in cuts[0].ids:
+            self._jobs.of(name).own.add((payer, before))
         # After another job's part, the ledger calls this one a conflict too.
-        if first.is_by(name.job) and not (len(cuts) == 1 and first.id in cuts[0].ids):
+        elif first.is_by(name.job):
             raise Unanswered(
                 f"{unsent}. Another sender of this list has used it, and may have paid these lines"
             )

@@ -1,4 +1,5 @@
 use std::fs::Permissions;
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
@@ -428,12 +429,108 @@ fn a_program_that_sends_a_part_after_one_that_was_a_conflict_pays_no_line_twice(
     assert_eq!(pay_in_two_cuts(regardless), 111, "lines were paid twice");
 }
 
-/// A known issue. A part names its job and its number, and not the contents of the part before.
 #[test]
-#[should_panic(expected = "lines were paid twice")]
-fn known_bug_a_client_that_is_given_only_a_later_part_of_another_cut_pays_lines_twice() {
+fn a_client_that_is_given_only_a_later_part_of_another_cut_pays_no_line_twice() {
     let later = async |client: &Client, parts: &[Submission]| drop(client.submit(&parts[1], None).await);
     assert_eq!(pay_in_two_cuts(later), 111, "lines were paid twice");
+}
+
+/// Each of `steps` has a new client submit those parts of `lines` in turn, in a cut of that size. It returns which got
+/// receipts, and what the payee got.
+fn pay_in_steps(lines: &[(u32, u32, u64)], steps: &[(usize, Range<usize>)]) -> (Vec<Vec<bool>>, u64) {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let step = async |(size, given): &(usize, Range<usize>)| {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let mut confirmed = Vec::new();
+        for part in &cut(folder, &client, lines, *size)[given.clone()] {
+            confirmed.push(client.submit(part, None).await.is_ok());
+        }
+        confirmed
+    };
+    (steps.iter().map(|one| runtime.block_on(step(one))).collect(), balance(folder, 2) - OPENING)
+}
+
+#[test]
+fn a_new_client_finishes_a_series_from_any_part() {
+    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100), (3, 2, 1000), (1, 2, 10_000), (3, 2, 100_000)];
+    let (confirmed, paid) = pay_in_steps(&lines, &[(2, 0..2), (2, 2..3), (2, 1..3)]);
+    assert_eq!((confirmed.concat(), paid), (vec![true; 5], 111_111));
+}
+
+#[test]
+fn lines_that_are_alike_are_paid_only_by_a_client_that_has_had_the_parts_before() {
+    let (confirmed, paid) = pay_in_steps(&[(1, 2, 1); 5], &[(2, 0..2), (1, 1..5), (2, 2..3), (2, 0..3)]);
+    assert_eq!(confirmed[1..], [&[false; 4][..], &[false], &[true; 3]]);
+    assert_eq!(paid, 5);
+}
+
+/// The second sender's part leaves a gap, in which the first finds room for two of its own.
+#[test]
+fn a_part_that_repeats_no_line_does_not_vouch_for_the_next() {
+    let lines = [1, 10, 100, 1000, 10_000, 100_000].map(|amount| (1, 2, amount));
+    let (confirmed, paid) = pay_in_steps(&lines, &[(1, 0..1), (4, 1..2), (1, 2..5)]);
+    assert_eq!((&confirmed[2][..], paid), (&[true, true, false][..], 111_101));
+}
+
+#[test]
+fn a_later_part_does_not_pay_what_a_further_payer_has_paid_in_a_part_of_its_own() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100), (3, 2, 1000)];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let (client, other) = (connect(), connect());
+        let parts = cut(folder, &client, &lines, 2);
+        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+        let its_own = other.sign(&key, parts[0].content.name.clone(), action_of([lines[3]]));
+        other.submit(&its_own, None).await.unwrap();
+        assert!(client.submit_in_order(&parts, None, drop).await.is_err());
+    });
+    assert_eq!(balance(folder, 2) - OPENING, 1011);
+}
+
+/// As a program does that signs anew whatever has `expired`.
+#[test]
+fn a_series_whose_later_ids_have_expired_is_finished_by_signing_it_anew() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 1); 8];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let (client, key) = (connect(), switchyard_client::key_file::read(&folder.path("firm.key")).unwrap());
+        let mut parts = cut(folder, &client, &lines, 1);
+        for part in &mut parts[5..] {
+            let id = SubmissionId::new(client.id_time() - 2 * limits::ID_LATE_MAX, &rand::random());
+            *part = Submission::sign(client.network_id(), &key, Content { id, ..part.content.clone() });
+        }
+        let mut heights = Vec::new();
+        assert!(
+            client.submit_in_order(&parts, None, |receipt| heights.push(receipt.height())).await.is_err()
+        );
+        assert_eq!(heights.len(), 5);
+        let (client, mut again) = (connect(), Vec::new());
+        let parts = cut(folder, &client, &lines, 1);
+        client.submit_in_order(&parts, None, |receipt| again.push(receipt.height())).await.unwrap();
+        assert!(again.len() == 8 && again.starts_with(&heights), "{heights:?} {again:?}");
+    });
+    assert_eq!(balance(folder, 2) - OPENING, 8);
+}
+
+/// A known issue. A series that takes over a minute so outlives the ids of its last parts.
+#[test]
+#[should_panic(expected = "each part took a block")]
+fn known_bug_small_parts_take_a_commit_each() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let mut heights = std::collections::BTreeSet::new();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let parts = cut(folder, &client, &[(1, 2, 1); 10], 1);
+        client.submit_in_order(&parts, None, |receipt| heights.extend([receipt.height()])).await.unwrap();
+    });
+    assert!(heights.len() < 10, "each part took a block");
 }
 
 #[test]
@@ -456,6 +553,20 @@ fn two_senders_at_once_whose_cuts_begin_alike_pay_no_line_twice() {
         client.for_bulk().submit(&client.sign(&key, None, action_of([(1, 5, 1)])), None).await.unwrap();
     });
     assert_eq!(balance(folder, 2) - OPENING, 111);
+}
+
+#[test]
+fn parts_settle_whatever_the_order_of_their_calls() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let parts = cut(folder, &client, &[(1, 2, 1); 4], 1);
+        futures_util::future::try_join_all(parts.iter().rev().map(|part| client.submit(part, None)))
+            .await
+            .unwrap();
+    });
+    assert_eq!(balance(folder, 2) - OPENING, 4);
 }
 
 #[test]

@@ -226,6 +226,8 @@ impl Job {
             pin!(groups.flat_map(|group| stream::iter(group.expect("signing cannot fail"))).fuse());
         let mut results = self.results_of(&earlier, Verdict::NotSent);
         let client = if earlier.is_old { self.client.clone() } else { self.client.for_new_names() };
+        // Each payer's earlier parts have been found to be as long as this job's.
+        let client = client.for_known_cuts();
         // The first payer then goes alone, and the others only if the name was free there.
         let is_led = earlier.is_empty()
             && self.payers.len() > 1
