@@ -502,7 +502,7 @@ fn a_series_whose_later_ids_have_expired_is_finished_by_signing_it_anew() {
         let (client, key) = (connect(), switchyard_client::key_file::read(&folder.path("firm.key")).unwrap());
         let mut parts = cut(folder, &client, &lines, 1);
         for part in &mut parts[5..] {
-            let id = SubmissionId::new(client.id_time() - 2 * limits::ID_LATE_MAX, &rand::random());
+            let id = SubmissionId::new(Timestamp(client.id_time().0 - 120_000_000), &rand::random());
             *part = Submission::sign(client.network_id(), &key, Content { id, ..part.content.clone() });
         }
         let mut heights = Vec::new();
