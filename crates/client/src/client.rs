@@ -84,6 +84,8 @@ pub(crate) struct Shared {
     pub sieve: Sieve,
     pub open_parts: OpenParts,
     pub jobs: Jobs,
+    /// See [`Client::connect_for_roll`].
+    pub roll_connected: tokio::sync::OnceCell<()>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
@@ -132,6 +134,7 @@ impl Client {
             sieve: Sieve::new(),
             open_parts: OpenParts::default(),
             jobs: Jobs::default(),
+            roll_connected: Default::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,

@@ -7,6 +7,8 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -32,6 +34,28 @@ pub(crate) struct Line {
     heard_at: Mutex<Option<Instant>>,
     /// Until when the slowest line would be busy with the bytes so far, in either direction.
     busy_until: Mutex<Option<Instant>>,
+    arrived_bytes: AtomicU64,
+}
+
+/// The connections on which one call has asked for a long answer, each with the bytes that had arrived by then. Its copies
+/// share this client's line, so only together need they come at the rate of a real one.
+#[derive(Default)]
+pub(crate) struct Copies(Vec<(Arc<Line>, u64)>);
+
+impl Copies {
+    pub fn add(&mut self, line: &Arc<Line>) {
+        if !self.0.iter().any(|(known, _)| Arc::ptr_eq(known, line)) {
+            self.0.push((line.clone(), line.arrived_bytes.load(Relaxed)));
+        }
+    }
+
+    /// As [`Line::excuse`].
+    pub fn excuse(&self, asked_at: Instant) -> Instant {
+        let bytes: u64 = self.0.iter().map(|(line, before)| line.arrived_bytes.load(Relaxed) - before).sum();
+        let busy = BYTE_TIME.saturating_mul(bytes.try_into().unwrap_or(u32::MAX));
+        let until = self.0.iter().map(|(line, _)| line.may_pause_until(asked_at)).max();
+        until.unwrap_or(asked_at).min(asked_at + busy.min(TRANSFER_MAX))
+    }
 }
 
 impl Line {
@@ -40,15 +64,22 @@ impl Line {
         self.heard_at.lock().filter(|heard_at| *heard_at > since)
     }
 
+    pub fn has_been_heard(&self) -> bool {
+        self.arrived_bytes.load(Relaxed) > 0
+    }
+
     /// Until when the bytes so far show that an answer is on its way, for at most `longest` after it was asked for.
     pub fn excuse(&self, asked_at: Instant, longest: Duration) -> Instant {
-        let heard_at = self.heard_since(asked_at);
-        let until = heard_at.map_or(asked_at, |at| at + (at - asked_at).clamp(PAUSE_MIN, PAUSE_MAX));
-        until.min(asked_at + longest).min(self.busy_until.lock().unwrap_or(asked_at))
+        self.may_pause_until(asked_at).min(asked_at + longest).min(self.busy_until.lock().unwrap_or(asked_at))
+    }
+
+    fn may_pause_until(&self, asked_at: Instant) -> Instant {
+        self.heard_since(asked_at).map_or(asked_at, |at| at + (at - asked_at).clamp(PAUSE_MIN, PAUSE_MAX))
     }
 
     fn note_arrival(&self, bytes: usize) {
         *self.heard_at.lock() = Some(Instant::now());
+        self.arrived_bytes.fetch_add(bytes as u64, Relaxed);
         self.carry(bytes, PAUSE_MAX);
     }
 
@@ -141,6 +172,22 @@ mod tests {
     async fn a_wait_outlasts_its_patience_only_while_bytes_come_and_not_for_ever() {
         for (sending, ends) in [(0, 1), (2, 4), (20, 25), (1000, 30)] {
             assert_eq!(waited(1500, Duration::from_secs(sending)).await, Duration::from_secs(ends));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn copies_that_share_a_slow_line_count_together() {
+        for (bytes, is_excused) in [(1500, true), (400, false)] {
+            let (lines, mut copies, began) =
+                ([(); 4].map(|()| Arc::<Line>::default()), Copies::default(), Instant::now());
+            lines[0].note_arrival(1 << 20);
+            lines.iter().chain(&lines).for_each(|line| copies.add(line));
+            for _ in 0..20 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                lines.iter().for_each(|line| line.note_arrival(bytes));
+            }
+            assert_eq!(copies.excuse(began) > Instant::now(), is_excused);
+            assert!(copies.excuse(began) <= Instant::now() + PAUSE_MAX);
         }
     }
 

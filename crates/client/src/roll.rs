@@ -5,11 +5,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use switchyard_api::question::Call;
-use switchyard_api::{AccountsReply, AccountsRequest};
-use tokio::time::{Instant, timeout};
+use switchyard_api::{AccountsReply, AccountsRequest, HandoffsRequest};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Client;
 use crate::link::Link;
@@ -36,6 +36,24 @@ pub(crate) struct Roll {
 }
 
 impl Client {
+    /// Opens the roll's connections before the first long answer is asked for. Once that fills a slow line, a handshake
+    /// loses packets until its time is up.
+    pub(crate) async fn connect_for_roll(&self) {
+        let (links, until) = (self.other_links(), Instant::now() + roll_delay(self.timeout));
+        let greet = |link: &Arc<Link>| {
+            let (mut api, request) =
+                (link.api.clone(), HandoffsRequest { known_epoch: u64::MAX, ..Default::default() });
+            async move { api.get_handoffs(request).await.is_ok() }
+        };
+        let connect = || async {
+            if links.iter().filter(|link| link.line.has_been_heard()).count() < self.witnesses() {
+                timeout_at(until, enough(links.iter().map(greet).collect(), self.witnesses())).await.ok();
+            }
+        };
+        // The first call may have a longer timeout than this one.
+        timeout_at(until, self.shared.roll_connected.get_or_init(connect)).await.ok();
+    }
+
     /// The latest end for a wait that `began` then, whatever bytes arrive. It calls the roll if that is due.
     pub(crate) fn attended_until(&self, began: Instant) -> Instant {
         if self.only.is_some() {
@@ -70,11 +88,15 @@ impl Client {
 /// A validator gives its latest state only after it has heard from a quorum.
 async fn call(links: Vec<Arc<Link>>, witnesses: usize) -> bool {
     let latest = || Call::GetAccounts(AccountsRequest { without_proofs: true, ..AccountsRequest::default() });
-    let mut open: FuturesUnordered<_> =
-        links.iter().map(|link| link.witness::<AccountsReply>(latest())).collect();
-    let mut present = 0;
-    while present < witnesses && present + open.len() >= witnesses {
-        present += usize::from(matches!(open.next().await, Some(Ok(_))));
+    let calls = links.iter().map(|link| link.witness::<AccountsReply>(latest()).map(|reply| reply.is_ok()));
+    enough(calls.collect(), witnesses).await
+}
+
+/// Whether `needed` of the calls succeed.
+async fn enough(mut open: FuturesUnordered<impl Future<Output = bool>>, needed: usize) -> bool {
+    let mut good = 0;
+    while good < needed && good + open.len() >= needed {
+        good += usize::from(open.next().await == Some(true));
     }
-    present == witnesses
+    good == needed
 }

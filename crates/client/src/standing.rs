@@ -22,9 +22,8 @@ use crate::race::{Kind, Plan, Verdict};
 use crate::setback::Setback;
 use crate::{Client, Error};
 
-/// A follower asks again this often, which is well within the promise.
+/// A follower asks again this long after the answer, which on most lines is well within the promise.
 const WORD_AGE_MAX: Duration = Duration::from_secs(1);
-const _: () = assert!(WORD_AGE_MAX.as_millis() <= WORD_LIFE.as_millis());
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Of a call's timeout. Were the whole spent waiting for a turn, thousands of calls would each ask as they gave up.
 const TURN_WAIT_SHARE: f64 = 0.9;
@@ -44,8 +43,8 @@ struct Word {
     asked_at: (Instant, SystemTime),
     /// A height that an honest one had reached.
     reached: Height,
-    /// Enough of them have promised to seal no recovery for [`WORD_LIFE`].
-    lasts: bool,
+    /// From the question on. None unless enough of them have promised to seal no recovery for [`WORD_LIFE`].
+    life: Option<Duration>,
 }
 
 impl Word {
@@ -56,8 +55,7 @@ impl Word {
     /// Whether it shows that no recovery had come about by the time of these clocks.
     fn holds_at(self, (steady, wall): (Instant, SystemTime)) -> bool {
         let (asked_at, by_wall) = self.asked_at;
-        asked_at > steady
-            || (self.lasts && asked_at + WORD_AGE_MAX >= steady && by_wall + WORD_AGE_MAX >= wall)
+        asked_at > steady || self.life.is_some_and(|life| asked_at + life >= steady && by_wall + life >= wall)
     }
 }
 
@@ -179,7 +177,7 @@ impl Client {
         Ok(Word {
             asked_at,
             reached: heights[heights.len() - self.witnesses()],
-            lasts: promises >= attesters,
+            life: (promises >= attesters).then(|| WORD_LIFE.min(asked_at.0.elapsed() + WORD_AGE_MAX)),
         })
     }
 }

@@ -35,7 +35,7 @@ use self::tally::Tally;
 pub(crate) use self::tally::{is_final, is_for_now};
 use crate::backlog::Place;
 use crate::health::{Health, OVERTAKING_MARGIN, Want};
-use crate::line::TRICKLE_MAX;
+use crate::line::{Copies, TRICKLE_MAX};
 use crate::roll::{ROLL_INTERVAL, roll_delay};
 use crate::setback::Setback;
 use crate::{Client, Error};
@@ -91,6 +91,9 @@ impl Client {
             race.hold(place.map_err(|_| Error::Unavailable {
                 detail: "busy: this client's older submissions still wait for the network".into(),
             })?);
+        }
+        if self.is_bulk && self.only.is_none() && plan.kind == Kind::Read {
+            Box::pin(self.connect_for_roll()).await;
         }
         race.start(&plan);
         loop {
@@ -148,6 +151,8 @@ struct Race<'a, T, A> {
     ask: A,
     began: Instant,
     running: Attempts<T>,
+    /// Empty unless it reads a long answer.
+    copies: Copies,
     /// In this round of the validators.
     asked: ValidatorSet,
     want: Want,
@@ -185,6 +190,7 @@ where
             ask,
             began,
             running: Attempts::default(),
+            copies: Copies::default(),
             asked: ValidatorSet::default(),
             want: Want::Speed,
             needed: plan.width,
@@ -255,6 +261,9 @@ where
         let look_at = now + self.health.patience().mul_f64(LOOK_SHARE).min(LOOK_MAX);
         self.look_at = Some(look_at).filter(|_| self.kind == Kind::Submit && !attempt.at_suspect);
         self.is_passed = false;
+        if self.client.is_bulk && self.kind == Kind::Read {
+            self.copies.add(&self.client.link(validator).line);
+        }
         self.running.push(attempt, (self.ask)(validator));
     }
 
@@ -357,13 +366,15 @@ where
         self.running.validators().all(|validator| self.health.is_suspected(validator))
     }
 
-    /// Rule 9. Attempts that start after the timeout do not count, or they could take turns for ever.
+    /// Rule 9. It takes an attempt that started within the timeout, or they could take turns for ever.
     fn arriving_until(&self) -> Instant {
         let may_wait = (self.kind == Kind::Read || self.client.is_bulk) && !self.tally.is_too_early();
         let in_time = |attempt: &Attempt| may_wait && attempt.started < self.began + self.client.timeout;
         let excuses =
             self.running.iter().filter(in_time).map(|one| self.excuse(one, self.client.transfer_max()));
-        match excuses.max().filter(|until| *until > Instant::now()) {
+        let together =
+            self.running.iter().any(|attempt| in_time(&attempt)).then(|| self.copies.excuse(self.began));
+        match excuses.chain(together).max().filter(|until| *until > Instant::now()) {
             Some(until) if self.tally.may_wait_on_liars() => until.min(self.began + self.client.timeout),
             Some(until) => until.min(self.client.attended_until(self.began)),
             None => self.began,
