@@ -24,7 +24,7 @@ fn an_undone_job_does_not_pay_again_a_refused_line_whose_payment_outlived_it() {
     doomed.run("transfer --from 10 --to 20 --amount 500 --name wages+refused").done();
     doomed.run("transfer --from 11 --to 21 --amount 300 --name wages+refused+refused").done();
     for _ in 0..2 {
-        doomed.run("submit wages.csv --name wages").fails(1, "receipt --from 10 --name \"wages+refused\"");
+        doomed.run("submit wages.csv --name wages").fails(4, "receipt --from 10 --name \"wages+refused\"");
         assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [500, 300, 700]);
     }
 }
@@ -113,20 +113,25 @@ fn a_copy_of_refused_lines_from_before_a_recovery_does_not_settle_after_their_jo
     assert!(answer.is_err_and(|error| error.is_refusal(Cause::Expired)));
 }
 
-/// A job is cut off after a refused line. The network recovers with no loss, `pay_refused` is run, and then the job.
-fn finish_after(pay_refused: impl FnOnce(&Folder)) {
+/// A job is cut off after two refused lines. The network recovers with no loss, `pay_refused` is run, and then the job.
+/// It returns that run, and what the payer has paid in all.
+fn rerun_after(pay_refused: impl FnOnce(&Folder)) -> (Ran, u64) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let Net { folder, processes } = &mut Net::start(1_000_000);
     let part = limits::SUBMISSION_TRANSFERS_MAX;
-    folder.write("wages.csv", &format!("from,to,amount\n10,20,1\n{}", "10,21,1\n".repeat(part)));
+    folder.write(
+        "wages.csv",
+        &format!("from,to,amount,reference\n10,20,1,\n10,20,1,May\n{}", "10,21,1,\n".repeat(part - 1)),
+    );
     folder.run("account freeze 20").done();
 
     // This stands for a run that was cut off after its first part.
     let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
     let from = AccountId(10);
     let pay = |to| Transfer { from, to: AccountId(to), amount: 1, reference: String::new() };
-    let lines: Vec<_> = [20].into_iter().chain([21].repeat(part)).map(pay).collect();
+    let mut lines: Vec<_> = [20, 20].into_iter().chain([21].repeat(part - 1)).map(pay).collect();
+    lines[1].reference = "May".into();
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
     let name = Name::of_job("wages", &Action::Transfers(lines.clone()));
     let first = client.sign(&key, Some(name), Action::Transfers(lines[..part].to_vec()));
@@ -134,7 +139,7 @@ fn finish_after(pay_refused: impl FnOnce(&Folder)) {
     let height = folder.run("account unfreeze 20").done()["height"].clone();
     folder.run("keygen --out other.key").done();
     let unfinished = folder.run("submit wages.csv --name wages --results results.csv --key other.key");
-    assert_eq!((&unfinished.json["refused"], &unfinished.json["not_sent"]), (&1.into(), &1.into()));
+    assert_eq!((&unfinished.json["refused"], &unfinished.json["not_sent"]), (&2.into(), &1.into()));
     let results = folder.read("results.csv");
     let final_rows = results.split_inclusive('\n').filter(|row| !row.contains("not_sent"));
     folder.write("results.csv", &final_rows.collect::<String>());
@@ -153,32 +158,53 @@ fn finish_after(pay_refused: impl FnOnce(&Folder)) {
     folder.run("recover submit decision.json").done();
 
     pay_refused(folder);
-    assert_eq!(folder.run("submit wages.csv --name wages").json["settled"], part, "the rest was withheld");
-    assert_eq!(folder.run("balance 10").done()["balance"], 1_000_000 - part - 1);
+    (
+        folder.run("submit wages.csv --name wages"),
+        1_000_000 - number(&folder.run("balance 10").done()["balance"]),
+    )
+}
+
+/// `pay_refused` pays this `amount`.
+fn finish_after(amount: u64, pay_refused: impl FnOnce(&Folder)) {
+    let (rerun, paid) = rerun_after(pay_refused);
+    assert_eq!(rerun.json["settled"], 1999, "the rest was withheld");
+    assert_eq!(paid, 1999 + amount);
 }
 
 #[test]
 fn a_job_is_finished_although_its_refused_lines_were_paid_after_a_recovery_that_kept_them() {
-    finish_after(|folder| {
-        assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 1);
+    finish_after(2, |folder| {
+        assert_eq!(folder.run("submit results.csv --only-refused --name wages+refused").json["settled"], 2);
     });
 }
 
-/// As with release 0.5.0, the id of a `transfer` is tied to no era.
+/// As with release 0.5.0, the ids of a plain file are tied to no era.
+fn pay_as_an_earlier_release(folder: &Folder, rows: &str) {
+    folder.write("again.csv", &format!("from,to,amount,reference\n{rows}"));
+    folder.run("submit again.csv --name wages+refused").done();
+}
+
 #[test]
 fn a_job_is_finished_although_an_earlier_release_paid_its_kept_refusals() {
-    finish_after(|folder| {
-        folder.run("transfer --from 10 --to 20 --amount 1 --name wages+refused").done();
-    });
+    finish_after(2, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n10,20,1,May\n"));
 }
 
-/// A known issue. Nothing says which line a mended one stands for.
 #[test]
-#[should_panic(expected = "the rest was withheld")]
-fn known_bug_a_job_is_withheld_once_an_earlier_release_has_paid_its_kept_refusals_as_mended() {
-    finish_after(|folder| {
-        folder.run("transfer --from 10 --to 22 --amount 1 --name wages+refused").done();
-    });
+fn a_job_is_finished_although_an_earlier_release_paid_some_of_its_kept_refusals() {
+    finish_after(1, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n"));
+}
+
+#[test]
+fn a_job_is_finished_although_an_earlier_release_paid_a_kept_refusal_as_mended() {
+    finish_after(6, |folder| pay_as_an_earlier_release(folder, "10,20,1,\n10,22,5,May\n"));
+}
+
+/// The chain would be the same if the last line had been refused, mended in this way, and undone.
+#[test]
+fn lines_that_a_mended_one_may_stand_for_are_unknown_and_no_conflict() {
+    let (rerun, paid) = rerun_after(|folder| pay_as_an_earlier_release(folder, "10,22,1,\n"));
+    rerun.fails(4, "receipt --from 10");
+    assert_eq!((number(&rerun.json["unknown"]), number(&rerun.json["refused"]), paid), (1, 2, 1999));
 }
 
 #[test]

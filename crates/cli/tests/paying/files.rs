@@ -507,6 +507,28 @@ fn a_later_part_does_not_pay_what_a_further_payer_has_paid_in_a_part_of_its_own(
     assert_eq!(balance(folder, 2) - OPENING, 1011);
 }
 
+/// A known issue. The clone stands for a call that looked at the chain just before the other part was ordered.
+#[test]
+#[should_panic(expected = "lines were paid twice")]
+fn known_bug_a_further_payers_own_part_that_is_ordered_after_the_look_is_paid_again() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    let lines = [(1, 2, 1), (1, 2, 10), (1, 2, 100), (3, 2, 1000)];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let (client, other) = (connect(), connect());
+        let parts = cut(folder, &client, &lines, 2);
+        let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+        client.submit(&parts[0], None).await.unwrap();
+        other
+            .submit(&other.sign(&key, parts[0].content.name.clone(), action_of([lines[3]])), None)
+            .await
+            .unwrap();
+        client.for_known_cuts().submit(&parts[1], None).await.ok();
+    });
+    assert!(balance(folder, 2) - OPENING <= 1111, "lines were paid twice");
+}
+
 /// As a program does that signs anew whatever has `expired`.
 #[test]
 fn a_series_whose_later_ids_have_expired_is_finished_by_signing_it_anew() {

@@ -18,6 +18,8 @@
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment, or no honest validator [can be](crate::roll) its sender. A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
+//! 10. While a long answer arrives, it may crowd other connections off this client's line. A validator whose connection
+//!     times out then has not had its say, and may be asked again.
 
 mod attempt;
 mod last_call;
@@ -46,6 +48,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const LOOK_SHARE: f64 = 0.625;
 /// A stall stretches the patience just when validators are being exposed.
 const LOOK_MAX: Duration = Duration::from_millis(750);
+/// A connection that fails sooner has been refused, and not crowded out.
+const CROWDING_MIN: Duration = Duration::from_secs(1);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -121,7 +125,7 @@ impl Client {
                         }
                     }
                     Err(setback) => {
-                        if let Err(refusal) = race.absorb(attempt.validator, setback) {
+                        if let Err(refusal) = race.absorb(attempt, setback) {
                             return race.last_call(refusal, deadline, judge).await;
                         }
                     }
@@ -287,8 +291,19 @@ where
         }
     }
 
-    /// Rules 2, 3 and 7.
-    fn absorb(&mut self, validator: ValidatorId, setback: Setback) -> Result<(), Error> {
+    /// Rules 2, 3, 7 and 10.
+    fn absorb(&mut self, Attempt { validator, started, .. }: Attempt, setback: Setback) -> Result<(), Error> {
+        if matches!(setback, Setback::Unreachable { .. })
+            && started.elapsed() >= CROWDING_MIN
+            && !self.running.is_empty()
+            && self.copies.excuse(self.began) > Instant::now()
+        {
+            self.asked.remove(validator);
+            self.health.suspect(validator);
+            self.owed += 1;
+            self.pause();
+            return Ok(());
+        }
         let cause = setback.cause();
         let witnesses_wanted = self.tally.record(validator, setback)?;
         self.owed += 1;

@@ -84,6 +84,18 @@ async fn a_witness_that_is_needed_is_heard_although_it_is_far_away() {
     net.client.with_timeout(Duration::from_secs(5)).block(Height(1)).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn one_slow_answer_of_the_witnesses_serves_many_blocks() {
+    tick_while_idle();
+    let net = three_blocks(&[AttestsLate; VALIDATORS]);
+    let mut follower = net.client.follow(Height(1));
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    let (began, _) = (std::time::Instant::now(), follower.next().await.unwrap());
+    let next = tokio::time::timeout(Duration::from_millis(900), follower.next()).await;
+    // The word also ages by the wall clock, which a test cannot stop.
+    assert!(matches!(next, Ok(Ok(_))) || began.elapsed() >= Duration::from_secs(2));
+}
+
 #[tokio::test]
 async fn a_validator_that_promises_nothing_is_still_a_witness() {
     let net = three_blocks(&[Deciding, Down, Down]);

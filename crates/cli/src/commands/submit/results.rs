@@ -115,11 +115,8 @@ fn trouble(label: &str, totals: &Totals, results: &Results) -> Option<(&'static 
         return Some((code, exit, advice));
     }
     if let Some(error) = &results.withheld {
-        return Some((
-            "conflict",
-            Exit::Refused,
-            format!("{} lines were not sent: {error}", totals.conflicts),
-        ));
+        let advice = format!("{unknown} lines were not sent, and another run will not send them: {error}");
+        return Some(("unknown", Exit::Unknown, advice));
     }
     (totals.conflicts > 0).then(|| {
         let advice = format!(

@@ -78,6 +78,10 @@ impl Verdict {
         matches!(self, Self::Unknown | Self::NotSent)
     }
 
+    fn is_refused(self) -> bool {
+        matches!(self, Self::Final { outcome, .. } if outcome != Outcome::Settled)
+    }
+
     pub fn status(self) -> &'static str {
         match self {
             Self::Final { outcome, .. } => outcome.name(),
@@ -250,12 +254,12 @@ impl Job {
                     if is_led && paid.payer == 0 {
                         results.stopped_by = paid.error.clone();
                     }
-                    self.record(paid, &mut results);
+                    self.record(paid, &earlier, &mut results);
                 }
                 Some((parts, paid)) = signed.next(), if in_flight < window && !results.is_halted() => {
                     if parts.is_empty() {
                         progress.inc(paid.verdicts.len() as u64);
-                        self.record(paid, &mut results);
+                        self.record(paid, &earlier, &mut results);
                         continue;
                     }
                     in_flight += lines_of(&paid);
@@ -322,7 +326,7 @@ impl Job {
         paid
     }
 
-    fn record(&self, Paid { payer, verdicts, error }: Paid, results: &mut Results) {
+    fn record(&self, Paid { payer, verdicts, error }: Paid, earlier: &Earlier, results: &mut Results) {
         let rest = match &error {
             Some(Error::Refused { cause: Cause::OutOfNames, .. }) => Verdict::NotSent,
             Some(Error::Refused { cause: Cause::Conflict, .. }) => Verdict::Conflict,
@@ -330,7 +334,7 @@ impl Job {
             Some(Error::Refused { .. } | Error::Unknown { .. }) => Verdict::Unknown,
             _ => Verdict::NotSent,
         };
-        let concerns_one_payer = matches!(rest, Verdict::Conflict);
+        let concerns_one_payer = matches!(rest, Verdict::Conflict) || earlier.withheld.contains_key(&payer);
         let (reached, unreached) = self.payers[payer].split_at(verdicts.len());
         reached.iter().zip(verdicts).for_each(|(line, verdict)| results.verdicts[*line] = verdict);
         for line in unreached {

@@ -1,8 +1,10 @@
 //! Keeps a recovery that undoes blocks from making a job report what is no longer so, or pay a line twice.
 
-use switchyard_client::{Cause, Client, Error};
+use std::collections::{HashMap, HashSet};
+
+use switchyard_client::{Client, Error};
 use switchyard_crypto::HashDomain;
-use switchyard_types::limits::NAME_BYTES_MAX;
+use switchyard_types::limits::{NAME_BYTES_MAX, SUBMISSION_TRANSFERS_MAX};
 use switchyard_types::*;
 
 use super::{Earlier, Job, Verdict};
@@ -68,14 +70,40 @@ impl Job {
     /// The mark of a job that pays, unchanged, just the lines whose refusals this chain holds. It paid none that is left.
     fn mark_of_refused(&self, earlier: &Earlier) -> [u8; 8] {
         let lines = self.transfers.iter().zip(self.results_of(earlier, Verdict::NotSent).verdicts);
-        let refused = lines.filter(
-            |(_, verdict)| matches!(verdict, Verdict::Final { outcome, .. } if *outcome != Outcome::Settled),
-        );
+        let refused = lines.filter(|(_, verdict)| verdict.is_refused());
         job_mark(&Name::of_job("", &Action::Transfers(refused.map(|(line, _)| line.clone()).collect())).job)
     }
 
-    /// Refused lines that an earlier release sends can settle after a recovery has undone their job. That job
-    /// cannot tell which of its lines those were, so it withholds all that the payer has left.
+    /// Whether each line that `payer` sent under `label` stands for one of its lines whose refusal this chain holds: it is
+    /// unchanged, or has a reference that none of the payer's open lines has.
+    async fn pays_kept_refusals(&self, label: &str, payer: usize, earlier: &Earlier) -> Result<bool, Error> {
+        let lookup = Lookup::Name { label: label.into(), part: 0 };
+        let receipt = match self.client.receipt(Scope::Account(self.account(payer)), &lookup).await {
+            Err(Error::Pruned { .. } | Error::MaybePruned { .. } | Error::Refused { .. }) => {
+                return Ok(false);
+            }
+            receipt => receipt?,
+        };
+        let verdicts = earlier.verdicts.get(&payer).map_or(&[][..], Vec::as_slice);
+        let lines = || self.payers[payer].iter().map(|line| &self.transfers[*line]);
+        let open: HashSet<_> = lines().skip(verdicts.len()).map(|line| &line.reference).collect();
+        let identity = |line: &Transfer| match line.reference.is_empty() || open.contains(&line.reference) {
+            true => (line.from, line.reference.clone(), Some((line.to, line.amount))),
+            false => (line.from, line.reference.clone(), None),
+        };
+        let mut kept = HashMap::<_, usize>::new();
+        for (line, _) in lines().zip(verdicts).filter(|(_, verdict)| verdict.is_refused()) {
+            *kept.entry(identity(line)).or_default() += 1;
+        }
+        let mut take =
+            |line| kept.get_mut(&identity(line)).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+        let paid = receipt.entry().submission.content.transfers();
+        // A full part may have others after it, even some that are yet to come.
+        Ok(paid.len() < SUBMISSION_TRANSFERS_MAX && paid.iter().all(&mut take))
+    }
+
+    /// Refused lines that an earlier release sends can settle after a recovery has undone their job. Unless those
+    /// are refusals that the chain has kept, the job cannot tell which of its lines they were, and withholds all that the payer has left.
     pub async fn withhold_paid_again(&self, earlier: &mut Earlier) -> Result<(), Failure> {
         let Some(&(newest, _)) = self.recoveries.0.last() else { return Ok(()) };
         let payers: Vec<_> =
@@ -89,13 +117,15 @@ impl Job {
                     continue;
                 };
                 let is_between = |height| earlier.reached(payer) < height && height <= first.height;
-                if self.recoveries.0.iter().any(|(height, _)| is_between(*height)) {
+                if self.recoveries.0.iter().any(|(height, _)| is_between(*height))
+                    && !self.pays_kept_refusals(&label, payer, earlier).await?
+                {
                     let detail = format!(
                         "a recovery may have undone this job, but not the payment of its refused lines. `switchyard receipt \
                          --from {} --name {label:?}` shows those: pay only the others, under a new name",
                         self.account(payer)
                     );
-                    earlier.withheld.insert(payer, Error::Refused { cause: Cause::Conflict, detail });
+                    earlier.withheld.insert(payer, Error::Unknown { last: None, detail });
                 }
             }
         }
