@@ -113,6 +113,17 @@ def test_lines_that_are_alike_need_the_parts_before(network: Network, client: Cl
     assert client.account(47).balance == before + 5
 
 
+def test_a_list_is_finished_in_a_new_cut_after_the_first_has_expired(
+    network: Network, client: Client
+) -> None:
+    lines, genesis = [Transfer(46, 47, 1)] * 3, network.genesis
+    content = cut(network, "anew", lines, 2)[0].content
+    old = replace(content, id=UUID(int=content.id.int - (120_000 << 80)))
+    with pytest.raises((Refused, Unanswered)):
+        client.submit(Submission.sign(genesis.network_id, genesis.test_account_key(46), old))
+    assert all(client.submit(part) for part in cut(network, "anew", lines, 1))
+
+
 def test_parts_settle_whatever_the_order_of_their_calls(network: Network) -> None:
     async def backwards() -> list[Confirmation]:
         async with AsyncClient(network) as client:

@@ -17,9 +17,8 @@ use crate::chain::Chain;
 use crate::health::Health;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
-use crate::parts::OpenParts;
+use crate::parts::Jobs;
 use crate::race::{Kind, Plan, Verdict};
-use crate::repeats::Jobs;
 use crate::roll::{ROLL_INTERVAL, Roll, roll_delay};
 use crate::setback::Setback;
 use crate::sieve::Sieve;
@@ -82,8 +81,7 @@ pub(crate) struct Shared {
     /// As it was in the options. A clone's may be a mere patience.
     timeout: Duration,
     pub sieve: Sieve,
-    pub open_parts: OpenParts,
-    pub jobs: Jobs,
+    pub jobs: Mutex<Jobs>,
     /// See [`Client::connect_for_roll`].
     pub roll_connected: tokio::sync::OnceCell<()>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
@@ -132,8 +130,7 @@ impl Client {
             roll: Arc::default(),
             timeout: options.timeout,
             sieve: Sieve::new(),
-            open_parts: OpenParts::default(),
-            jobs: Jobs::default(),
+            jobs: Mutex::default(),
             roll_connected: Default::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),

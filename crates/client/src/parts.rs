@@ -1,35 +1,159 @@
-//! The ledger takes a part after any part of its job, although another sender may have cut the list otherwise. So a part
-//! stays here while this client has been given the one before, and does not know that the chain holds that very one.
+//! What this client knows of the jobs that come in parts: which it has been given, which the chain holds as given, and the
+//! lines of those that it has had to read. [`crate::repeats`] judges a part by that.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use switchyard_api::Cause;
+use switchyard_api::{Cause, READ_NAMES_MAX};
 use switchyard_types::limits::{ID_LATE_MAX, SUBMISSION_TRANSFERS_MAX};
 use switchyard_types::*;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Client, Error};
 
-/// A payer, and a part of a job.
-type Place = (AccountId, String, [u8; 16], u32);
+/// A job is forgotten once other jobs have had this many parts, or twice as many. Its parts then count as another sender's.
+const PARTS_REMEMBERED: usize = 500_000;
 
-/// The parts that this client has been given, and has no receipt for.
+/// A payer, and the number of a part.
+pub(crate) type Place = (AccountId, u32);
+type Generation = HashMap<(String, [u8; 16]), Arc<Mutex<Job>>>;
+
 #[derive(Default)]
-pub(crate) struct OpenParts(Mutex<HashMap<Place, Vec<Attempt>>>);
+pub(crate) struct Jobs {
+    young: Generation,
+    old: Generation,
+    young_parts: usize,
+    /// What was known before a recovery may have been undone.
+    recovery: Option<Round>,
+}
 
-#[derive(Clone)]
+#[derive(Default)]
+pub(crate) struct Job {
+    /// The parts that this client has been given, and has no receipt for.
+    open: HashMap<Place, Vec<Attempt>>,
+    /// The digests of the lines for which it has had receipts.
+    held: HashMap<Place, [u8; 16]>,
+    /// The parts that it has read from the chain, and by each of their lines, which have it.
+    read: HashSet<Place>,
+    lines: HashMap<Vec<u8>, BTreeSet<u32>>,
+    /// By payer, a part below which all are known.
+    known_below: HashMap<AccountId, u32>,
+    /// The further payers of the parts that are held or read.
+    pub further: HashSet<AccountId>,
+}
+
 struct Attempt {
     id: SubmissionId,
     lines: [u8; 16],
+    is_conflict: bool,
     /// It closes when the call ends.
     call: watch::Receiver<()>,
 }
 
-impl OpenParts {
-    fn attempts(&self, place: &Place) -> Vec<Attempt> {
-        self.0.lock().get(place).cloned().unwrap_or_default()
+impl Attempt {
+    fn is_running(&self) -> bool {
+        self.call.has_changed().is_ok()
+    }
+}
+
+fn payers(content: &Content) -> BTreeSet<AccountId> {
+    content.transfers().iter().map(|line| line.from).collect()
+}
+
+impl Job {
+    fn attempts(&self, place: Place) -> impl Iterator<Item = &Attempt> {
+        self.open.get(&place).into_iter().flatten()
+    }
+
+    /// The chain holds there what this client was given, and nothing else that it was given could go there.
+    fn is_own(&self, place: Place) -> bool {
+        self.held.get(&place).is_some_and(|held| self.attempts(place).all(|attempt| attempt.lines == *held))
+    }
+
+    fn knows(&self, place: Place) -> bool {
+        !self.is_conflict(place) && (self.is_own(place) || self.read.contains(&place))
+    }
+
+    pub fn is_conflict(&self, place: Place) -> bool {
+        self.attempts(place).any(|attempt| attempt.is_conflict)
+    }
+
+    pub fn has_failed(&self, place: Place) -> bool {
+        self.open.contains_key(&place) && self.running_call(place).is_none()
+    }
+
+    pub fn running_call(&self, place: Place) -> Option<watch::Receiver<()>> {
+        self.attempts(place).find(|attempt| attempt.is_running()).map(|attempt| attempt.call.clone())
+    }
+
+    /// Whether the chain's `id` at this place shows that it holds what this client was given.
+    pub fn recognises(&mut self, place: Place, id: SubmissionId) -> bool {
+        let lines = self.attempts(place).find(|attempt| attempt.id == id).map(|attempt| attempt.lines);
+        lines.into_iter().for_each(|lines| self.hold(place, lines));
+        self.is_own(place)
+    }
+
+    fn hold(&mut self, place: Place, lines: [u8; 16]) {
+        self.held.insert(place, lines);
+        self.forget_attempts(place, |attempt| attempt.lines == lines);
+    }
+
+    fn forget_attempts(&mut self, place: Place, is_over: impl Fn(&Attempt) -> bool) {
+        let Some(attempts) = self.open.get_mut(&place) else { return };
+        attempts.retain(|attempt| !is_over(attempt));
+        if attempts.is_empty() {
+            self.open.remove(&place);
+        }
+    }
+
+    fn note_further(&mut self, content: &Content) {
+        self.further
+            .extend(payers(content).into_iter().filter(|payer| Scope::Account(*payer) != content.scope()));
+    }
+
+    pub fn note_read(&mut self, content: &Content, part: u32) {
+        self.note_further(content);
+        self.read.extend(payers(content).into_iter().map(|payer| (payer, part)));
+        for line in content.transfers() {
+            self.lines.entry(encode(line)).or_default().insert(part);
+        }
+    }
+
+    /// The earlier parts that may hold lines of `content`. A further payer need not have any, so it is asked for one at a time.
+    pub fn unknown_before(&mut self, content: &Content, part: u32) -> Vec<Place> {
+        let mut unknown = Vec::new();
+        for payer in payers(content) {
+            let mut first = self.known_below.get(&payer).copied().unwrap_or(0);
+            while self.knows((payer, first)) {
+                first += 1;
+            }
+            self.known_below.insert(payer, first);
+            let places = (first..part).map(|part| (payer, part)).filter(|place| !self.knows(*place));
+            unknown.extend(places.take(if Scope::Account(payer) == content.scope() {
+                READ_NAMES_MAX
+            } else {
+                1
+            }));
+        }
+        unknown
+    }
+
+    /// Another sender's part that has one of these lines.
+    pub fn repeated_by(&self, content: &Content) -> Option<u32> {
+        content.transfers().iter().filter(|_| !self.lines.is_empty()).find_map(|line| {
+            self.lines.get(&encode(line))?.iter().copied().find(|part| !self.is_own((line.from, *part)))
+        })
+    }
+
+    /// Whether the parts after `content` need no check while it is on its way.
+    pub fn has_only_own_before(&mut self, content: &Content, part: u32) -> bool {
+        self.unknown_before(content, part).is_empty() && self.read.iter().all(|place| self.is_own(*place))
+    }
+
+    /// Something is no longer so at this place.
+    fn doubt(&mut self, (payer, part): Place) {
+        self.known_below.entry(payer).and_modify(|first| *first = part.min(*first));
     }
 }
 
@@ -37,7 +161,7 @@ impl OpenParts {
 pub(crate) struct Sending<'a> {
     client: &'a Client,
     content: &'a Content,
-    places: Vec<Place>,
+    name: &'a Name,
     lines: [u8; 16],
     _call: watch::Sender<()>,
 }
@@ -45,32 +169,51 @@ pub(crate) struct Sending<'a> {
 impl<'a> Sending<'a> {
     /// None for a submission that is a whole job, as no part follows it.
     pub fn begin(client: &'a Client, content: &'a Content) -> Option<Self> {
-        let Name { label, part, job } = content.name.as_ref()?;
-        let lines = Some(Name::of_job("", &content.action).job).filter(|lines| lines != job)?;
-        let payers: BTreeSet<_> = content.transfers().iter().map(|transfer| transfer.from).collect();
-        let places: Vec<_> = payers.into_iter().map(|payer| (payer, label.clone(), *job, *part)).collect();
-        let ((_call, call), open) = (watch::channel(()), &mut *client.shared.open_parts.0.lock());
-        for place in &places {
-            let attempts = open.entry(place.clone()).or_default();
-            attempts
-                .retain(|old| (old.id, old.lines) != (content.id, lines) || old.call.has_changed().is_ok());
-            attempts.push(Attempt { id: content.id, lines, call: call.clone() });
+        let name =
+            content.name.as_ref().filter(|_| !client.has_known_cuts && !content.transfers().is_empty())?;
+        let lines = Some(Name::of_job("", &content.action).job).filter(|lines| *lines != name.job)?;
+        let ((_call, call), payers, now) = (watch::channel(()), payers(content), client.id_time());
+        let job = client.job(name, payers.len());
+        let job = &mut *job.lock();
+        for place in payers.into_iter().map(|payer| (payer, name.part)) {
+            // A cut whose minute has passed has been given up for this one.
+            let is_over = |old: &Attempt| {
+                old.id == content.id && old.lines == lines
+                    || now > old.id.time() + ID_LATE_MAX && old.lines != lines
+            };
+            job.forget_attempts(place, |old| !old.is_running() && !old.is_conflict && is_over(old));
+            let attempt = Attempt { id: content.id, lines, is_conflict: false, call: call.clone() };
+            job.open.entry(place).or_default().push(attempt);
+            job.doubt(place);
         }
-        Some(Self { client, content, places, lines, _call })
+        Some(Self { client, content, name, lines, _call })
     }
 
     pub fn end<T>(self, answer: &Result<T, Error>) {
+        let job = self.client.job(self.name, 0);
+        let (job, id) = (&mut *job.lock(), self.content.id);
         // `used` is said of the same contents in a pruned block.
-        if answer.as_ref().is_err_and(|error| !error.is_refusal(Cause::Used)) {
-            return;
+        let failure = answer.as_ref().err().filter(|error| !error.is_refusal(Cause::Used));
+        if failure.is_none() {
+            job.note_further(self.content);
         }
-        self.client.note_own_part(self.content);
-        let open = &mut *self.client.shared.open_parts.0.lock();
-        for place in &self.places {
-            let Some(attempts) = open.get_mut(place) else { continue };
-            attempts.retain(|attempt| attempt.lines != self.lines);
-            if attempts.is_empty() {
-                open.remove(place);
+        for place in payers(self.content).into_iter().map(|payer| (payer, self.name.part)) {
+            match failure {
+                None => job.hold(place, self.lines),
+                Some(error) if error.is_refusal(Cause::Conflict) => {
+                    job.forget_attempts(place, |old| {
+                        old.lines == self.lines && (old.is_conflict || old.id == id)
+                    });
+                    let call = self._call.subscribe();
+                    job.open.entry(place).or_default().push(Attempt {
+                        id,
+                        lines: self.lines,
+                        is_conflict: true,
+                        call,
+                    });
+                    job.doubt(place);
+                }
+                Some(_) => {}
             }
         }
     }
@@ -85,51 +228,19 @@ pub(crate) fn may_overlap(part: &Content, next: &Content) -> bool {
 }
 
 impl Client {
-    pub(crate) fn is_sending_part_before(&self, payer: AccountId, name: &Name) -> bool {
-        let attempts = self.shared.open_parts.attempts(&(payer, name.label.clone(), name.job, name.part - 1));
-        attempts.iter().any(|attempt| attempt.call.has_changed().is_ok())
-    }
-
-    pub(crate) async fn await_part_before(&self, payer: AccountId, name: &Name) -> Result<(), Error> {
-        let (open, before) = (&self.shared.open_parts, name.part - 1);
-        let (place, deadline) =
-            ((payer, name.label.clone(), name.job, before), Instant::now() + self.timeout);
-        let calls = async {
-            for mut attempt in open.attempts(&place) {
-                attempt.call.changed().await.ok();
-            }
-        };
-        // Each of those ends by its own timeout, and a long job may get on for as long as its ids live.
-        timeout(ID_LATE_MAX, calls).await.ok();
-        let attempts = open.attempts(&place);
-        let Some(Attempt { lines, .. }) = attempts.first() else { return Ok(()) };
-        let unsent = || Error::Unavailable {
-            detail: format!(
-                "this call has sent nothing, since part {before} has no receipt. Send that one first"
-            ),
-        };
-        let found =
-            timeout_at(deadline, self.first_uses(&name.label, &[(Scope::Account(payer), before)])).await;
-        let Ok(Ok(found)) = found else { return Err(unsent()) };
-        let is_own = |result: &FirstResult| {
-            attempts.iter().any(|attempt| attempt.id == result.id)
-                && attempts.iter().all(|attempt| attempt.lines == *lines)
-        };
-        match &found.uses[..] {
-            // The ledger calls this one a conflict too.
-            [Some(first)] if first.job != job_mark(&name.job) => Ok(()),
-            [Some(first)] if first.result.as_ref().is_some_and(is_own) => {
-                self.note_own_place(payer, &Name { part: before, ..name.clone() });
-                Ok(())
-            }
-            [Some(_)] => Err(Error::Unknown {
-                last: Some(Cause::Conflict),
-                detail: format!(
-                    "this call has sent nothing. Another sender of this list has used part {before}, and may have paid \
-                     these lines. Go on only with a receipt for that part"
-                ),
-            }),
-            _ => Err(unsent()),
+    /// The job of `name`, which is about to gain so many `parts`.
+    pub(crate) fn job(&self, name: &Name, parts: usize) -> Arc<Mutex<Job>> {
+        let recovery = self.shared.chain.newest_recovery();
+        let jobs = &mut *self.shared.jobs.lock();
+        if recovery > jobs.recovery {
+            *jobs = Jobs { recovery, ..Jobs::default() };
         }
+        jobs.young_parts += parts;
+        if jobs.young_parts > PARTS_REMEMBERED {
+            (jobs.old, jobs.young_parts) = (std::mem::take(&mut jobs.young), parts);
+        }
+        let key = (name.label.clone(), name.job);
+        let old = jobs.old.remove(&key);
+        jobs.young.entry(key).or_insert_with(|| old.unwrap_or_default()).clone()
     }
 }

@@ -163,13 +163,14 @@ impl Client {
         let mut prefer = self.first_choice(&first.content, prefer)?;
         let (client, mut pipeline) = (&self.for_bulk(), Pipeline::default());
         let (mut verdict, mut is_in_front) = (Ok(()), false);
-        let sendings: Vec<_> = parts.iter().map(|part| Sending::begin(self, &part.content)).collect();
         let (mut sent, mut taken, mut counted) = (0, 0, self.asking());
-        for (place, (part, sending)) in parts.iter().zip(sendings).enumerate() {
+        for (place, part) in parts.iter().enumerate() {
+            let sending = Sending::begin(self, &part.content);
             if self.has_news(counted) {
                 taken = 0;
             }
-            let mut may_go_ahead = place < taken || is_in_front && self.has_own_parts_before(&part.content);
+            let mut may_go_ahead =
+                place < taken || is_in_front && self.has_only_own_parts_before(&part.content);
             let send = |validator| {
                 if std::mem::take(&mut may_go_ahead) {
                     let ticket =
@@ -275,9 +276,12 @@ impl Client {
             Past::New if self.may_meet_old_names() => &self.for_new_names(),
             Past::New | Past::Unknown => self,
         };
-        if outgoing.content.name.as_ref().is_some_and(|name| name.part > 0) {
-            Box::pin(self.require_no_repeat(&outgoing.content)).await?;
-        }
+        let client = match (&outgoing.content.name, outgoing.content.scope()) {
+            (Some(name @ Name { part: 1.., .. }), Scope::Account(payer)) if !self.has_known_cuts => {
+                &client.with_timeout(Box::pin(self.require_no_repeat(&outgoing.content, name, payer)).await?)
+            }
+            _ => client,
+        };
         let mut has_closed = false;
         loop {
             let ask = |validator| {

@@ -19,11 +19,10 @@ from .founding import Founders
 from .genesis import Account
 from .network import Network
 from .old_names import may_have_forgotten_names, receipt_of_old_name, require_free_at_further_payers
-from .parts import OpenParts
 from .proved import Proved
 from .race import Race, in_tasks
 from .receipt import Confirmation
-from .repeats import Jobs
+from .repeats import Parts
 from .results import (
     ALL_EPOCHS,
     confirmation_of,
@@ -35,7 +34,7 @@ from .results import (
 )
 from .sieve import Sieve
 from .standing import Standing
-from .submission import Content, Name, Submission, Transfer, new_id, part_number
+from .submission import ID_LATE_MAX_US, Content, Name, Submission, Transfer, id_time_us, new_id, part_number
 from .submitter import IN_FLIGHT_MAX, Submitter
 from .unsent import Unsent
 from .v1 import validator_pb2 as api
@@ -44,7 +43,6 @@ from .whole_list import unless_paid_by_payer
 
 REFUSAL_PAUSE_SECONDS = 1.0
 CLOSING_TRIES = 5
-ID_LATE_MAX_US = 60_000_000
 # A call that has taken longer asks the witnesses even about a new submission: a recovery may have come.
 RECEIPT_DELAY_MAX_SECONDS = 5.0
 
@@ -75,7 +73,7 @@ class AsyncClient:
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
         self._unsent, self._founders = Unsent(), Founders(self._genesis)
-        self._parts = OpenParts(self._reader, Jobs(self._reader, self.receipt))
+        self._parts = Parts(self._proved, self._reader, self.receipt)
         self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 
@@ -109,7 +107,7 @@ class AsyncClient:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
         content = submission.content
         try:
-            first = await self._parts.in_turn(content, lambda: self._final_receipt(submission))
+            first = await self._parts.in_turn(content, lambda held: self._final_receipt(submission, held))
         except Refused as refusal:
             if refusal.cause == "expired" and (cause := self._refused_for_now.pop(content.id, None)):
                 raise Refused(cause, "its minute has passed, so it can no longer settle") from None
@@ -130,9 +128,11 @@ class AsyncClient:
             raise UsedBeforeUpgrade(first.height, first.outcomes)
         return first
 
-    async def _final_receipt(self, submission: Submission, may_repeat: bool = True) -> Confirmation:
+    async def _final_receipt(
+        self, submission: Submission, held_seconds: float, may_repeat: bool = True
+    ) -> Confirmation:
         try:
-            return await self._standing_receipt(submission)
+            return await self._standing_receipt(submission, held_seconds)
         except Unanswered as silence:
             if not (
                 silence.cause
@@ -140,14 +140,14 @@ class AsyncClient:
                 and may_repeat
             ):
                 raise
-        return await self._final_receipt(submission, may_repeat=False)
+        return await self._final_receipt(submission, held_seconds, may_repeat=False)
 
     async def _note_refusal(self, refused: UUID, cause: str) -> bool:
         """True after the id's minute. A later block makes it final, so an idle network is asked for one."""
         self._refused_for_now[refused] = cause
         if len(self._refused_for_now) > IN_FLIGHT_MAX:
             self._refused_for_now.popitem(last=False)
-        expiry_us = (refused.int >> 80) * 1000 + ID_LATE_MAX_US + 1
+        expiry_us = id_time_us(refused) + ID_LATE_MAX_US + 1
         if is_late := expiry_us < time.time_ns() // 1000:
             request, reads = api.HeightAtRequest(time_us=expiry_us, close=True), self._reader()
             close = in_tasks(
@@ -163,7 +163,7 @@ class AsyncClient:
         await asyncio.sleep(min(REFUSAL_PAUSE_SECONDS, self._timeout_seconds))
         return is_late
 
-    async def _first_receipt(self, submission: Submission) -> Confirmation:
+    async def _first_receipt(self, submission: Submission, held_seconds: float) -> Confirmation:
         self._enter_loop()
         name, payer = submission.content.name, submission.content.payer()
         may_be_old = name is not None and may_have_forgotten_names(self._genesis, self._proved.epochs)
@@ -176,13 +176,16 @@ class AsyncClient:
                     return first
             await require_free_at_further_payers(sieve, payer, name, submission.content)
         self._submitter = self._submitter or Submitter(self._connect(payer))
-        return await self._submitter.submit(submission, may_be_old)
+        return await self._submitter.submit(submission, may_be_old, held_seconds)
 
-    async def _standing_receipt(self, submission: Submission) -> Confirmation:
+    async def _standing_receipt(self, submission: Submission, held_seconds: float) -> Confirmation:
         own_id, began = submission.content.id, time.monotonic()
         is_new = self._unsent.take(own_id)
         while True:
-            recovery, receipt = self._proved.recovery_round, await self._first_receipt(submission)
+            recovery, receipt = (
+                self._proved.recovery_round,
+                await self._first_receipt(submission, held_seconds),
+            )
             is_prompt = time.monotonic() - began <= RECEIPT_DELAY_MAX_SECONDS
             if is_new and is_prompt and receipt.submission.content.id == own_id:
                 return receipt

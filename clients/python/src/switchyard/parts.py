@@ -1,116 +1,119 @@
-"""The ledger takes a part after any part of its job, although another sender may have cut the list otherwise.
-
-So a part stays here while this client has been given the one before, and does not know that the chain holds
-that very one.
-"""
+"""What this client knows of the jobs that come in parts. `repeats` judges a part by that."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, field, replace
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from itertools import islice
 from uuid import UUID
 
-from .errors import MaybePruned, Refused, Unanswered
-from .receipt import Confirmation
-from .repeats import Doubtful, Jobs, Missing
-from .results import name_use
-from .submission import Content, Name, Transfer
-from .validators import Validators
+from .submission import Name, Transfer
 
-# A long job may get on for as long as its ids live.
-WAIT_MAX_SECONDS = 60.0
-RETRY_PAUSE_SECONDS = 0.1
+# Beyond this, the jobs that were used longest ago are forgotten. Their parts then count as another sender's.
+PARTS_REMEMBERED = 200_000
+PARTS_ASKED_MAX = 32
+
+Place = tuple[int, int]
+"""A payer, and the number of a part."""
 
 
 @dataclass
-class Attempts:
-    ids: set[UUID] = field(default_factory=set)
-    calls: set[asyncio.Future[None]] = field(default_factory=set)
+class Attempt:
+    id: UUID
+    lines: bytes
+    """Their digest."""
+    call: asyncio.Future[None]
+    is_conflict: bool = False
 
 
-class OpenParts:
-    """The parts that this client has been given, and has no receipt for."""
+class Job:
+    def __init__(self) -> None:
+        self._open: dict[Place, list[Attempt]] = {}
+        """The parts that this client has been given, and has no receipt for."""
+        self._held: dict[Place, bytes] = {}
+        """The digests of the lines for which it has had receipts."""
+        self._read: set[Place] = set()
+        self._lines: dict[Transfer, set[int]] = defaultdict(set)
+        """The parts that it has read from the chain, by each of their lines."""
+        self._known_below: dict[int, int] = defaultdict(int)
+        self.further: set[int] = set()
+        """The further payers of the parts that are held or read."""
 
-    def __init__(self, reader: Callable[[], Validators], jobs: Jobs) -> None:
-        self._reader, self._jobs = reader, jobs
-        self._open: dict[tuple[int, Name], dict[bytes, Attempts]] = {}
-        """By payer and part, and then by the digest of the lines."""
+    def __len__(self) -> int:
+        return len(self._open) + len(self._held) + len(self._read)
 
-    async def in_turn(self, content: Content, send: Callable[[], Awaitable[Confirmation]]) -> Confirmation:
-        name, transfers = content.name, content.action
-        if name is None or isinstance(transfers, bytes) or not transfers:
-            return await send()
-        if (lines := Name.of_job(name.label, transfers).job) == name.job and name.part == 0:
-            return await send()
-        call = asyncio.get_running_loop().create_future()
-        places = {(transfer.payer, name) for transfer in transfers}
-        noted = [self._open.setdefault(place, {}).setdefault(lines, Attempts()) for place in places]
-        for attempts in noted:
-            attempts.ids.add(content.id)
-            attempts.calls.add(call)
-        is_held = False
-        try:
-            if name.part > 0:
-                await self._require_no_repeat(transfers, name)
-            receipt, is_held = await send(), True
-            return receipt
-        except Refused as refusal:
-            # That is said of the same contents in a pruned block.
-            is_held = refusal.cause == "used"
-            raise
-        finally:
-            if is_held:
-                self._jobs.of(name).note(transfers, name.part, is_own=True)
-            call.set_result(None)
-            for attempts in noted:
-                attempts.calls.discard(call)
-            for place in places & self._open.keys() if is_held else ():
-                self._open[place].pop(lines, None)
-                if not self._open[place]:
-                    del self._open[place]
+    def _is_own(self, place: Place) -> bool:
+        """The chain holds there what this client was given, and nothing else that it was given could."""
+        held = self._held.get(place)
+        return held is not None and all(attempt.lines == held for attempt in self._open.get(place, ()))
 
-    async def _require_no_repeat(self, transfers: Sequence[Transfer], name: Name) -> None:
-        payer, reads, deadline = transfers[0].payer, self._reader(), None
-        while True:
-            await self._await_part_before(payer, name)
-            deadline = deadline or reads.loop.time() + reads.timeout_seconds
-            try:
-                async with asyncio.timeout_at(deadline):
-                    return await self._jobs.require_no_repeat(transfers, name)
-            except (Missing, Refused, MaybePruned, Unanswered, TimeoutError) as lack:
-                # Calls that run at once need not begin in order.
-                before = self._open.get((payer, replace(name, part=name.part - 1)), {})
-                if isinstance(lack, Doubtful) and not any(attempts.calls for attempts in before.values()):
-                    raise
-                if reads.is_closed or reads.loop.time() + RETRY_PAUSE_SECONDS >= deadline:
-                    cause = lack if isinstance(lack, Missing) else "the parts before it could not be read"
-                    raise Unanswered(f"this call has sent nothing, since {cause}") from None
-            await asyncio.sleep(RETRY_PAUSE_SECONDS)
+    def _knows(self, place: Place) -> bool:
+        return not self.is_conflict(place) and (self._is_own(place) or place in self._read)
 
-    async def _await_part_before(self, payer: int, name: Name) -> None:
-        before = name.part - 1
-        if (place := (payer, replace(name, part=before))) not in self._open:
-            return
-        reads = self._reader()
-        deadline = reads.loop.time() + reads.timeout_seconds
-        if calls := [call for attempts in self._open[place].values() for call in attempts.calls]:
-            await asyncio.wait(calls, timeout=WAIT_MAX_SECONDS)
-        if place not in self._open:
-            return
-        unsent = f"this call has sent nothing, since part {before} has no receipt"
-        try:
-            async with asyncio.timeout_at(deadline):
-                first, _ = await name_use(reads, payer, name.label, before, name.job)
-        except (Refused, MaybePruned, Unanswered, TimeoutError):
-            raise Unanswered(f"{unsent}. Send that one first") from None
-        cuts = list(self._open.get(place, {}).values())
-        if not cuts:
-            return
-        if first is None:
-            raise Unanswered(f"{unsent}. Send that one first")
-        if len(cuts) == 1 and first.id in cuts[0].ids:
-            self._jobs.of(name).own.add((payer, before))
-        # After another job's part, the ledger calls this one a conflict too.
-        elif first.is_by(name.job):
-            raise Unanswered(
-                f"{unsent}. Another sender of this list has used it, and may have paid these lines"
-            )
+    def is_conflict(self, place: Place) -> bool:
+        return any(attempt.is_conflict for attempt in self._open.get(place, ()))
+
+    def has_failed(self, place: Place) -> bool:
+        return place in self._open and not self.running_calls(place)
+
+    def running_calls(self, place: Place) -> list[asyncio.Future[None]]:
+        return [attempt.call for attempt in self._open.get(place, ()) if not attempt.call.done()]
+
+    def note_attempt(self, place: Place, attempt: Attempt, is_over: Callable[[Attempt], bool]) -> None:
+        self._open[place] = [old for old in self._open.get(place, ()) if not is_over(old)] + [attempt]
+        self._known_below[place[0]] = min(place[1], self._known_below[place[0]])
+
+    def hold(self, place: Place, lines: bytes) -> None:
+        self._held[place] = lines
+        if others := [attempt for attempt in self._open.pop(place, ()) if attempt.lines != lines]:
+            self._open[place] = others
+
+    def recognises(self, place: Place, chains_id: UUID) -> bool:
+        """Whether the chain's id at this place shows that it holds what this client was given."""
+        for attempt in self._open.get(place, ()):
+            if attempt.id == chains_id:
+                self.hold(place, attempt.lines)
+        return self._is_own(place)
+
+    def note_further(self, transfers: Sequence[Transfer]) -> None:
+        self.further |= {line.payer for line in transfers} - {transfers[0].payer}
+
+    def note_read(self, transfers: Sequence[Transfer], part: int) -> None:
+        self.note_further(transfers)
+        for line in transfers:
+            self._read.add((line.payer, part))
+            self._lines[line].add(part)
+
+    def unknown_before(self, transfers: Sequence[Transfer], part: int) -> list[Place]:
+        """A further payer need not have any earlier part, so it is asked for one at a time."""
+        unknown: list[Place] = []
+        for payer in dict.fromkeys(line.payer for line in transfers):
+            while self._knows((payer, self._known_below[payer])):
+                self._known_below[payer] += 1
+            places = ((payer, before) for before in range(self._known_below[payer], part))
+            most = PARTS_ASKED_MAX if payer == transfers[0].payer else 1
+            unknown.extend(islice((place for place in places if not self._knows(place)), most))
+        return unknown
+
+    def repeated_by(self, transfers: Sequence[Transfer]) -> int | None:
+        """Another sender's part that has one of these lines."""
+        places = ((line.payer, part) for line in transfers for part in self._lines.get(line, ()))
+        return next((place[1] for place in places if not self._is_own(place)), None) if self._lines else None
+
+
+class Jobs:
+    def __init__(self) -> None:
+        self._jobs: OrderedDict[tuple[str, bytes], tuple[Job, int]] = OrderedDict()
+        """Each with its size when it was last used."""
+        self._parts = self._recovery = 0
+
+    def of(self, name: Name, recovery: int) -> Job:
+        # What was known before a recovery may have been undone.
+        if recovery != self._recovery:
+            self._jobs, self._parts, self._recovery = OrderedDict(), 0, recovery
+        job, counted = self._jobs.pop((name.label, name.job), (Job(), 0))
+        self._jobs[name.label, name.job] = job, 1 + len(job)
+        self._parts += 1 + len(job) - counted
+        while self._parts > PARTS_REMEMBERED and len(self._jobs) > 1:
+            self._parts -= self._jobs.popitem(last=False)[1][1]
+        return job

@@ -6,153 +6,179 @@ No line can then be paid more often than the list has it.
 """
 
 import asyncio
-from collections import OrderedDict, defaultdict
+import time
 from collections.abc import Awaitable, Callable, Sequence
-from itertools import islice
 from typing import TypeVar
 
-from .errors import AlreadyFinal, Unanswered
+from .errors import AlreadyFinal, Refused, Unanswered
+from .parts import Attempt, Job, Jobs, Place
+from .proved import Proved
 from .receipt import Confirmation
-from .results import FirstUse, name_use
-from .submission import Name, Transfer
+from .results import name_use
+from .submission import ID_LATE_MAX_US, Content, Name, Transfer, id_time_us
 from .validators import Validators
 
 T = TypeVar("T")
 
 READS_AT_ONCE = 32
-# Beyond this, the jobs that were used longest ago are forgotten. Their parts then count as another sender's.
-PARTS_REMEMBERED = 200_000
-
-Place = tuple[int, int]
-"""A payer and a part."""
+RETRY_PAUSE_SECONDS = 0.1
+FROM_THE_START = "Give this client the job's parts from part 0, which pays none of them again"
 
 
 class Missing(Exception):
-    """A part before is in no block so far."""
+    """The part at this place is in no block so far."""
 
 
-class Doubtful(Unanswered):
-    def __init__(self, cause: str) -> None:
-        super().__init__(
-            f"this call has sent nothing. Another sender may have cut this list otherwise, and {cause}. "
-            "Give this client the job's parts from part 0, which pays none of them again"
-        )
+class Doubtful(Exception):
+    """The parts before may have paid these lines."""
 
 
-class Job:
-    def __init__(self) -> None:
-        self.own: set[Place] = set()
-        """The parts for which this client's calls have had receipts."""
-        self.read: set[Place] = set()
-        self.further: set[int] = set()
-        """The further payers of all those."""
-        self._lines: dict[Transfer, set[int]] = defaultdict(set)
-        self._known_below: dict[int, int] = defaultdict(int)
-
-    def note(self, transfers: Sequence[Transfer], part: int, is_own: bool) -> None:
-        payers = {transfer.payer for transfer in transfers}
-        (self.own if is_own else self.read).update((payer, part) for payer in payers)
-        self.further |= payers - {transfers[0].payer}
-        for line in () if is_own else transfers:
-            self._lines[line].add(part)
-
-    def _knows(self, place: Place) -> bool:
-        return place in self.own or place in self.read
-
-    def unknown_before(self, transfers: Sequence[Transfer], part: int) -> list[Place]:
-        """A further payer need not have any earlier part, so it is asked for one at a time."""
-        unknown: list[Place] = []
-        for payer in dict.fromkeys(transfer.payer for transfer in transfers):
-            while self._knows((payer, self._known_below[payer])):
-                self._known_below[payer] += 1
-            places = ((payer, before) for before in range(self._known_below[payer], part))
-            most = READS_AT_ONCE if payer == transfers[0].payer else 1
-            unknown.extend(islice((place for place in places if not self._knows(place)), most))
-        return unknown
-
-    def repeated_by(self, transfers: Sequence[Transfer]) -> int | None:
-        """Another sender's part that has one of these lines."""
-        places = ((line.payer, part) for line in transfers for part in self._lines.get(line, ()))
-        return next((place[1] for place in places if place not in self.own), None) if self._lines else None
-
-
-class Jobs:
-    """What this client knows of the jobs that come in parts."""
-
+class Parts:
     def __init__(
-        self, reader: Callable[[], Validators], receipt: Callable[[int, str, int], Awaitable[Confirmation]]
+        self,
+        proved: Proved,
+        reader: Callable[[], Validators],
+        receipt: Callable[[int, str, int], Awaitable[Confirmation]],
     ) -> None:
-        self._reader, self._receipt = reader, receipt
-        self._jobs: OrderedDict[tuple[str, bytes], tuple[Job, int]] = OrderedDict()
-        """Each with its size when it was last used."""
-        self._parts = self._recovery = 0
+        self._proved, self._reader, self._receipt, self._jobs = proved, reader, receipt, Jobs()
 
-    def of(self, name: Name) -> Job:
-        # What was known before a recovery may have been undone.
-        if (recovery := self._reader().home.proved.recovery_round) != self._recovery:
-            self._jobs, self._parts, self._recovery = OrderedDict(), 0, recovery
-        job, counted = self._jobs.pop((name.label, name.job), (Job(), 0))
-        size = 1 + len(job.own) + len(job.read)
-        self._jobs[name.label, name.job] = job, size
-        self._parts += size - counted
-        while self._parts > PARTS_REMEMBERED and len(self._jobs) > 1:
-            self._parts -= self._jobs.popitem(last=False)[1][1]
-        return job
+    def _job(self, name: Name) -> Job:
+        return self._jobs.of(name, self._proved.recovery_round)
 
-    async def require_no_repeat(self, transfers: Sequence[Transfer], name: Name) -> None:
-        while await self._has_more_to_read(transfers, name):
+    async def in_turn(
+        self, content: Content, send: Callable[[float], Awaitable[Confirmation]]
+    ) -> Confirmation:
+        """`send` is told for how many seconds the part has been held."""
+        name, transfers = content.name, content.action
+        if name is None or isinstance(transfers, bytes) or not transfers:
+            return await send(0.0)
+        if (lines := Name.of_job(name.label, transfers).job) == name.job and name.part == 0:
+            return await send(0.0)
+        attempt = Attempt(content.id, lines, asyncio.get_running_loop().create_future())
+        places, began = {(line.payer, name.part) for line in transfers}, time.monotonic()
+        now_us = max(time.time_ns() // 1000, self._proved.time_us)
+
+        def is_over(old: Attempt) -> bool:
+            """A cut whose minute has passed has been given up for this one."""
+            has_lapsed = now_us > id_time_us(old.id) + ID_LATE_MAX_US
+            is_spent = old.id == content.id if old.lines == lines else has_lapsed
+            return old.call.done() and not old.is_conflict and is_spent
+
+        for place in places:
+            self._job(name).note_attempt(place, attempt, is_over)
+        is_held = False
+        try:
+            if name.part > 0:
+                await self._require_no_repeat(transfers, name)
+            receipt, is_held = await send(time.monotonic() - began), True
+            return receipt
+        except Refused as refusal:
+            # That is said of the same contents in a pruned block.
+            is_held, attempt.is_conflict = refusal.cause == "used", refusal.cause == "conflict"
+            raise
+        finally:
+            attempt.call.set_result(None)
+            job = self._job(name)
+            if is_held:
+                job.note_further(transfers)
+            for place in places:
+                if is_held:
+                    job.hold(place, lines)
+                elif attempt.is_conflict:
+                    job.note_attempt(place, attempt, lambda old: old.is_conflict and old.lines == lines)
+
+    async def _require_no_repeat(self, transfers: Sequence[Transfer], name: Name) -> None:
+        reads, before = self._reader(), (transfers[0].payer, name.part - 1)
+        cause = f"the parts up to {name.part - 1} have not all been confirmed in time"
+        try:
+            async with asyncio.timeout(reads.timeout_seconds):
+                while not reads.is_closed:
+                    while calls := self._job(name).running_calls(before):
+                        await asyncio.wait(calls)
+                    try:
+                        if await self._is_harmless(transfers, name):
+                            return
+                    except Doubtful as doubt:
+                        # Calls that run at once need not begin in order.
+                        if not self._job(name).running_calls(before):
+                            raise Unanswered(
+                                "this call has sent nothing. Another sender may have cut this list "
+                                f"otherwise, and {doubt}"
+                            ) from None
+                    except Missing as missing:
+                        cause = f"part {missing.args[1]} is in no block. Send that one first"
+                        if self._job(name).has_failed(missing.args):
+                            break
+                        await asyncio.sleep(RETRY_PAUSE_SECONDS)
+                    except (Refused, Unanswered) as lack:
+                        cause = f"the parts before it cannot be read: {lack}"
+                        await asyncio.sleep(RETRY_PAUSE_SECONDS)
+        except TimeoutError:
             pass
+        raise Unanswered(f"this call has sent nothing, since {cause}")
 
-    async def _has_more_to_read(self, transfers: Sequence[Transfer], name: Name) -> bool:
-        job, first_payer = self.of(name), transfers[0].payer
+    async def _is_harmless(self, transfers: Sequence[Transfer], name: Name) -> bool:
+        """False if it takes another look."""
+        job, first_payer = self._job(name), transfers[0].payer
         unknown = job.unknown_before(transfers, name.part)
         if not unknown and job.repeated_by(transfers) is None:
-            return False
-        turns = asyncio.Semaphore(READS_AT_ONCE)
-
-        async def use(payer: int, part: int) -> tuple[FirstUse | None, bool]:
-            async with turns:
-                return await name_use(self._reader(), payer, name.label, part, name.job)
-
-        *uses, (taken, _) = await _all([use(*place) for place in [*unknown, (first_payer, name.part)]])
-        # The ledger only answers a part whose place is taken.
-        if taken:
-            return False
-        readable, doubt = [], None
-        for (payer, part), (first, is_old) in zip(unknown, uses, strict=True):
+            return True
+        *uses, (taken, _) = await _each(
+            [*unknown, (first_payer, name.part)],
+            lambda place: name_use(self._reader(), place[0], name.label, place[1], name.job),
+        )
+        readable, doubt, missing, has_news = [], None, None, False
+        for place, (first, is_old) in zip(unknown, uses, strict=True):
+            payer, part = place
             if first is None:
-                if payer == first_payer:
-                    raise Missing(f"part {part} is in no block. Send that one first")
+                missing = missing or (place if payer == first_payer else None)
             # The ledger calls this one a conflict.
             elif not first.is_by(name.job) and part == (name.part - 1 if payer == first_payer else 0):
-                return False
+                return True
+            elif job.is_conflict(place):
+                doubt = f"part {part} was a conflict"
+                if first.is_by(name.job):
+                    raise Doubtful(doubt)
+            elif first.id and job.recognises(place, first.id):
+                has_news = True
             elif first.id or is_old:
-                readable.append((payer, part))
-            # A further payer gives its part 0 with whichever part it first appears in.
+                readable.append(place)
+            # Otherwise the payer gave its part 0 with the part in which it first appeared.
             elif part > 0 or payer not in job.further:
-                doubt = f"account {payer} has paid in another account's part {part}"
-        if readable:
-            await _all([self._read(job, name.label, place) for place in readable[:READS_AT_ONCE]])
+                doubt = f"account {payer} has paid in another account's part {part}. {FROM_THE_START}"
+        # The ledger only answers a part whose place is taken.
+        if taken:
             return True
+        if missing:
+            raise Missing(*missing)
+        if readable or has_news:
+            await _each(readable, lambda place: self._read(job, name.label, place))
+            return False
         if (repeated := job.repeated_by(transfers)) is not None:
-            doubt = f"part {repeated} has a line like one of these"
+            doubt = doubt or f"part {repeated} has a line like one of these. {FROM_THE_START}"
         if doubt:
             raise Doubtful(doubt)
-        return False
+        return True
 
     async def _read(self, job: Job, label: str, place: Place) -> None:
         payer, part = place
         try:
             lines = (await self._receipt(payer, label, part)).submission.content.action
         except AlreadyFinal:
-            raise Doubtful("the block of an earlier part has been pruned") from None
+            raise Doubtful(f"the block of an earlier part has been pruned. {FROM_THE_START}") from None
         assert not isinstance(lines, bytes), "an account sends no orders"
-        job.note(lines, part, is_own=False)
+        job.note_read(lines, part)
 
 
-async def _all(calls: list[Awaitable[T]]) -> list[T]:
-    """As `gather`, but no call outlives the first that fails."""
-    tasks = list(map(asyncio.ensure_future, calls))
+async def _each(places: list[Place], ask: Callable[[Place], Awaitable[T]]) -> list[T]:
+    """No call outlives the first that fails."""
+    turns = asyncio.Semaphore(READS_AT_ONCE)
+
+    async def in_turn(place: Place) -> T:
+        async with turns:
+            return await ask(place)
+
+    tasks = [asyncio.create_task(in_turn(place)) for place in places]
     try:
         return await asyncio.gather(*tasks)
     finally:

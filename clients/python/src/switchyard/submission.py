@@ -12,6 +12,7 @@ from .crypto import Purpose, SecretKey, digest, signed_bytes
 from .encoding import Reader, account_number, decode, listed, optional, string, uint, whole
 from .genesis import Model
 
+ID_LATE_MAX_US = 60_000_000
 TRANSFERS_MAX = 2_000
 REFERENCE_BYTES_MAX = 35
 LABEL_BYTES_MAX = 64
@@ -23,6 +24,10 @@ def new_id(block_time_us: int = 0) -> UUID:
     """A UUIDv7, dated now or by a block that is later. Its submission must be ordered within 60 seconds."""
     raw = max(time.time_ns() // 1000, block_time_us) // 1000 << 80 | int.from_bytes(os.urandom(10))
     return UUID(int=raw & ~UUID_KIND_MASK | UUID_VERSION_7)
+
+
+def id_time_us(id: UUID) -> int:
+    return (id.int >> 80) * 1000
 
 
 @dataclass(frozen=True)

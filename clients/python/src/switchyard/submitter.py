@@ -33,10 +33,11 @@ class Submitter:
         self._oldest_first: deque[tuple[Validator, Ticket, float]] = deque()
         """With the deadline of each."""
 
-    async def submit(self, submission: Submission, may_be_old: bool) -> Confirmation:
+    async def submit(self, submission: Submission, may_be_old: bool, held_seconds: float) -> Confirmation:
+        """The call has spent `held_seconds` of its timeout already."""
         if len(submission.encode()) > SUBMISSION_BYTES_MAX:
             raise ValueError(f"a submission has up to {SUBMISSION_BYTES_MAX} bytes")
-        validators, began = self.validators, monotonic()
+        validators, began = self.validators, monotonic() - held_seconds
         await self._places.acquire()
         try:
             if monotonic() - began > validators.timeout_seconds > 0:

@@ -529,6 +529,13 @@ fn known_bug_a_further_payers_own_part_that_is_ordered_after_the_look_is_paid_ag
     assert!(balance(folder, 2) - OPENING <= 1111, "lines were paid twice");
 }
 
+/// Signs `part` again under an id that has expired.
+fn backdate(folder: &Folder, client: &Client, part: &mut Submission) {
+    let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
+    let id = SubmissionId::new(Timestamp(client.id_time().0 - 120_000_000), &rand::random());
+    *part = Submission::sign(client.network_id(), &key, Content { id, ..part.content.clone() });
+}
+
 /// As a program does that signs anew whatever has `expired`.
 #[test]
 fn a_series_whose_later_ids_have_expired_is_finished_by_signing_it_anew() {
@@ -537,12 +544,9 @@ fn a_series_whose_later_ids_have_expired_is_finished_by_signing_it_anew() {
     let lines = [(1, 2, 1); 8];
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let connect = || Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
-        let (client, key) = (connect(), switchyard_client::key_file::read(&folder.path("firm.key")).unwrap());
+        let client = connect();
         let mut parts = cut(folder, &client, &lines, 1);
-        for part in &mut parts[5..] {
-            let id = SubmissionId::new(Timestamp(client.id_time().0 - 120_000_000), &rand::random());
-            *part = Submission::sign(client.network_id(), &key, Content { id, ..part.content.clone() });
-        }
+        parts[5..].iter_mut().for_each(|part| backdate(folder, &client, part));
         let mut heights = Vec::new();
         assert!(
             client.submit_in_order(&parts, None, |receipt| heights.push(receipt.height())).await.is_err()
@@ -554,6 +558,20 @@ fn a_series_whose_later_ids_have_expired_is_finished_by_signing_it_anew() {
         assert!(again.len() == 8 && again.starts_with(&heights), "{heights:?} {again:?}");
     });
     assert_eq!(balance(folder, 2) - OPENING, 8);
+}
+
+#[test]
+fn a_list_is_finished_in_a_new_cut_after_the_first_has_expired() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    found_firm(folder);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let mut parts = cut(folder, &client, &[(1, 2, 1); 3], 2);
+        parts.iter_mut().for_each(|part| backdate(folder, &client, part));
+        assert!(client.submit_in_order(&parts, None, drop).await.is_err());
+        client.submit_in_order(&cut(folder, &client, &[(1, 2, 1); 3], 1), None, drop).await.unwrap();
+    });
+    assert_eq!(balance(folder, 2) - OPENING, 3);
 }
 
 /// A known issue. A series that takes over a minute so outlives the ids of its last parts.
@@ -667,6 +685,20 @@ fn a_new_name_with_a_space_at_its_end_pays_nothing_and_an_old_one_keeps_its_resu
             .for_each(|name| run(name).fails(2, "both would pay"));
         run("old ").done();
     }
+    assert_eq!(balance(folder, 2), OPENING + 10);
+}
+
+#[test]
+fn a_new_job_takes_no_name_that_its_results_cannot_hold() {
+    let Net { folder, processes: _running } = &Net::start(OPENING);
+    write_file(folder, [(1, 2, 10)]);
+    send_as(folder, Name::of_job("old\twages", &action_of([(1, 2, 10)])), (1, 2, 10));
+    let run = |name| {
+        let mut command = folder.command("submit pay.csv");
+        Ran::of(command.args(["--json", "--name", name]).stdout(Stdio::piped()).spawn().unwrap())
+    };
+    run("new\twages").fails(2, "cannot hold");
+    run("old\twages").done();
     assert_eq!(balance(folder, 2), OPENING + 10);
 }
 

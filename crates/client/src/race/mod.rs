@@ -19,7 +19,7 @@
 //!    timeout unless it is a single payment, or no honest validator [can be](crate::roll) its sender. A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
 //! 10. While a long answer arrives, it may crowd other connections off this client's line. A validator whose connection
-//!     times out then has not had its say, and may be asked again.
+//!     times out then has not had its say, and may be asked again. Further copies are asked for only each half minute.
 
 mod attempt;
 mod last_call;
@@ -168,6 +168,8 @@ struct Race<'a, T, A> {
     retry_at: Option<Instant>,
     hedges: u32,
     hedge_at: Instant,
+    /// Rule 10.
+    crowded_until: Instant,
     /// When to see whether the newest validator has become a suspect since it was asked.
     look_at: Option<Instant>,
     /// When to see to the roll, which must be answered before the timeout ends.
@@ -203,6 +205,7 @@ where
             retry_at: None,
             hedges: 0,
             hedge_at: began,
+            crowded_until: began,
             look_at: None,
             roll_at: (kind == Kind::Read || client.is_bulk).then(|| began + roll_delay(client.timeout)),
             is_passed: false,
@@ -300,8 +303,6 @@ where
         {
             self.asked.remove(validator);
             self.health.suspect(validator);
-            self.owed += 1;
-            self.pause();
             return Ok(());
         }
         let cause = setback.cause();
@@ -426,7 +427,8 @@ where
         let longest = TRICKLE_MAX.min(self.client.timeout / 2);
         let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;
         let (running, arriving) = (self.running.len(), self.running.iter().filter(is_arriving).count());
-        let overdue = if arriving >= self.needed { 0 } else { running - arriving };
+        let is_crowded = now < self.crowded_until && self.copies.excuse(self.began) > now;
+        let overdue = if arriving >= self.needed || is_crowded { 0 } else { running - arriving };
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
             if !((on_suspects && !self.health.is_suspected(next)) || self.health.take_hedge(now)) {
@@ -434,7 +436,9 @@ where
             }
             self.launch(next, now);
         }
-        self.hedges += u32::from(self.running.len() > running);
+        if self.running.len() > running {
+            (self.hedges, self.crowded_until) = (self.hedges + 1, now + TRICKLE_MAX);
+        }
     }
 
     /// Rule 5, and rule 2 for refusals that the answer has shown to be the refuser's fault.

@@ -6,6 +6,7 @@ use switchyard_client::{Cause, Error, IN_FLIGHT_MAX};
 use switchyard_types::*;
 use tokio::task::{JoinSet, unconstrained};
 
+use crate::clock::tick_while_idle;
 use crate::fake::Conduct::*;
 use crate::fake::Fakes;
 use crate::ledger::{Chain, LIARS_MAX, TEST, VALIDATORS};
@@ -238,6 +239,19 @@ async fn new_submissions_wait_behind_many_that_the_network_turned_away_but_not_b
         old.shutdown().await;
         net.set(0, Honest);
         assert_settles_when_sent_again(&net, &payment, None).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_that_waits_for_those_before_ends_at_its_timeout() {
+    tick_while_idle();
+    let net = Fakes::start(&[Frozen; VALIDATORS]);
+    let (first, second) = (net.payment(1, name(0)), net.payment(2, name(1)));
+    let hasty = net.client.with_timeout(Duration::from_secs(1));
+    tokio::select! {
+        biased;
+        end = net.client.submit(&first, None) => panic!("the second part has outlasted the first: {end:?}"),
+        end = hasty.submit(&second, None) => assert!(matches!(end, Err(Error::Unavailable { .. })), "{end:?}"),
     }
 }
 

@@ -94,6 +94,12 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     if earlier.is_empty() {
         unless_begun.map_or(Ok(()), Err)?;
         values::check_new_name(&label)?;
+        if label.contains(char::is_control) && !args.only_refused {
+            let message = format!(
+                "a file of results cannot hold the tab or the like in the name {label:?}, so nothing was sent"
+            );
+            return Err(Failure::input("usage", message));
+        }
     }
     let keys = Arc::new(keys(&client, held, &job).await?);
     if let Some(payer) = job.owing(&earlier).find(|payer| !keys.has(*payer)) {
