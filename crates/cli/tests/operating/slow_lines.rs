@@ -25,14 +25,15 @@ fn relay(mut from: TcpStream, mut to: TcpStream, pause: Duration, carried: &Atom
     to.shutdown(Shutdown::Both)
 }
 
-/// Sends the folder's clients through slow relays, and returns the count of what those carry.
-fn throttle(folder: &Folder, pause: Duration) -> Arc<AtomicUsize> {
+/// Sends the folder's clients through slow relays, and returns the count of what those carry. From `full_at` bytes on, no new
+/// connection gets through.
+fn throttle(folder: &Folder, pause: Duration, full_at: usize) -> Arc<AtomicUsize> {
     let (mut network, carried) = (Network::load(&folder.path("")).unwrap(), Arc::<AtomicUsize>::default());
     for addresses in &mut network.validators {
         let (listener, carried) = (TcpListener::bind("127.0.0.1:0").unwrap(), carried.clone());
         let api = std::mem::replace(&mut addresses.api, listener.local_addr().unwrap().to_string());
         thread::spawn(move || {
-            for client in listener.incoming().flatten() {
+            for client in listener.incoming().flatten().filter(|_| carried.load(Relaxed) < full_at) {
                 let validator = TcpStream::connect(&api).unwrap();
                 for (from, to) in [(&client, &validator), (&validator, &client)] {
                     let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
@@ -52,7 +53,7 @@ fn a_file_and_its_credits_get_through_and_travel_once() {
     let (folder, reference) = (&net.folder, "x".repeat(30));
     let lines = format!("from,to,amount,reference\n{}", format!("0,1,1,{reference}\n").repeat(2000));
     folder.write("file.csv", &lines);
-    let (carried, block_bytes) = (throttle(folder, PAUSE), 2000 * (20 + reference.len()));
+    let (carried, block_bytes) = (throttle(folder, PAUSE, usize::MAX), 2000 * (20 + reference.len()));
     folder.run("submit file.csv --name slow --validator 0 --timeout 2").done();
     assert!(carried.swap(0, Relaxed) < 3 * block_bytes, "the file goes there and back once");
     let height = folder.run("balance 1").done()["height"].take();
@@ -61,13 +62,23 @@ fn a_file_and_its_credits_get_through_and_travel_once() {
     assert!(carried.load(Relaxed) < 2 * block_bytes, "the block comes once");
 }
 
-/// It takes 8 s, and the roll call has 5 s.
-#[test]
-fn a_long_receipt_gets_through() {
+fn fetch_long_receipt(pause: Duration, full_at: usize, timeout: u32) {
     let net = Net::start(1_000_000);
     let lines = format!("from,to,amount,reference\n{}", format!("0,1,1,{}\n", "x".repeat(35)).repeat(2000));
     net.folder.write("file.csv", &lines);
     net.folder.run("submit file.csv --name slow").done();
-    throttle(&net.folder, 2 * PAUSE);
-    net.folder.run("receipt --from 0 --name slow --timeout 2").done();
+    throttle(&net.folder, pause, full_at);
+    net.folder.run(&format!("receipt --from 0 --name slow --timeout {timeout}")).done();
+}
+
+/// It takes 8 s, and the roll call has 5 s.
+#[test]
+fn a_long_receipt_gets_through() {
+    fetch_long_receipt(2 * PAUSE, usize::MAX, 2);
+}
+
+/// The roll is called after 5 s, and the witnesses are asked at the end.
+#[test]
+fn so_it_does_although_no_handshake_gets_past_it() {
+    fetch_long_receipt(PAUSE / 2, 40 * CHUNK_BYTES, 20);
 }

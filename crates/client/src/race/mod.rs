@@ -18,8 +18,6 @@
 //! 9. An attempt whose bytes are [still arriving](crate::line) is not overdue if it is a bulk one, and outlasts the
 //!    timeout unless it is a single payment, or no honest validator [can be](crate::roll) its sender. A short message is
 //!    cheap to ask for again, so a liar cannot delay it.
-//! 10. While a long answer arrives, it may crowd other connections off this client's line. A validator whose connection
-//!     times out then has not had its say, and may be asked again. Further copies are asked for only each half minute.
 
 mod attempt;
 mod last_call;
@@ -48,8 +46,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 const LOOK_SHARE: f64 = 0.625;
 /// A stall stretches the patience just when validators are being exposed.
 const LOOK_MAX: Duration = Duration::from_millis(750);
-/// A connection that fails sooner has been refused, and not crowded out.
-const CROWDING_MIN: Duration = Duration::from_secs(1);
 const HEDGE_RECHECK_MIN: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,7 +121,7 @@ impl Client {
                         }
                     }
                     Err(setback) => {
-                        if let Err(refusal) = race.absorb(attempt, setback) {
+                        if let Err(refusal) = race.absorb(attempt.validator, setback) {
                             return race.last_call(refusal, deadline, judge).await;
                         }
                     }
@@ -168,8 +164,6 @@ struct Race<'a, T, A> {
     retry_at: Option<Instant>,
     hedges: u32,
     hedge_at: Instant,
-    /// Rule 10.
-    crowded_until: Instant,
     /// When to see whether the newest validator has become a suspect since it was asked.
     look_at: Option<Instant>,
     /// When to see to the roll, which must be answered before the timeout ends.
@@ -205,7 +199,6 @@ where
             retry_at: None,
             hedges: 0,
             hedge_at: began,
-            crowded_until: began,
             look_at: None,
             roll_at: (kind == Kind::Read || client.is_bulk).then(|| began + roll_delay(client.timeout)),
             is_passed: false,
@@ -294,17 +287,8 @@ where
         }
     }
 
-    /// Rules 2, 3, 7 and 10.
-    fn absorb(&mut self, Attempt { validator, started, .. }: Attempt, setback: Setback) -> Result<(), Error> {
-        if matches!(setback, Setback::Unreachable { .. })
-            && started.elapsed() >= CROWDING_MIN
-            && !self.running.is_empty()
-            && self.copies.excuse(self.began) > Instant::now()
-        {
-            self.asked.remove(validator);
-            self.health.suspect(validator);
-            return Ok(());
-        }
+    /// Rules 2, 3 and 7.
+    fn absorb(&mut self, validator: ValidatorId, setback: Setback) -> Result<(), Error> {
         let cause = setback.cause();
         let witnesses_wanted = self.tally.record(validator, setback)?;
         self.owed += 1;
@@ -427,8 +411,7 @@ where
         let longest = TRICKLE_MAX.min(self.client.timeout / 2);
         let is_arriving = |attempt: &Attempt| self.client.is_bulk && self.excuse(*attempt, longest) > now;
         let (running, arriving) = (self.running.len(), self.running.iter().filter(is_arriving).count());
-        let is_crowded = now < self.crowded_until && self.copies.excuse(self.began) > now;
-        let overdue = if arriving >= self.needed || is_crowded { 0 } else { running - arriving };
+        let overdue = if arriving >= self.needed { 0 } else { running - arriving };
         for _ in 0..overdue {
             let Some(next) = self.pick_again() else { break };
             if !((on_suspects && !self.health.is_suspected(next)) || self.health.take_hedge(now)) {
@@ -436,9 +419,7 @@ where
             }
             self.launch(next, now);
         }
-        if self.running.len() > running {
-            (self.hedges, self.crowded_until) = (self.hedges + 1, now + TRICKLE_MAX);
-        }
+        self.hedges += u32::from(self.running.len() > running);
     }
 
     /// Rule 5, and rule 2 for refusals that the answer has shown to be the refuser's fault.
