@@ -14,5 +14,11 @@
 
 **Release 0.5.0** ties no ids. So the guard also passes over a payment whose job digest is that of just the lines whose refusals this chain holds. The test is `a_job_is_finished_although_an_earlier_release_paid_its_kept_refusals`.
 
-**What is left.** If 0.5.0 sent them mended, or only some, nothing says which lines they stand for. A count would not do, since the user may have left a kept refusal out and paid an undone one. The job then withholds the rest:
-`known_bug_a_job_is_withheld_once_an_earlier_release_has_paid_its_kept_refusals_as_mended`.
+**Mended lines, or only some.** The guard now reads that payment. It passes over it if each line stands for a kept refusal: it is unchanged, or has its reference, and no open line has that one.
+A count would not do, since the user may have left a kept refusal out and paid an undone one.
+
+**Where that does not decide,** nothing can. In one run the last line was never sent, and the user mends a kept refusal. In another the last line was refused, is mended to the same bytes, and was undone.
+The chains are the same, and a recovery's block does not show whether liars could have hidden one. So the job sends nothing more for that payer. It used to call those lines `conflict`, which says that they are unpaid,
+also where one had been paid. They are now `unknown`, with exit status 4.
+
+**Their tests.** The two after that one, and `lines_that_a_mended_one_may_stand_for_are_unknown_and_no_conflict`. **Cost.** A receipt for each such payer.

@@ -24,7 +24,10 @@ by the steady clock and the wall clock, since the first stops while a machine sl
 
 **A bug in the fix.** The promise was first of one second. A tester put the witnesses 1.05 s away, so each word was dead on arrival, and Python handed out one credit a second. Two seconds only move that limit, which stays a known
 issue: `test_one_slow_answer_of_the_witnesses_serves_many_credits`. A longer promise for those that ask would not do by itself, since a restarted validator cannot know what it promised, and must wait out the longest.
-The Rust follower is spared only because its answer is a whole block. To hand out a block's credits on a word that has run out would bring [the undone credit](a-credit-that-waited-through-a-recovery.md) back.
+The Rust follower went on using only one of the two seconds, and now uses both: `one_slow_answer_of_the_witnesses_serves_many_blocks`. To hand out a block's credits on a word that has run out would bring [the undone credit](a-credit-that-waited-through-a-recovery.md) back.
+
+**Why some limit must stay.** A call may hand out a credit only if no recovery had come about when it began. The client knows of a validator's word only that it was spoken after the question. So with a promise of *L* and a round trip of *R*,
+a call that begins at *t* needs a question from *t* − *L* or later, whose answer comes at *t* − *L* + *R* or later. If *R* is over *L*, every call waits, however many questions are under way. Only a longer promise helps, and every recovery waits that long.
 
 **What it assumes.** A client's clocks run at no less than nine tenths of a validator's rate. Their readings do not matter. Single calls still rest on no clock.
 

@@ -13,7 +13,17 @@
 **Found on the way.** `junk_at_the_rate_of_a_slow_line_prolongs_no_wait` failed in 5 runs of 300. If a liar was asked just before the timeout, the roll opened only then, and the call was granted a second before the roll
 had failed. An open roll now excuses 25 ms at a time.
 
-**What is left.** At 48 kbit/s with a queue of three packets and `--timeout 10`, new connections get no turn on the line in time, and the call ends with "not now". So it does at 24 kbit/s with the default timeout, and at 32 with seven validators. `--validator` needs no roll.
-The first roll fails after 5 s, which is the limit on connecting. Calling it after half a second, or at once, mended one payer of three. `scripts/known-issues/issue_receipt_on_a_slow_line.py` shows it.
+**At 48 kbit/s,** with a queue of three packets, it still failed. There were three more causes, each hidden by the one before.
 
-**Test.** `a_long_receipt_gets_through`. **Cost.** A liar that trickles can delay a receipt by half the timeout, as it can a block.
+| Cause | Fix |
+|---|---|
+| The roll's handshakes got no turn on the full line within their 5 s. Calling it at once mended one payer of three. | A client opens those connections before its first long read. |
+| Four copies shared the line, so none came at 2 kB/s. | A call's copies count together. |
+| The answer to a ping waited behind the receipt for over 10 s, and the client closed a connection that was at work. | Connections for long messages wait a minute, as the validator does. |
+
+Asking a crowded-out validator again made it worse. Asking for fewer copies changed nothing, since all four are asked before the first bytes come.
+
+**Test.** `a_long_receipt_gets_through`, `so_it_does_although_no_handshake_gets_past_it` and `copies_that_share_a_slow_line_count_together`. The ping has none. The script that showed all three
+takes a minute and depends on which packets the kernel drops, so it has left CI.
+
+**Cost.** A client's first long read waits for a handshake, unless it has made short calls. A liar that trickles can delay a receipt by half the timeout, as it can a block.

@@ -77,7 +77,7 @@ fn a_long_receipt_gets_through() {
     fetch_long_receipt(2 * PAUSE, usize::MAX, 2);
 }
 
-/// The roll is called after 5 s, and the witnesses are asked at the end.
+/// The witnesses are asked at the end, over the roll's connections.
 #[test]
 fn so_it_does_although_no_handshake_gets_past_it() {
     fetch_long_receipt(PAUSE / 2, 40 * CHUNK_BYTES, 20);
