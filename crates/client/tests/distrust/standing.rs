@@ -91,6 +91,7 @@ async fn one_slow_answer_of_the_witnesses_serves_many_blocks() {
     let mut follower = net.client.follow(Height(1));
     tokio::time::sleep(Duration::from_millis(1)).await;
     let (began, _) = (std::time::Instant::now(), follower.next().await.unwrap());
+    tokio::time::sleep(Duration::from_millis(100)).await;
     let next = tokio::time::timeout(Duration::from_millis(900), follower.next()).await;
     // The word also ages by the wall clock, which a test cannot stop.
     assert!(matches!(next, Ok(Ok(_))) || began.elapsed() >= Duration::from_secs(2));
