@@ -28,12 +28,19 @@ has given it to the liar, which is honest this time. Until *a* arrives, the othe
 settles it. If it is honest, it can still hide *b* until *a* is ordered, which leaves a stream one submission for each commit, about seven a second. Its word that *a* comes first is no help: it can be late too, and a
 liar could give it for an *a* that never comes.
 
+Ordering a hash of each batch first, and showing it later, does not escape this. Once *b* is shown and *a* is slow, the others see what they would if a liar had put the hash of an *a* that does not exist before
+a *b* that it was given. Either they wait for *a*, and any liar can hold up a payment that its client has long since given to honest validators, or at some time they do not.
+
 So the order must be in the signed bytes. The parts of a name have it there, and keep it. Having it without a name, or across payers, takes a new kind of submission that names the one before: an id has no room for
 that one's payer and id. Programs would have to sign it, so it would mend no stream that exists, and earlier clients could not read its blocks.
 
 **Could the libraries keep the order?** A second model checked that. The promise is made to programs that use `SubmitStream` themselves, and no library stands between those and the liar. The libraries' `submit`
-promises no order among calls that run at once, and sends copies to other validators in any order. A caller that awaits one receipt before the next `submit` has its order among liars already, as has `submit_in_order`. A library could
-hold back each submission whose payer an open one debits or credits. That would be a new promise, which leaves one payer about seven submissions a second, and it would not mend this one. So it was not built.
+promises no order among calls that run at once, and sends copies to other validators in any order. A caller that awaits one receipt before the next `submit` has its order among liars already, as has `submit_in_order`.
+
+**An attempt to hold back only what depends.** A third model tried the least that stops the harm: a payment waits only while its payer lacks the money without a credit that is still open. In a program on the Python client,
+an empty account passed on 200 credits, among four validators with the delays of `wan5.toml`. As one stream that took 0.34 s, and with the hold 35.9 s. No rule can hold less, since by the argument above a payment that a liar has seen can be
+ordered at once. In the door it would also hold all else on that stream, and an honest payer's ids would expire after about 330 such payments, with no liar anywhere. Nor would it help where the stream's own validator lies.
+It was not kept. A caller that needs the order among liars can await the receipt, at the same price.
 
 **Tests.** `order.rs` in the simulator, of which two fail without the ranks, and two in `gateway/tests/api/submit.rs`.
 

@@ -23,7 +23,10 @@ had failed. An open roll now excuses 25 ms at a time.
 
 Asking a crowded-out validator again made it worse. Asking for fewer copies changed nothing, since all four are asked before the first bytes come.
 
-**Test.** `a_long_receipt_gets_through`, `so_it_does_although_no_handshake_gets_past_it` and `copies_that_share_a_slow_line_count_together`. The ping has none. The script that showed all three
-takes a minute and depends on which packets the kernel drops, so it has left CI.
+**Test.** `a_long_receipt_gets_through`, `so_it_does_although_no_handshake_gets_past_it` and `copies_that_share_a_slow_line_count_together`. The ping has none. A run at 48 kbit/s
+takes a minute and depends on which packets the kernel drops, so CI has none.
+
+**What is left.** At 24 kbit/s, or at 32 with seven validators, about a third of calls still end with "not now": the validators close the connections that get no turn, and those that remain may all be liars.
+`--validator` needs no roll. `scripts/known-issues/issue_receipt_on_a_slow_line.py` shows it.
 
 **Cost.** A client's first long read waits for a handshake, unless it has made short calls. A liar that trickles can delay a receipt by half the timeout, as it can a block.
