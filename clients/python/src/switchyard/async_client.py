@@ -107,7 +107,7 @@ class AsyncClient:
         """Safe to repeat: a submission settles at most once, and a retry gets the first receipt."""
         content = submission.content
         try:
-            first = await self._parts.in_turn(content, lambda held: self._final_receipt(submission, held))
+            first = await self._parts.noting(content, lambda: self._final_receipt(submission))
         except Refused as refusal:
             if refusal.cause == "expired" and (cause := self._refused_for_now.pop(content.id, None)):
                 raise Refused(cause, "its minute has passed, so it can no longer settle") from None
@@ -128,11 +128,9 @@ class AsyncClient:
             raise UsedBeforeUpgrade(first.height, first.outcomes)
         return first
 
-    async def _final_receipt(
-        self, submission: Submission, held_seconds: float, may_repeat: bool = True
-    ) -> Confirmation:
+    async def _final_receipt(self, submission: Submission, may_repeat: bool = True) -> Confirmation:
         try:
-            return await self._standing_receipt(submission, held_seconds)
+            return await self._standing_receipt(submission)
         except Unanswered as silence:
             if not (
                 silence.cause
@@ -140,7 +138,7 @@ class AsyncClient:
                 and may_repeat
             ):
                 raise
-        return await self._final_receipt(submission, held_seconds, may_repeat=False)
+        return await self._final_receipt(submission, may_repeat=False)
 
     async def _note_refusal(self, refused: UUID, cause: str) -> bool:
         """True after the id's minute. A later block makes it final, so an idle network is asked for one."""
@@ -163,7 +161,7 @@ class AsyncClient:
         await asyncio.sleep(min(REFUSAL_PAUSE_SECONDS, self._timeout_seconds))
         return is_late
 
-    async def _first_receipt(self, submission: Submission, held_seconds: float) -> Confirmation:
+    async def _first_receipt(self, submission: Submission) -> Confirmation:
         self._enter_loop()
         name, payer = submission.content.name, submission.content.payer()
         may_be_old = name is not None and may_have_forgotten_names(self._genesis, self._proved.epochs)
@@ -175,16 +173,17 @@ class AsyncClient:
                 if first is not None:
                     return first
             await require_free_at_further_payers(sieve, payer, name, submission.content)
+        held_seconds = await self._parts.require_no_repeat(submission.content)
         self._submitter = self._submitter or Submitter(self._connect(payer))
         return await self._submitter.submit(submission, may_be_old, held_seconds)
 
-    async def _standing_receipt(self, submission: Submission, held_seconds: float) -> Confirmation:
+    async def _standing_receipt(self, submission: Submission) -> Confirmation:
         own_id, began = submission.content.id, time.monotonic()
         is_new = self._unsent.take(own_id)
         while True:
             recovery, receipt = (
                 self._proved.recovery_round,
-                await self._first_receipt(submission, held_seconds),
+                await self._first_receipt(submission),
             )
             is_prompt = time.monotonic() - began <= RECEIPT_DELAY_MAX_SECONDS
             if is_new and is_prompt and receipt.submission.content.id == own_id:

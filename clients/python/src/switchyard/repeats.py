@@ -45,17 +45,15 @@ class Parts:
     def _job(self, name: Name) -> Job:
         return self._jobs.of(name, self._proved.recovery_round)
 
-    async def in_turn(
-        self, content: Content, send: Callable[[float], Awaitable[Confirmation]]
-    ) -> Confirmation:
-        """`send` is told for how many seconds the part has been held."""
+    async def noting(self, content: Content, send: Callable[[], Awaitable[Confirmation]]) -> Confirmation:
+        """Remembers a part, and what `send` comes to."""
         name, transfers = content.name, content.action
         if name is None or isinstance(transfers, bytes) or not transfers:
-            return await send(0.0)
+            return await send()
         if (lines := Name.of_job(name.label, transfers).job) == name.job and name.part == 0:
-            return await send(0.0)
+            return await send()
         attempt = Attempt(content.id, lines, asyncio.get_running_loop().create_future())
-        places, began = {(line.payer, name.part) for line in transfers}, time.monotonic()
+        places = {(line.payer, name.part) for line in transfers}
         now_us = max(time.time_ns() // 1000, self._proved.time_us)
 
         def is_over(old: Attempt) -> bool:
@@ -68,9 +66,7 @@ class Parts:
             self._job(name).note_attempt(place, attempt, is_over)
         is_held = False
         try:
-            if name.part > 0:
-                await self._require_no_repeat(transfers, name)
-            receipt, is_held = await send(time.monotonic() - began), True
+            receipt, is_held = await send(), True
             return receipt
         except Refused as refusal:
             # That is said of the same contents in a pruned block.
@@ -87,7 +83,11 @@ class Parts:
                 elif attempt.is_conflict:
                     job.note_attempt(place, attempt, lambda old: old.is_conflict and old.lines == lines)
 
-    async def _require_no_repeat(self, transfers: Sequence[Transfer], name: Name) -> None:
+    async def require_no_repeat(self, content: Content) -> float:
+        """Returns once `content` can pay no line twice, with the seconds that this took."""
+        name, transfers, began = content.name, content.action, time.monotonic()
+        if name is None or name.part == 0 or isinstance(transfers, bytes) or not transfers:
+            return 0.0
         reads, before = self._reader(), (transfers[0].payer, name.part - 1)
         cause = f"the parts up to {name.part - 1} have not all been confirmed in time"
         try:
@@ -97,7 +97,7 @@ class Parts:
                         await asyncio.wait(calls)
                     try:
                         if await self._is_harmless(transfers, name):
-                            return
+                            return time.monotonic() - began
                     except Doubtful as doubt:
                         # Calls that run at once need not begin in order.
                         if not self._job(name).running_calls(before):
