@@ -11,7 +11,7 @@ A model ran them three times each on f39e518 and 4bd671f, in turn, on a virtual 
 | `pbft-crashes` | 32 to 58 s | 8 or 9 | About as many after the restarts. Every validator that returned voted within 2.5 s |
 | `switches-16-down` | 22 to 54 s | 2 to 5 | Five runs were given up with 8 or 16 validators down. The sixth was cut off after 240 s |
 
-**The waits over 10 s are a backlog.** No run went 1.6 s without a receipt, and the backstop took no turn. In the first two drills the waits grew by about half a second each second, as they must where half the load is committed.
+**The waits over 10 s are a backlog.** While a quorum was well, no run went 1.6 s without a receipt, and the backstop took no turn. In the first two drills the waits grew by about half a second each second, as they must where half the load is committed.
 No calm run was made there. So it is not known whether that machine carries 20,000 a second at all, or whether a backlog itself halves the rate.
 
 **A wrong guess.** `switches-16-down` said that 16 validators "never voted again", and broke `durable` and `same-state` for them. That looked like a laggard that cannot catch up. One more run, on 16 cores beside other work, broke the same lines
