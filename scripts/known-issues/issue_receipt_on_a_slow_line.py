@@ -2,11 +2,12 @@
 
 import os
 import subprocess
+import time
 
 from lines import CLIENTS, run
 from net import BINARY, CONTROL, Net, expect, need
 
-VALIDATORS, LINE, TIMEOUT = 4, "100mbit" if CONTROL else "48kbit", 10
+VALIDATORS, LINE, TIMEOUT = 7, "100mbit" if CONTROL else "24kbit", 10
 
 
 def fetch_receipt(payer):
@@ -34,6 +35,8 @@ net.voters(VALIDATORS)
 rows = "".join(f"5,6,1,ref{os.urandom(16).hex()}\n" for _ in range(2000))
 paid = net.ask("submit", net.file("day.csv", "from,to,amount,reference\n" + rows), "--name", "day")
 need(paid["exit"] == 0, paid)
-exits = [call.wait() for call in list(map(fetch_receipt, range(1, 4)))]
-need(set(exits) <= {0, 3}, exits)
+calls = list(map(fetch_receipt, range(1, 7)))
+while None in (exits := [call.poll() for call in calls]) and not any(exits):
+    time.sleep(0.2)
+need(set(exits) <= {None, 0, 3}, exits)
 expect(not any(exits), f"on lines of {LINE}, `receipt` exited with {exits}")

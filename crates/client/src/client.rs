@@ -17,7 +17,7 @@ use crate::chain::Chain;
 use crate::health::Health;
 use crate::line::{Line, TRANSFER_MAX, TRICKLE_MAX};
 use crate::link::Link;
-use crate::parts::OpenParts;
+use crate::parts::Jobs;
 use crate::race::{Kind, Plan, Verdict};
 use crate::roll::{ROLL_INTERVAL, Roll, roll_delay};
 use crate::setback::Setback;
@@ -59,6 +59,8 @@ pub struct Client {
     pub(crate) is_bulk: bool,
     /// See [`Self::for_new_names`].
     pub(crate) has_new_names: bool,
+    /// See [`Self::for_known_cuts`].
+    pub(crate) has_known_cuts: bool,
     /// A read waits at least this long for the last few validators, although they may all be liars.
     pub(crate) least_wait: Duration,
 }
@@ -79,7 +81,9 @@ pub(crate) struct Shared {
     /// As it was in the options. A clone's may be a mere patience.
     timeout: Duration,
     pub sieve: Sieve,
-    pub open_parts: OpenParts,
+    pub jobs: Mutex<Jobs>,
+    /// See [`Client::connect_for_roll`].
+    pub roll_connected: tokio::sync::OnceCell<()>,
     /// By id, and so oldest first. See [`Error::refusal_for_now`].
     pub refused_for_now: Mutex<BTreeMap<[u8; 16], Cause>>,
     reads: Arc<Health>,
@@ -104,8 +108,8 @@ impl Client {
         let committee = network.committee();
         let chain = Arc::new(Chain::new(&network));
         let submissions = Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED));
-        let links = |is_watched: bool| {
-            let channels = channel::open_all(&network)?;
+        let links = |is_watched: bool, is_bulk: bool| {
+            let channels = channel::open_all(&network, is_bulk)?;
             let apis: Arc<[_]> = channels.iter().map(|(api, _)| api.clone()).collect();
             let lookout = || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone()));
             let link =
@@ -114,9 +118,9 @@ impl Client {
         };
         let shared = Shared {
             id: network.genesis.id(),
-            links: links(options.only.is_none())?,
+            links: links(options.only.is_none(), false)?,
             // Pulses would pass for a long message that is still arriving.
-            bulk_links: links(false)?,
+            bulk_links: links(false, true)?,
             chain,
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),
@@ -126,7 +130,8 @@ impl Client {
             roll: Arc::default(),
             timeout: options.timeout,
             sieve: Sieve::new(),
-            open_parts: OpenParts::default(),
+            jobs: Mutex::default(),
+            roll_connected: Default::default(),
             refused_for_now: Mutex::default(),
             reads: Arc::new(Health::new(committee, READ_WAIT_ASSUMED)),
             submissions,
@@ -140,6 +145,7 @@ impl Client {
             overtime_for_one: TRANSFER_MAX,
             is_bulk: false,
             has_new_names: false,
+            has_known_cuts: false,
             least_wait: Duration::ZERO,
         };
         only.map(|validator| client.checked_link(validator)).transpose()?;
