@@ -26,7 +26,13 @@ before then, it removes the chain's files and starts again within the process. T
 **Cost.** A liar can still make a new machine copy in vain, until it hears an honest validator that holds the recovery.
 
 **Not cured by this.** A machine that returns with validator keys that the recovery has undone gets no link, and so never hears of it. The proof would have to go into the handshake, before either side has accepted a key.
-Where most keys were undone it would need the decision's approvals too, since retired keys alone take nobody back. That has not been tried.
+Where most keys were undone it would need the decision's approvals too, since retired keys alone take nobody back. That is [cured apart](links-kept-the-keys-of-a-given-up-chain.md).
 
 **Undone.** A model that tested this had a validator delete the last copy of a block that the recovery had kept, on one heartbeat of a peer whose own disk had failed. That is worse than a machine that must be wiped,
 so the deletion is gone, and both expected failures are back. The next attempt should move the files aside.
+
+**Weighed again,** by another model, which built neither.
+
+- Moving the files aside deletes nothing, but in that test the validator would then answer as an empty disk. The members would recover at height 0 with the kept block on its disk. A safe trigger needs an honest holder's word, so more than
+  f peers, and the case to be cured has one holder.
+- To 32 attesters, a new machine cannot tell 16 that missed the recovery and 16 liars from 32 honest voters. If it waited for 33, liars that vote and do not attest could keep it out for good while one peer is down.

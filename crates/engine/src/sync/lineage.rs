@@ -75,6 +75,7 @@ impl Lineages {
     pub fn start_epoch(&mut self, own: &EpochChain) {
         self.later.take_if(|later| own.later_recoveries(later).next().is_none());
         self.recovered.retain(|_, its| *its > own.newest_recovery());
+        self.disowning = self.disowning.iter().filter(|peer| self.recovered.contains_key(peer)).collect();
     }
 
     /// The latest that is proved, on any chain.
