@@ -117,6 +117,11 @@ impl Engine {
         self.core.intake()
     }
 
+    /// Whether this validator's traffic has lately filled its line to the others.
+    pub fn is_line_full(&self) -> bool {
+        self.core.peers.line.is_full()
+    }
+
     /// The batches that uncertified proposals hold.
     pub fn pinned_bytes(&self) -> usize {
         self.core.chain.tree.pinned_bytes()

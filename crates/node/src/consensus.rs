@@ -70,6 +70,7 @@ impl<R: Interposer> Consensus<'_, R> {
             if now >= next_deliveries {
                 next_deliveries = now + DELIVERIES_INTERVAL;
                 self.engine.handle(now, Input::Deliveries(self.transport.sample().collect()));
+                self.transport.set_line_full(self.engine.is_line_full());
             }
             self.engine.flush(now, &mut outputs);
             if let Some(epochs) =

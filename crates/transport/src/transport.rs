@@ -220,6 +220,11 @@ impl Transport {
             .filter_map(move |(peer, link)| Some((peer, link.as_mut()?.sample(now))))
     }
 
+    /// While the line is full, the links that are up add neither copies nor parity. Call it with each sample.
+    pub fn set_line_full(&mut self, is_full: bool) {
+        self.links.open.iter_mut().flatten().for_each(|link| link.flow.set_line_full(is_full));
+    }
+
     /// The transport's terms of the buffer cap, by owner.
     pub fn buffered_bytes(&self) -> [(&'static str, usize); 3] {
         let links = || self.links.open.iter().flatten();

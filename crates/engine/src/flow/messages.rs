@@ -80,9 +80,7 @@ impl Core {
             Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
             Message::Piece(_) => unreachable!("a piece is taken as it arrives"),
             Message::Plan(plan) => self.on_plan(from, *plan),
-            Message::Lacking { label, held } => {
-                self.router.serve(self.now, from, label, &held, &mut self.outbox)
-            }
+            Message::Lacking { label, held } => self.on_lacking(from, label, &held),
             Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
             Message::Request(request) => self.on_request(from, request),
             Message::Pruned => self.fetcher.take_pruned(from, &self.chain),

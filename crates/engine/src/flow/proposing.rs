@@ -1,7 +1,6 @@
 //! What a leader puts in its next proposal.
 
 use super::*;
-use crate::line::Share;
 use crate::tuning::EMPTY_BLOCK_INTERVAL;
 
 impl Core {
@@ -17,7 +16,7 @@ impl Core {
     }
 
     pub(super) fn dealing_bytes_per_second(&self) -> f64 {
-        let line = self.peers.line.bytes_per_second(Share::Batches);
+        let line = self.peers.line.dealing_bytes_per_second();
         self.mempool.dealing_bytes_per_second().min(line.unwrap_or(f64::MAX))
     }
 

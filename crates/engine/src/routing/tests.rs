@@ -302,6 +302,15 @@ fn a_circle_that_is_short_of_sound_relays_takes_slow_ones_before_the_blamed_and_
 }
 
 #[test]
+fn a_leader_on_a_narrow_line_uses_no_relays() {
+    let mut network = Network::new();
+    let router = &mut network.routers[LEADER.index()];
+    assert!(!router.draw(network.now).is_empty());
+    router.is_line_narrow = true;
+    assert!(router.draw(network.now).is_empty());
+}
+
+#[test]
 fn relays_are_still_blamed_under_the_next_leader() {
     let mut network = Network::new();
     network.withholders = (10..26).map(ValidatorId).collect();

@@ -127,15 +127,12 @@ impl Outflow {
         self.segments.front().map(|segment| segment.queued)
     }
 
-    /// Those that are unsent and those that are flying. One that a datagram sent at `reached` has overtaken is lost, and
-    /// so unsent again.
-    pub fn pending_bytes(&self, reached: Instant) -> [usize; 2] {
-        let mut bytes = [0; 2];
-        for (number, segment) in (self.first..).zip(&self.segments).filter(|(_, its)| !its.is_acknowledged) {
-            bytes[usize::from(number < self.first_unsent && segment.queued >= reached)] +=
-                segment.range.len();
-        }
-        bytes
+    /// A segment that a datagram sent at `reached` has overtaken is lost, and so unsent again.
+    pub fn unsent_bytes(&self, reached: Instant) -> usize {
+        let is_unsent = |(number, its): &(u64, &Segment)| {
+            !its.is_acknowledged && (*number >= self.first_unsent || its.queued < reached)
+        };
+        (self.first..).zip(&self.segments).filter(is_unsent).map(|(_, its)| its.range.len()).sum()
     }
 
     pub fn has_unsent(&self) -> bool {

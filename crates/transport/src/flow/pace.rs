@@ -71,6 +71,8 @@ impl Round {
 
 pub(super) struct Pace {
     pub bucket: Bucket,
+    /// The line that all links share is full, so loss comes of congestion, which parity would feed.
+    pub is_line_full: bool,
     /// Since when frames have been left waiting at each datagram.
     behind_since: Option<Instant>,
     bytes_per_s: f64,
@@ -96,6 +98,7 @@ impl Pace {
         let bytes_per_s_max = BYTES_PER_S_MAX.min(DATAGRAMS_PER_S_MAX * datagram_bytes as f64);
         Self {
             bucket: Bucket::full(now, BURST),
+            is_line_full: false,
             behind_since: None,
             bytes_per_s: bytes_per_s_max,
             bytes_per_s_max,
@@ -137,7 +140,8 @@ impl Pace {
     /// has been cut to a very low rate counts as clean, since parity would take most of that rate.
     pub fn loss(&self) -> f64 {
         let Counts { sent, lost, .. } = self.recent;
-        if lost < CLEAN_WEIGHT || self.bytes_per_s < STARVATION.0 { 0.0 } else { (lost + lost.sqrt()) / sent }
+        let is_clean = lost < CLEAN_WEIGHT || self.bytes_per_s < STARVATION.0 || self.is_line_full;
+        if is_clean { 0.0 } else { (lost + lost.sqrt()) / sent }
     }
 
     /// How long a group stays open, and a copy waits for a packet that is leaving anyway.

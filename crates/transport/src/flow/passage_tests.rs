@@ -45,3 +45,28 @@ fn a_sample_shows_a_narrow_line_and_not_a_busy_receiver() {
     assert!(longest(Weather { bottleneck: Some((100e3, ms(20))), ..OCEAN }) > ms(200));
     assert!(longest(Weather { backlog: ms(60), ..OCEAN }) < ms(20));
 }
+
+#[test]
+fn a_sample_counts_signals_as_flying_until_their_receipt_comes() {
+    let mut pair = Pair::new(OCEAN, 1);
+    pair.stream((Lane::Signals, 1_000, 20), ms(10), 1);
+    assert!((20_000..24_000).contains(&pair.ends[0].sample().flying_bytes));
+    pair.run(ms(300));
+    assert_eq!(pair.ends[0].sample().flying_bytes, 0);
+}
+
+#[test]
+fn a_full_line_gets_neither_copies_nor_parity() {
+    let delivered = |bytes: usize, is_full| {
+        let mut pair = Pair::new(Weather { loss: 0.05, ..OCEAN }, 1);
+        pair.ends[0].set_line_full(is_full);
+        pair.stream((Lane::Votes, bytes, 1), ms(50), 200);
+        pair.run(ms(3000));
+        pair.assert_reliable_frames_arrived_once_and_in_order();
+        pair.ends[0].sample().delivered_bytes as f64 / (200 * bytes) as f64
+    };
+    for bytes in [500, 4_000] {
+        let [full, wide] = [true, false].map(|is_full| delivered(bytes, is_full));
+        assert!(full < 1.4 && wide > 1.6, "{bytes}: {full}, {wide}");
+    }
+}
