@@ -24,8 +24,4 @@ They settled 3,400, and nothing at all for 6 to 7 s at a time.
 
 **Cost.** Another sender's upload often causes a short backlog, and its queue then holds the limit down for up to 10 s. Nothing was found that tells the two queues apart. Stalls of the whole network seemed worse.
 
-**Still open,** each with an expected failure in `line.rs`, beside one for that cost.
-
-- At 1 Mbit/s the first flood is noticed late, and gaps of 2 to 22 s remain.
-- After a dip, the peak falls to what the limit lets through, so the limit lasts some 5 s longer. No cure has been tried.
-- Answers keep to a fifth of a full line even if no batch wants the rest. No cure has been tried.
+It left a late notice at 1 Mbit/s, a limit that outlasted a dip, and answers that were held back. [A window](a-window-for-a-full-line.md) has replaced this limit.
