@@ -45,4 +45,4 @@ more, and each turn of the backstop up to two, beside the queue. The transport h
 
 That is still so, and is not the limit's doing: at 16 validators and 4 Mbit/s, 100 transfers a second settle at once, and 300 stop all commits without a limit. With it, 100 to 230 settle, and receipts
 pause for up to 8.7 s. The first version carried 313 in one run, since it was slower to let go. The likely cause is that a follower's limit follows its own line, while the leader's is the full one.
-[A later design](a-window-for-a-full-line.md) mended that. Until then, in `scripts/known-issues/mended_relays_on_narrow_lines.py`, 98% of the transfers waited 10 s, and with the first version 64% did.
+[A later design](a-window-for-a-full-line.md) mended most of that. Until then, in `scripts/known-issues/issue_relays_on_narrow_lines.py`, 98% of the transfers waited 10 s, and with the first version 64% did.

@@ -392,8 +392,8 @@ mod tests {
         assert!(line.copy_time(LOAD_BYTES) >= 5 * STEP);
     }
 
-    #[test]
-    fn batches_regain_their_rate_behind_another_senders_queue() {
+    /// What is sent in each step after a short backlog, behind another sender's queue of 600 ms.
+    fn sent_behind_an_upload() -> Vec<usize> {
         const QUEUE_STEPS: usize = 6;
         let (mut line, time) = (after([FULL; 3]), STEP * QUEUE_STEPS as u32);
         let mut sent = vec![LOAD_BYTES; QUEUE_STEPS];
@@ -404,7 +404,23 @@ mod tests {
             let (delivered_bytes, flying_bytes) = (sent[step], sent[step + 1..].iter().sum());
             line.sample(now, Delivery { time, delivered_bytes, unsent_bytes: 0, flying_bytes }, time);
         }
-        assert!(sent[QUEUE_STEPS + 30..].iter().all(|bytes| *bytes == LOAD_BYTES), "{sent:?}");
+        sent.split_off(QUEUE_STEPS)
+    }
+
+    #[test]
+    fn batches_regain_their_rate_behind_another_senders_queue() {
+        let sent = sent_behind_an_upload();
+        assert!(sent[30..].iter().all(|bytes| *bytes == LOAD_BYTES), "{sent:?}");
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the window is still closed")]
+    fn batches_regain_it_as_soon_as_their_own_backlog_has_gone() {
+        assert!(
+            sent_behind_an_upload()[2..].iter().all(|bytes| *bytes == LOAD_BYTES),
+            "the window is still closed"
+        );
     }
 
     #[test]

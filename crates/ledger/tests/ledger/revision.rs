@@ -210,6 +210,20 @@ fn a_decision_that_is_dated_in_the_future_holds_up_no_payment() {
     assert_eq!(chain.fate(&payment), Fate::Included);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "what was signed before the loss settles")]
+fn a_decision_that_is_dated_in_the_future_still_ends_what_was_signed_before_it() {
+    let mut chain = Chain::new(8);
+    let before = chain.pay(0, 1, 5);
+    chain.wait(SECOND);
+    let closing = decision(&chain, chain.now + DAY, true);
+    recover(&mut chain, closing);
+    let payments = [before, chain.pay(0, 1, 5)];
+    let fates = chain.settle(&payments).fates.clone();
+    assert_eq!(fates, [Fate::Late, Fate::Included], "what was signed before the loss settles");
+}
+
 #[test]
 fn a_tied_id_outlives_no_recovery_however_it_is_dated() {
     for accepts_loss in [false, true] {
