@@ -28,5 +28,6 @@ takes a minute and depends on which packets the kernel drops, so CI has none.
 
 **What is left.** At 24 kbit/s, or at 32 with seven validators, about a third of calls still end with "not now": the validators close the connections that get no turn, and those that remain may all be liars.
 `--validator` needs no roll. `scripts/known-issues/issue_receipt_on_a_slow_line.py` shows it.
+The Python client has none of these three fixes, and still fails at 48 kbit/s: `issue_python_receipt_on_a_slow_line.py`.
 
 **Cost.** A client's first long read waits for a handshake, unless it has made short calls. A liar that trickles can delay a receipt by half the timeout, as it can a block.

@@ -1,0 +1,46 @@
+"""Payers on slow lines fetch the receipt of 2,000 transfers. Its bytes keep coming, so they wait for it."""
+
+import os
+import subprocess
+import time
+
+from lines import CLIENTS, run
+from net import BINARY, CONTROL, Net, expect, need
+
+TIMEOUT = 10
+
+
+def run_behind(line, payer, command):
+    """From a namespace with a line of its own."""
+    space, port, subnet = f"payer{payer}", f"line{payer}", f"10.79.{payer}"
+    run("ip", "netns", "add", space)
+    run("ip", "link", "add", port, "type", "veth", "peer", "name", "line", "netns", space)
+    for side, device, host in ((), port, 1), (("-n", space), "line", 2):
+        run("ip", *side, "addr", "add", f"{subnet}.{host}/24", "dev", device)
+        run("ip", *side, "link", "set", device, "gso_max_segs", 1, "up")
+        queue = ("root", "tbf", "rate", line, "burst", "3k", "latency", "300ms")
+        run("tc", *side, "qdisc", "add", "dev", device, *queue)
+    run("ip", "-n", space, "route", "add", "default", "via", f"{subnet}.1")
+    return subprocess.Popen(["ip", "netns", "exec", space, *command], stdout=subprocess.DEVNULL)
+
+
+def expect_receipts(validators, line, command):
+    """`command` is given the network's folder. It fetches the receipt of account 5's name `day`."""
+    net, addresses = (
+        Net(validators, port=0),
+        [f"{CLIENTS}.{validator + 1}" for validator in range(validators)],
+    )
+    for address in addresses:
+        run("ip", "addr", "add", f"{address}/32", "dev", "lo")
+    hosts = net.file("hosts", "".join(f"{address}:{7400 + 10 * n}\n" for n, address in enumerate(addresses)))
+    run(BINARY, "testnet", "--dir", net.dir, "--hosts", hosts, "--verifiers", 1)
+    net.restart(range(validators))
+    net.voters(validators)
+    rows = "".join(f"5,6,1,ref{os.urandom(16).hex()}\n" for _ in range(2000))
+    paid = net.ask("submit", net.file("day.csv", "from,to,amount,reference\n" + rows), "--name", "day")
+    need(paid["exit"] == 0, paid)
+    calls = [run_behind("100mbit" if CONTROL else line, payer, command(net.dir)) for payer in range(1, 7)]
+    while None in (exits := [call.poll() for call in calls]) and not any(exits):
+        time.sleep(0.2)
+    need(set(exits) <= {None, 0, 3}, exits)
+    expect(not any(exits), f"on lines of {line}, `receipt` exited with {exits}")
