@@ -27,10 +27,15 @@ differ in their pages, which would then have doubted those names for good. A nam
 **Cost.** On every network, a start has its logged batches with names checked once more. Only one that ran version 1 for over a week pays the rest.
 
 - Every validator decodes each batch once more and looks up each name, before its vote.
-- A named payment now needs a quorum that has the names. Where too few have, it waits out its minute, with the rest of its origin's queue, and a leader that proposes it loses its view. Liars can use that to stall
-  such a network until enough validators have whole copies, or operators set `accept_lost_names`.
+- A named payment needs f + 1 validators that have the names. Where too few have, its origin [withdraws it](what-the-withheld-votes-left.md), and a leader that proposes it loses its view.
 - A validator with that setting doubts nothing, since copies then differ for good. So the clients keep their own check, which still refuses every name that a copy holds.
 
-**Still open: the stall.** One doubter is enough, if all the liars withhold their votes and keep offering named payments. Every other honest leader proposes those and fails, until the doubter leads.
-In the simulator, payments without names waited up to 6 s among four validators and 12 s among seven. With more doubters than can lie, they did not wait. The expected failure is
-`liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts`. No cure has been tried. A doubt could yield to f + 1 votes, since one of those is honest, but not every protocol shows a validator the others' votes in time.
+**The stall that this made.** One doubter was enough, if all the liars withheld their votes and kept offering named payments. Every other honest leader proposed those and failed, until the doubter led.
+In the simulator, payments without names waited up to 6 s among four validators and 12 s among seven.
+
+A doubt now has a ground. One that rests on a record never yields, since those who clear the batch may just lack that record. One that rests on ignorance yields to f + 1 validators that have cleared the batch, since one of them is honest.
+Not every protocol shows a validator the others' votes in time, so at each tick it asks everybody about such proposals. As a leader, it takes f + 1 reports of the batch for the same.
+The tests are `liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts`, which was the expected failure, `a_leader_that_lacks_the_names_proposes_what_enough_others_have_cleared` and `a_record_of_a_use_does_not_yield_to_validators_that_lack_it`.
+
+That costs two messages in wire version 6, and up to a tick and a round trip for each proposal that needs such a validator's vote. One honest validator with `accept_lost_names`, beside f liars, can now carry the votes of those that lack names.
+Where at most f honest validators can clear a name, those can still lose their views as leaders. So can a leader that lacks a record which at most f others have, beside liars that give no votes.

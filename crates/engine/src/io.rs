@@ -42,13 +42,13 @@ pub enum Input {
     WallClock(Timestamp),
     /// Every 100 ms, for each link that is up. Without it, the line counts as wide.
     Deliveries(Vec<(ValidatorId, link::Delivery)>),
-    /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
+    /// This validator's clients' submissions. The batch ends in a commit, in [`Output::Dropped`] or in [`Output::Withdrawn`].
     Submit(Verified<Batch>),
     /// Asks how high a read of the latest state must be. Tokens must rise.
     Read { token: u64 },
     /// Answers [`Output::Check`], in any order, with the verdicts of [`Batch::check_all`]. The `doubted` are well
     /// signed, but may pay under a name that the ledger has forgotten.
-    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: Vec<BatchId> },
+    Checked { job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: Vec<Doubt> },
     /// Answers [`LedgerJob::Execute`].
     Executed(Arc<Execution>),
     /// The write with this ticket, and all before it, are on disk.
@@ -65,6 +65,22 @@ pub enum Input {
     Summoned(StartId),
     /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
     Remembered(Box<EpochChain>),
+}
+
+/// The submissions in a batch that may pay under a name which the ledger has forgotten.
+#[derive(Clone, Debug)]
+pub struct Doubt {
+    pub batch: BatchId,
+    pub places: Vec<u16>,
+    pub ground: Ground,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ground {
+    /// This validator lacks old names, which others may have.
+    Ignorance,
+    /// It has a record of a use, which others may lack.
+    Record,
 }
 
 #[derive(Debug)]
@@ -113,6 +129,13 @@ pub enum Output {
         batch: BatchId,
         reason: DropReason,
         sent: bool,
+    },
+    /// Peers doubt the submissions at these `places`, in rising order, and this validator no longer tries to have them
+    /// ordered. The `rest` of its batch, if any, takes the batch's place.
+    Withdrawn {
+        batch: BatchId,
+        places: Vec<usize>,
+        rest: Option<BatchId>,
     },
     /// Settles all reads up to `token`: the state at `height` or later is fresh, or with none, this
     /// validator is behind.

@@ -97,12 +97,12 @@ impl Core {
         }
     }
 
-    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: &[BatchId]) {
+    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: &[Doubt]) {
         for (sent, verdict) in self.mempool.checker.finish(self.now, job).into_iter().zip(verdicts) {
             match verdict {
                 Some(_) => {
                     self.mark_checked(sent.id);
-                    self.note_doubt(sent.id, doubted.contains(&sent.id));
+                    self.take_doubt(sent.id, doubted.iter().find(|doubt| doubt.batch == sent.id));
                 }
                 None => {
                     self.mempool.pool.remove(sent.id);

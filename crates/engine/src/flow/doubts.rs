@@ -4,14 +4,28 @@
 //! batch has none, and a proposal with a doubted batch gets no fresh Byzantine vote. Every quorum, even a panel's, has an
 //! honest signer, so only what an honest validator has cleared is ordered.
 //!
-//! Honest validators may know more or less, so a doubt convicts nobody, and yields to a quorum.
+//! Honest validators may know more or less, so a doubt convicts nobody, and yields to a quorum. One that rests on
+//! [ignorance](Ground::Ignorance) also yields to more than f validators that have cleared the batch, since one is honest.
+//!
+//! A doubter tells the batch's origin, which [withdraws](super::own) what cannot get a quorum.
+
+use switchyard_protocol::Recipient;
 
 use super::*;
 use crate::mempool::checker::Unchecked;
+use crate::wire::UNSURE_PROPOSALS_MAX;
 
 impl Core {
     pub(super) fn has_doubts(&self, proposal: &Proposal) -> bool {
-        proposal.batches.iter().any(|batch| self.mempool.pool.is_doubted(batch.id))
+        let is_cleared = |by: &ValidatorSet| by.len() > self.peers.committee().liars_max();
+        match self.ground_against(proposal) {
+            Some(Ground::Ignorance) => !self.epoch.clearances.get(&proposal.id()).is_some_and(is_cleared),
+            ground => ground.is_some(),
+        }
+    }
+
+    fn ground_against(&self, proposal: &Proposal) -> Option<Ground> {
+        proposal.batches.iter().filter_map(|batch| self.mempool.pool.doubt(batch.id)).max()
     }
 
     /// Under the crash model every origin's door is trusted. The doubt is kept for an epoch in which it is not.
@@ -19,12 +33,36 @@ impl Core {
         self.chain.epochs.current().config.model == FaultModel::Byzantine
     }
 
-    pub(super) fn note_doubt(&mut self, id: BatchId, is_doubted: bool) {
+    /// Takes a verifier's verdict on the names in a batch.
+    pub(super) fn take_doubt(&mut self, id: BatchId, doubt: Option<&Doubt>) {
+        let stands = |doubt: &&Doubt| {
+            doubt.ground == Ground::Record
+                || !self.heeds_doubts()
+                || !self.mempool.is_vouched(id, &self.outlook())
+        };
+        let doubt = doubt.filter(stands);
+        if let Some(Doubt { places, .. }) = doubt.filter(|_| self.heeds_doubts()) {
+            let message = Message::Doubt { batch: id, places: places.clone() };
+            self.origins_of(id).iter().for_each(|origin| self.outbox.send_to(origin, &message));
+        }
+        self.note_doubt(id, doubt.map(|doubt| doubt.ground));
+    }
+
+    /// The peers that have sent the batch as their own, or have by a proposal's word.
+    fn origins_of(&self, id: BatchId) -> ValidatorSet {
+        let (tree, pool) = (&self.chain.tree, &self.mempool.pool);
+        let nodes = pool.is_pinned(id).then(|| tree.ready().chain(tree.gathering())).into_iter().flatten();
+        let named = nodes.flat_map(|node| &node.proposal.batches).find(|named| named.id == id);
+        let senders = pool.get(id).into_iter().flat_map(|held| held.origins.iter());
+        senders.chain(named.map(|named| named.source)).filter(|&origin| self.peers.is_peer(origin)).collect()
+    }
+
+    fn note_doubt(&mut self, id: BatchId, doubt: Option<Ground>) {
         let me = self.me();
         let Some(held) = self.mempool.pool.get_mut(id) else { return };
-        held.is_doubted = is_doubted && !held.origins.contains(me);
-        if held.is_doubted && self.heeds_doubts() {
-            self.mempool.pool.set_aside(id);
+        held.doubt = doubt.filter(|_| !held.origins.contains(me));
+        if held.doubt.is_some() && self.heeds_doubts() {
+            self.mempool.pool.set_aside_doubted(self.now, id);
         }
     }
 
@@ -32,7 +70,7 @@ impl Core {
     pub(super) fn doubt_logged_names(&mut self, batches: &[Batch]) {
         for batch in batches {
             let has_name = batch.submissions().any(|(submission, _)| submission.content.name.is_some());
-            self.note_doubt(batch.id(), has_name);
+            self.note_doubt(batch.id(), has_name.then_some(Ground::Record));
         }
         self.review_doubts();
     }
@@ -40,9 +78,49 @@ impl Core {
     /// Has pinned batches judged again, as this validator may have learnt the names since. An origin repeats a loose one.
     pub(super) fn review_doubts(&mut self) {
         for id in self.mempool.pool.doubted() {
-            self.note_doubt(id, true);
+            self.note_doubt(id, self.mempool.pool.doubt(id));
             if self.mempool.pool.is_pinned(id) && !self.mempool.checker.has(id) {
                 self.mempool.checker.add(Unchecked { id, from: self.me(), turn: 0 });
+            }
+        }
+    }
+
+    /// Asks everybody about the newest round's oldest proposals from which only ignorance keeps this validator's vote.
+    pub(super) fn ask_for_clearance(&mut self) {
+        let tree = &self.chain.tree;
+        self.epoch.cleared_for = ValidatorSet::default();
+        self.epoch.clearances.retain(|id, _| tree.get(*id).is_some());
+        let is_unsure = |proposal: &&Proposal| {
+            self.ground_against(proposal) == Some(Ground::Ignorance) && self.has_doubts(proposal)
+        };
+        let open = tree.ready().filter(|node| self.heeds_doubts() && !node.is_final());
+        let mut unsure: Vec<_> = open.map(|node| &node.proposal).filter(is_unsure).collect();
+        unsure.sort_by_key(|proposal| (std::cmp::Reverse(proposal.round), proposal.sequence, proposal.id()));
+        let asked: Vec<_> = unsure.into_iter().map(Proposal::id).take(UNSURE_PROPOSALS_MAX).collect();
+        if !asked.is_empty() {
+            asked.iter().for_each(|id| _ = self.epoch.clearances.entry(*id).or_default());
+            self.outbox.send(Recipient::Others, &Message::Unsure(asked));
+        }
+    }
+
+    pub(super) fn on_unsure(&mut self, from: ValidatorId, mut proposals: Vec<ProposalId>) {
+        let (tree, pool) = (&self.chain.tree, &self.mempool.pool);
+        if !self.epoch.cleared_for.insert(from) {
+            return;
+        }
+        let is_cleared =
+            |batch: &BatchRef| pool.get(batch.id).is_some_and(|held| held.checked && held.doubt.is_none());
+        proposals.retain(|id| tree.get(*id).is_some_and(|node| node.proposal.batches.iter().all(is_cleared)));
+        if !proposals.is_empty() {
+            self.outbox.send_to(from, &Message::Cleared(proposals));
+        }
+    }
+
+    pub(super) fn on_cleared(&mut self, from: ValidatorId, proposals: &[ProposalId]) {
+        for id in proposals {
+            if let Some(by) = self.epoch.clearances.get_mut(id) {
+                by.insert(from);
+                self.work_stirred |= by.len() == self.peers.committee().liars_max() + 1;
             }
         }
     }

@@ -68,6 +68,10 @@ pub struct EpochState {
     /// The module's last checkpoint, until the module starts.
     saved_module: Option<WireNote>,
     exit: exit::Exit,
+    /// Who has cleared each proposal that this validator cannot judge.
+    clearances: BTreeMap<ProposalId, ValidatorSet>,
+    /// The peers whose question about proposals has been answered in this tick.
+    cleared_for: ValidatorSet,
     pub events: VecDeque<Event>,
 }
 
@@ -84,6 +88,8 @@ impl EpochState {
             opened_by: None,
             saved_module: None,
             exit: exit::Exit::new(committee),
+            clearances: BTreeMap::new(),
+            cleared_for: ValidatorSet::default(),
             events: VecDeque::new(),
         }
     }

@@ -92,7 +92,7 @@ impl Checker {
             && let Some(next) = self.waiting.pop_front_if(|next| next.id.bytes as usize <= room)
         {
             self.waiting_bytes -= next.id.bytes as usize;
-            if let Some(held) = pool.get(next.id).filter(|held| !held.checked || held.is_doubted) {
+            if let Some(held) = pool.get(next.id).filter(|held| !held.checked || held.doubt.is_some()) {
                 room -= next.id.bytes as usize;
                 batches.push(held.batch.clone());
                 senders.push(next);

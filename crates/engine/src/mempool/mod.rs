@@ -267,6 +267,11 @@ impl Mempool {
             | self.pool.release(outlook.now, outlook.round_trip, is_held_back)
     }
 
+    /// Whether an honest validator reports the batch, and so has checked it.
+    pub fn is_vouched(&self, id: BatchId, outlook: &Outlook) -> bool {
+        !self.reports.vouched(id, outlook).is_empty()
+    }
+
     pub fn manifests(&self) -> &Manifests {
         &self.reports.manifests
     }
@@ -309,13 +314,13 @@ impl Mempool {
                     // So a batch becomes available no sooner than the one before it.
                     let is_met = |before| {
                         due_ids.contains(&before)
-                            || progress.proposed.contains(&before)
+                            || progress.proposed.contains(&before) && pool.doubt(before).is_none()
                             || self.pool.committed_after(before).is_some()
                     };
                     let is_late = is_late(source, queued);
                     if (is_late || is_kept_out(queued))
                         && (source == self.me
-                            || leads
+                            || leads && !pool.may_have_doubted_gap(outlook.now, source)
                             || queued.available
                             || queued.rank.after.is_none_or(is_met))
                     {

@@ -17,9 +17,9 @@ use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::*;
 
 use super::manifests;
-use crate::tuning::LOOSE_LIFETIME;
+use crate::tuning::{LOOSE_LIFETIME, RESEND_MAX};
 use crate::wire::Rank;
-use crate::{Map, Set};
+use crate::{Ground, Map, Set};
 
 const COMMITTED_REMEMBERED_MAX: usize = 16 << 10;
 /// What a batch costs beside its bytes, so that tiny ones cannot outgrow a share.
@@ -35,7 +35,7 @@ const WAITING_PASSED_MAX: usize = 64;
 pub struct Pooled {
     pub batch: Batch,
     pub checked: bool,
-    pub is_doubted: bool,
+    pub doubt: Option<Ground>,
     /// Whose queues it is in. A liar that copies a batch cannot keep it out of its true origin's queue.
     pub origins: ValidatorSet,
     /// An origin that says it has sent the batch to everybody.
@@ -66,6 +66,8 @@ struct Share {
     /// In the order of their ranks, or else of arrival.
     queue: VecDeque<Queued>,
     loose_bytes: usize,
+    /// When the origin last sent a batch that is doubted here.
+    sent_doubted: Option<Time>,
 }
 
 struct Committed {
@@ -186,7 +188,7 @@ impl Pool {
         let new = Pooled {
             batch,
             checked: self.vouched.contains(&id),
-            is_doubted: false,
+            doubt: None,
             origins: ValidatorSet::default(),
             spread_by: None,
             rank: Rank::default(),
@@ -195,8 +197,10 @@ impl Pool {
         let held = self.held.entry(id).or_insert(new);
         held.refreshed = now;
         // This validator's own door has judged its own batches.
-        held.is_doubted &= origin != Some(self.me);
-        if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin) && !held.is_doubted) {
+        held.doubt.take_if(|_| origin == Some(self.me));
+        if let Some(origin) = origin.filter(|_| held.doubt.is_some()) {
+            self.shares[origin.index()].sent_doubted = Some(now);
+        } else if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin)) {
             held.origins.insert(origin);
             // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
             let turn = self.last_turn(origin).max(self.turn_served) + cost(id) as u64;
@@ -286,12 +290,30 @@ impl Pool {
         self.origins(id).iter().for_each(|origin| self.dequeue(id, origin));
     }
 
-    pub fn is_doubted(&self, id: BatchId) -> bool {
-        self.get(id).is_some_and(|held| held.is_doubted)
+    /// The same for one that is doubted.
+    pub fn set_aside_doubted(&mut self, now: Time, id: BatchId) {
+        self.origins(id).iter().for_each(|origin| self.shares[origin.index()].sent_doubted = Some(now));
+        self.set_aside(id);
+    }
+
+    /// Whether a gap in the origin's queue may be that of a doubted batch, which it still offers.
+    pub fn may_have_doubted_gap(&self, now: Time, origin: ValidatorId) -> bool {
+        self.shares[origin.index()].sent_doubted.is_some_and(|sent| now - sent <= RESEND_MAX)
+    }
+
+    /// Takes the batch out of its origin's queue, unless a leader may owe it.
+    pub fn withdraw(&mut self, BatchRef { id, source }: BatchRef) {
+        if self.queue(source).any(|queued| queued.id == id && !queued.available) {
+            self.dequeue(id, source);
+        }
+    }
+
+    pub fn doubt(&self, id: BatchId) -> Option<Ground> {
+        self.get(id)?.doubt
     }
 
     pub fn doubted(&self) -> Vec<BatchId> {
-        self.held.iter().filter(|(_, held)| held.is_doubted).map(|(id, _)| *id).collect()
+        self.held.iter().filter(|(_, held)| held.doubt.is_some()).map(|(id, _)| *id).collect()
     }
 
     pub fn remove(&mut self, id: BatchId) {

@@ -1,5 +1,6 @@
 //! The ledger would pay a name that version 1 has forgotten, so validators that doubt a batch keep it from being ordered.
 
+use switchyard_engine::Ground;
 use switchyard_engine::wire::{Message, Rank};
 
 use crate::fixture::*;
@@ -27,7 +28,11 @@ fn named(cluster: &mut Cluster) -> Submission {
 }
 
 fn set_doubts(cluster: &mut Cluster, machines: &[MachineId], doubts_names: bool) {
-    machines.iter().for_each(|&machine| cluster.machines[machine].doubts_names = doubts_names);
+    set_ground(cluster, machines, doubts_names.then_some(Ground::Ignorance));
+}
+
+fn set_ground(cluster: &mut Cluster, machines: &[MachineId], ground: Option<Ground>) {
+    machines.iter().for_each(|&machine| cluster.machines[machine].doubts_names = ground);
 }
 
 fn offer_to(cluster: &mut Cluster, liar: MachineId, others: &[MachineId], rerun: &Submission) {
@@ -132,10 +137,9 @@ fn under_the_crash_model_the_origins_door_is_enough() {
     });
 }
 
-/// A known issue. One validator lacks the old names. Two liars offer payments under new ones and give no votes, so no
-/// leader that proposes those has a quorum.
+/// One validator lacks the old names. Two liars offer payments under new ones and give no votes, so a leader that proposes
+/// those needs that validator's vote.
 #[test]
-#[should_panic(expected = "payments without names wait")]
 fn liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts() {
     let mut cluster = quiet(Setup { version: FormatVersion::V1, ..Setup::new("pbft", 7) });
     let (everyone, lacking, liars) = (cluster.everyone(), [0], [5, 6]);
@@ -160,10 +164,9 @@ fn liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts() {
     assert!(cluster.is_final(&payment), "payments without names wait");
 }
 
-/// A known issue. The origin lacks a name that its peers have, and its later batches wait for the one that they doubt.
+/// The origin lacks a name that its peers have, and its later batches come after the one that they doubt.
 #[test]
-#[should_panic(expected = "the next payment waits for the rerun")]
-fn known_bug_a_rerun_that_only_its_origin_passes_holds_up_that_origins_later_payments() {
+fn a_rerun_that_only_its_origin_passes_does_not_hold_up_that_origins_later_payments() {
     on_old_networks(&["pbft"], |cluster| {
         let (origin, rerun) = (cluster.others(&[cluster.leader().unwrap()])[0], named(cluster));
         set_doubts(cluster, &cluster.others(&[origin]), true);
@@ -172,5 +175,81 @@ fn known_bug_a_rerun_that_only_its_origin_passes_holds_up_that_origins_later_pay
         let payment = cluster.pay(origin);
         cluster.run_for(seconds(10));
         assert!(cluster.is_final(&payment), "the next payment waits for the rerun");
+    });
+}
+
+#[test]
+fn the_payments_around_a_withdrawn_rerun_keep_their_order() {
+    for (is_leader, lacking) in [(true, 1), (false, 1), (false, 2)] {
+        on_old_networks(&["pbft", "hotstuff", "panel"], |cluster| {
+            let leader = cluster.leader().unwrap();
+            let origin = if is_leader { leader } else { cluster.others(&[leader])[0] };
+            let knowing = cluster.others(&[origin])[lacking - 1..].to_vec();
+            set_ground(cluster, &knowing, Some(Ground::Record));
+            let [first, before, after, last] = [(); 4].map(|()| cluster.payment(1));
+            let rerun = named(cluster);
+            // The first leaves at once, and the next three share a batch.
+            [&first, &before, &rerun, &after].into_iter().for_each(|its| cluster.submit(origin, its));
+            cluster.run_for(millis(300));
+            cluster.submit(origin, &last);
+            cluster.expect("the last is committed", seconds(4), |cluster| {
+                let is_final = cluster.is_final(&last);
+                assert!(
+                    !is_final || cluster.is_final(&before) && cluster.is_final(&after),
+                    "it has overtaken"
+                );
+                is_final
+            });
+            cluster.run_for(seconds(2));
+            assert!(!cluster.owes_answer(origin), "the origin still offers the rerun");
+            all_settle(cluster, &cluster.everyone());
+        });
+    }
+}
+
+#[test]
+fn a_record_of_a_use_does_not_yield_to_validators_that_lack_it() {
+    on_old_networks(&["pbft", "hotstuff"], |cluster| {
+        let (liar, rerun) = (cluster.leader().unwrap(), named(cluster));
+        let knowing = cluster.others(&[liar])[1..].to_vec();
+        set_ground(cluster, &knowing, Some(Ground::Record));
+        cluster.submit(liar, &rerun);
+        cluster.run_for(seconds(5));
+        assert!(!cluster.is_final(&rerun), "the name has paid again");
+    });
+}
+
+#[test]
+fn a_leader_that_lacks_the_names_proposes_what_enough_others_have_cleared() {
+    on_old_networks(&["pbft", "hotstuff", "panel"], |cluster| {
+        let (leader, payment) = (cluster.leader().unwrap(), named(cluster));
+        let others = cluster.others(&[leader]);
+        set_doubts(cluster, &[leader], true);
+        let silent = &[Topic::Vote, Topic::Seal, Topic::Note, Topic::Proposal, Topic::Batch];
+        cluster.impose(Rule::one_way(&others[..1], &cluster.everyone(), Effect::Lose).only(silent));
+        cluster.impose(Rule::one_way(&cluster.everyone(), &others[..1], Effect::Lose).only(silent));
+        all_settle(cluster, &others[1..]);
+        cluster.submit(others[1], &payment);
+        cluster.expect("it is committed", SOON, |cluster| cluster.is_final(&payment));
+    });
+}
+
+#[test]
+fn a_liars_doubt_withdraws_nothing() {
+    on_old_networks(&["pbft"], |cluster| {
+        let (everyone, payment) = (cluster.everyone(), named(cluster));
+        let [origin, liar, ..] = cluster.others(&[cluster.leader().unwrap()])[..] else { unreachable!() };
+        cluster.impose(Rule::one_way(&[origin], &everyone, Effect::Lose).only(&[Topic::Batch]));
+        cluster.submit(origin, &payment);
+        for _ in 0..50 {
+            cluster.inject(
+                liar,
+                id(origin),
+                &Message::Doubt { batch: batch_of(&payment).id(), places: vec![0, 0, 7] },
+            );
+            cluster.run_for(millis(100));
+        }
+        cluster.heal_network();
+        cluster.expect("it is committed", seconds(10), |cluster| cluster.is_final(&payment));
     });
 }

@@ -23,7 +23,7 @@ pub enum NameError {
     #[error(
         "release 0.3.0 may have paid under this name: too few validators that answer have all its names. Start the \
          missing validators, or turn pruning off so that more fetch the whole history. Otherwise names work again only \
-         where an operator sets accept_lost_names"
+         once the operators of all validators set accept_lost_names"
     )]
     Lost,
     #[error(
@@ -126,6 +126,13 @@ impl Library {
             None => asked_at.is_none_or(|time| time > after),
         });
         has_lapsed || !self.accepts_loss && self.further_payers().is_some()
+    }
+
+    /// False if no copy has a use under `key`, however much they lack.
+    pub fn may_list(&self, key: &NameKey) -> bool {
+        let shown = self.shown.read().clone();
+        let copies = shown.volumes.iter().map(|volume| volume.archive.clone());
+        copies.chain(self.further_payers()).any(|copy| copy.find(&[*key], u64::MAX) != Ok(Vec::new()))
     }
 
     /// `key` is worked out only on a network that has such names.
