@@ -39,3 +39,4 @@ The tests are `liars_cannot_stall_honest_leaders_with_names_that_one_validator_d
 
 That costs two messages in wire version 6, and up to a tick and a round trip for each proposal that needs such a validator's vote. One honest validator with `accept_lost_names`, beside f liars, can now carry the votes of those that lack names.
 Where at most f honest validators can clear a name, those can still lose their views as leaders. So can a leader that lacks a record which at most f others have, beside liars that give no votes.
+The expected failure is `known_bug_liars_stall_honest_leaders_with_names_that_only_one_validator_knows`.

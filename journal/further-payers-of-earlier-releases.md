@@ -31,7 +31,8 @@ That holds for every label and every account. `known_bug_a_further_payers_name_i
 Where no disk holds the block and at most f hold the record, the others cannot tell those from f liars that have made it up. They keep refusing the name themselves. It takes a validator that prunes the block, or loses it, before its peers have asked.
 
 A validator does not hold names back while it learns, since it would have to at every start of every network that prunes. With the few names of the tests that is a fraction of a second. Under `pbft` and `hotstuff`
-f + 1 holders keep a rerun from a quorum meanwhile. Under `raft` and `panel` one that reaches the learner in that time can still pay.
+f + 1 holders keep a rerun from a quorum meanwhile. Under `raft` and `panel` one that reaches the learner in that time can still pay, and the expected failure is
+`known_bug_a_validator_without_the_block_takes_the_name_for_unused_until_it_has_asked`.
 
 **Cost.** The first start after the upgrade reads every earlier commit that has a name: 75 ms for 2 million transfers in the page cache. A network that has such names pays a look-up for each name at every validator.
 At each start, a validator that lacks block 1 and a whole copy asks each peer one question, and reads each page that it is offered once. That is a new request in wire version 6.

@@ -14,3 +14,6 @@ so the validator [asks its peers](further-payers-of-earlier-releases.md). A peer
 **Tests.** `the_first_start_copies_the_names_before_it_prunes` and `a_name_whose_block_is_damaged_at_the_first_start_is_learnt_from_a_peer`.
 
 **Cost.** After an upgrade, pruning begins at the first new snapshot.
+
+**A new disk.** The same model had a new disk pay the name 19 s after it was ready. It copied names only once it had mended all its history, at 640 commits a second. It now asks its peers as soon as it has its snapshot,
+and goes on asking while it reads the blocks. The test is `peers_are_asked_while_a_long_pass_is_under_way`.

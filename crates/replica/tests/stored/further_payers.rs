@@ -135,6 +135,44 @@ fn a_name_whose_block_is_damaged_at_the_first_start_is_learnt_from_a_peer() {
 }
 
 #[test]
+fn peers_are_asked_while_a_long_pass_is_under_way() {
+    let labels: Vec<_> = (0..600).map(|label| label.to_string()).collect();
+    let labels: Vec<_> = labels.iter().map(String::as_str).chain(["wages"]).collect();
+    let chain = Chain::with_further_payers(FormatVersion::V2, &labels, 0).continued(3);
+    let peer = reader_of(&Machine::at_tip(&chain, NO_SNAPSHOTS).0);
+    let machine = Machine::new(&chain, NO_SNAPSHOTS);
+    let mut process = machine.start().unwrap();
+    for _ in &chain.turns {
+        process.take_turn().unwrap();
+    }
+    // The pass takes 19 steps.
+    for _ in 0..10 {
+        process.do_chores().unwrap();
+        for (asked, frame) in process.replica.chores.take_frames() {
+            let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
+            let reply = DownloadInput::Reply { peer: asked, bytes: stored(&peer, &request) };
+            process.replica.chores.download(process.now, reply).unwrap();
+        }
+    }
+    assert!(is_bound(&process, "wages"));
+    process.ask(&[&peer], 2).unwrap();
+    let process = machine.start().unwrap();
+    assert!(labels.iter().all(|label| is_bound(&process, label)));
+}
+
+/// A known issue. It does not hold names back until its peers have answered.
+#[test]
+#[should_panic(expected = "the name would pay again")]
+fn known_bug_a_validator_without_the_block_takes_the_name_for_unused_until_it_has_asked() {
+    let chain = wages(FormatVersion::V2);
+    let reader = reader_of(&lacking(&chain));
+    assert!(
+        reader.first_use(Scope::Account(AccountId(PAYERS)), "wages", 0) != Ok(None),
+        "the name would pay again"
+    );
+}
+
+#[test]
 fn a_long_copy_is_learnt_beside_a_silent_peer() {
     let labels: Vec<_> = (0..1_400).map(|label| label.to_string()).collect();
     let labels: Vec<_> = labels.iter().map(String::as_str).chain(["wages"]).collect();

@@ -141,12 +141,23 @@ fn under_the_crash_model_the_origins_door_is_enough() {
 /// those needs that validator's vote.
 #[test]
 fn liars_cannot_stall_honest_leaders_with_names_that_one_validator_doubts() {
+    bait_leaders_beside_one_doubter(Ground::Ignorance);
+}
+
+/// A known issue. The same, where that validator alone has a record of the names, so that its doubt cannot yield.
+#[test]
+#[should_panic(expected = "payments without names wait")]
+fn known_bug_liars_stall_honest_leaders_with_names_that_only_one_validator_knows() {
+    bait_leaders_beside_one_doubter(Ground::Record);
+}
+
+fn bait_leaders_beside_one_doubter(ground: Ground) {
     let mut cluster = quiet(Setup { version: FormatVersion::V1, ..Setup::new("pbft", 7) });
     let (everyone, lacking, liars) = (cluster.everyone(), [0], [5, 6]);
     let honest = cluster.others(&liars);
     cluster.expect("it upgrades", SOON, |cluster| cluster.epoch().version == FormatVersion::V2);
     cluster.expect_voting(&everyone, SOON);
-    set_doubts(&mut cluster, &lacking, true);
+    set_ground(&mut cluster, &lacking, Some(ground));
     let withheld = &[Topic::Vote, Topic::Seal, Topic::Note, Topic::Proposal];
     cluster.impose(Rule::one_way(&liars, &everyone, Effect::Lose).only(withheld));
     all_settle(&mut cluster, &honest);

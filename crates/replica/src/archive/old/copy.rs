@@ -7,6 +7,7 @@ use switchyard_store::{History, ReadError, StoreError};
 use switchyard_types::*;
 
 use super::edition::{Edition, Source};
+use crate::archive::Keeper;
 
 /// What an edition keeps of an entry in the block that has this header.
 pub(super) type Extract = fn(&Entry, &Header) -> Vec<(NameKey, NameRecord)>;
@@ -28,7 +29,7 @@ impl Pass {
         (from < held.end).then(|| {
             tracing::info!(%from, end = %held.end, file = own.name(), "copying old names from the history");
             let commits = Box::new(history.commits_with_names(from..held.end));
-            Self { extract, commits, page: own.keeper.next_page(), held, is_flawed: false }
+            Self { extract, commits, page: NamePage::default(), held, is_flawed: false }
         })
     }
 
@@ -49,23 +50,28 @@ impl Pass {
 
     /// A name that had lapsed may have been used again, and every use is kept.
     fn copy(&mut self, Edition { keeper, .. }: &mut Edition, commit: &Commit) -> Result<(), StoreError> {
-        for block in
-            commit.steps.iter().flat_map(Step::blocks).filter(|block| block.header.height < self.held.end)
-        {
-            for (key, record) in block.entries.iter().flat_map(|entry| (self.extract)(entry, &block.header)) {
+        let (end, extract) = (self.held.end, self.extract);
+        for block in commit.steps.iter().flat_map(Step::blocks).filter(|block| block.header.height < end) {
+            for (key, record) in block.entries.iter().flat_map(|entry| extract(entry, &block.header)) {
                 let known = keeper.archive.find(&[key], u64::MAX).unwrap_or_default();
                 while !known.contains(&(key, record.clone())) && !self.page.add(&key, &record) {
-                    keeper.append(std::slice::from_ref(&self.page))?;
-                    self.page = keeper.next_page();
+                    self.close_page(keeper)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn finish(&self, own: &mut Edition, history: &History) -> Result<(), StoreError> {
+    /// Names from peers may have been appended since the page was begun.
+    fn close_page(&mut self, keeper: &mut Keeper) -> Result<(), StoreError> {
+        let mut page = std::mem::take(&mut self.page);
+        page.before = keeper.next_page().before;
+        keeper.append(&[page])
+    }
+
+    fn finish(&mut self, own: &mut Edition, history: &History) -> Result<(), StoreError> {
         if self.page.keys().next().is_some() {
-            own.keeper.append(std::slice::from_ref(&self.page))?;
+            self.close_page(&mut own.keeper)?;
         }
         let (held, before) = (&self.held, own.covered.clone());
         let was_pruned_meanwhile = history.oldest() > held.start;

@@ -155,8 +155,7 @@ impl FurtherPayers {
         ledger: &RwLock<Ledger>,
         requests: &mut Requests,
     ) -> Result<(), StoreError> {
-        // A pass has begun the next page.
-        if self.pass.is_some() || !self.may_lack_some() || !self.is_borne_out() {
+        if !self.may_lack_some() || !self.is_borne_out() {
             return Ok(());
         }
         let own = Own { copy: &self.edition.keeper.archive, history: &self.history, ledger };
