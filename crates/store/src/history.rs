@@ -184,13 +184,10 @@ impl History {
         since: Timestamp,
     ) -> Result<Option<(Certificate, Header)>, ReadError> {
         let mut young = Cursor::seek(self, |reach| reach.point > after && reach.time >= since)?;
-        let Some((first, _)) = young.next_held()? else { return Ok(None) };
+        let Some(first) = next_end(&mut young)? else { return Ok(None) };
         let before = young.start().point;
         let mut cursor = Cursor::seek(self, |reach| reach.point > after && reach.point >= before)?;
-        let last = cursor.next_held()?.map(|(entry, _)| cursor.stored(entry)).transpose()?;
-        // A commit without blocks that opens its epoch bears a header of the epoch before.
-        let mut ends = last.into_iter().chain([young.stored(first)?]);
-        Ok(ends.find(|end| end.tip.header.epoch == end.epoch).map(|end| (end.certificate, end.tip.header)))
+        Ok(next_end(&mut cursor)?.or(Some(first)))
     }
 
     /// Those of `wanted` that the certified proposal at `point` names, in the order asked.
@@ -240,6 +237,19 @@ impl History {
             }
         }
         Ok(low)
+    }
+}
+
+/// The next end of a commit that proves its own place, beyond whatever is pruned or damaged.
+fn next_end(cursor: &mut Cursor) -> Result<Option<(Certificate, Header)>, ReadError> {
+    loop {
+        match cursor.next_stored() {
+            // A commit without blocks that opens its epoch bears a header of the epoch before.
+            Ok(Some(end)) if end.tip.header.epoch != end.epoch => {}
+            Ok(end) => return Ok(end.map(|end| (end.certificate, end.tip.header))),
+            Err(error) if error.is_damage() || matches!(error, ReadError::Pruned { .. }) => {}
+            Err(error) => return Err(error),
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The holes in the log's history, and the list of the patches that fill them.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::cursor::Cursor;
@@ -20,7 +20,7 @@ pub(crate) struct Patches {
     /// The highest that any file has, listed or not.
     last_number: Option<u32>,
     /// Where reads have failed.
-    damage: VecDeque<Reach>,
+    damage: BTreeMap<Point, Reach>,
 }
 
 /// The patches, as seen from the place where the chain first reaches something.
@@ -68,9 +68,8 @@ impl Patches {
     }
 
     pub fn note_damage(&mut self, after: Reach) {
-        if self.damage.len() < DAMAGE_NOTED_MAX && self.damage.iter().all(|noted| noted.point != after.point)
-        {
-            self.damage.push_back(after);
+        if self.damage.len() < DAMAGE_NOTED_MAX {
+            self.damage.insert(after.point, after);
         }
     }
 
@@ -89,12 +88,18 @@ impl Patches {
 }
 
 impl History {
+    /// What the log does not hold, newest first, whether or not patches do.
+    pub fn unlogged(&self) -> Vec<Range<Reach>> {
+        let before_log = Reach::ORIGIN..self.0.view.lock().first.summary.reach;
+        self.0.patches.lock().gaps.iter().cloned().chain([before_log]).collect()
+    }
+
     /// What is not held, newest first: skipped, pruned or lost. Each may begin with blocks that are.
     pub fn gaps(&self) -> Vec<Range<Reach>> {
-        let before_log = Reach::ORIGIN..self.0.view.lock().first.summary.reach;
+        let unlogged = self.unlogged();
         let patches = self.0.patches.lock();
         let mut holes = Vec::new();
-        for gap in patches.gaps.iter().chain([&before_log]) {
+        for gap in unlogged {
             let (older, mut start) = (holes.len(), patches.bridged(gap.start, 0));
             while start.point < gap.end.point {
                 let next = patches.list.iter().map(|patch| patch.from).find(|from| from.point > start.point);
@@ -106,9 +111,13 @@ impl History {
         holes
     }
 
-    /// The start of a commit that a read has failed on, and that still cannot be read. Each gets its turn.
-    pub fn next_damage(&self) -> Option<Reach> {
-        let mut noted = std::iter::from_fn(|| self.0.patches.lock().damage.pop_front());
+    /// The start of the first commit past `after` that a read has failed on, and that still cannot be read.
+    pub fn next_damage(&self, after: Option<Point>) -> Option<Reach> {
+        let mut noted = std::iter::from_fn(|| {
+            let damage = &mut self.0.patches.lock().damage;
+            let point = *damage.keys().find(|point| Some(**point) > after)?;
+            damage.remove(&point)
+        });
         noted.find(|reach| self.is_damaged_after(reach.point))
     }
 

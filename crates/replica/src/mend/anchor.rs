@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_engine::wire::{Offer, Request};
@@ -22,6 +23,8 @@ use crate::snapshot::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
 const DRAFT: &str = "anchor.draft";
 /// The pause between two surveys doubles so often.
 const PAUSE_DOUBLINGS_MAX: u32 = 5;
+/// Blocks that keep coming put a survey off for no longer, since a liar can drip them.
+const SURVEY_DELAY_MAX: Duration = Duration::from_secs(100);
 /// A request or its answer may be dropped, so a transfer begins with the time for so many.
 const ASKS_IN_HAND: u32 = 3;
 
@@ -87,6 +90,8 @@ pub(crate) struct Anchorer {
     /// Since when it has been idle, and a number that changes while the mender gains blocks. Those come first.
     idle: (Time, u64),
     surveys: u32,
+    /// When it was last at work, or the mender at rest.
+    waits_since: Time,
     /// How often each peer's anchor has been chosen.
     tries: BTreeMap<ValidatorId, u32>,
     /// Every peer has said that it has nothing better.
@@ -95,8 +100,8 @@ pub(crate) struct Anchorer {
 
 impl Anchorer {
     pub fn new(me: ValidatorId, genesis: Arc<Genesis>, catalog: Arc<Catalog>) -> Self {
-        let (idle, surveys, tries, is_in_vain) = Default::default();
-        Self { me, genesis, catalog, phase: Phase::Idle, idle, surveys, tries, is_in_vain }
+        let (idle, surveys, waits_since, tries, is_in_vain) = Default::default();
+        Self { me, genesis, catalog, phase: Phase::Idle, idle, surveys, waits_since, tries, is_in_vain }
     }
 
     /// The first snapshot that accounts can be read from, if that is a downloaded one, and younger than history is kept for.
@@ -130,6 +135,9 @@ impl Anchorer {
             mender.floor = None;
             return self.abandon(now);
         }
+        if !matches!(self.phase, Phase::Idle) || now < mender.rests_until {
+            self.waits_since = now;
+        }
         match &mut self.phase {
             Phase::Idle => self.begin_survey(now, mender, requests),
             Phase::Survey(survey) if survey.awaited.is_empty() || now - survey.began > PATIENCE => {
@@ -156,7 +164,8 @@ impl Anchorer {
         if progress != self.idle.1 || now < mender.rests_until {
             self.idle = (now, progress);
         }
-        if now - self.idle.0 < QUIET_START * (1 << self.surveys.min(PAUSE_DOUBLINGS_MAX)) {
+        let pause = QUIET_START * (1 << self.surveys.min(PAUSE_DOUBLINGS_MAX));
+        if now - self.idle.0 < pause && now - self.waits_since < SURVEY_DELAY_MAX {
             return;
         }
         self.surveys += 1;
@@ -255,10 +264,28 @@ impl Anchorer {
             && let Phase::Transfer(transfer) = std::mem::replace(&mut self.phase, Phase::Idle)
         {
             let place = Listed::of(&transfer.manifest);
+            self.remove_superseded(&mender.history)?;
             transfer.writer.finish(&transfer.manifest)?;
             self.catalog.add_older(place);
             (mender.floor, self.idle.0) = (Some(reach_of(place)), now);
             tracing::info!(%height, "fetched an older snapshot");
+        }
+        Ok(())
+    }
+
+    /// A liar can offer any number of true snapshots. Of those fetched for a part that the log lacks, only the oldest from
+    /// which blocks lead through that part is needed.
+    fn remove_superseded(&self, history: &History) -> Result<(), StoreError> {
+        let gaps = history.gaps();
+        for part in history.unlogged() {
+            let ends = gaps.iter().map(|gap| gap.end.point).filter(|end| *end <= part.end.point);
+            let unbroken_from = ends.max().unwrap_or_default();
+            let mut fetched = self.catalog.listed.lock().clone();
+            fetched
+                .retain(|its| its.downloaded && part.start.point < its.point && its.point < part.end.point);
+            let needed = fetched.iter().find(|its| its.point >= unbroken_from).map(|its| its.height);
+            let heights = fetched.iter().map(|its| its.height);
+            heights.filter(|its| Some(*its) != needed).try_for_each(|its| self.catalog.remove(its))?;
         }
         Ok(())
     }

@@ -24,7 +24,7 @@ struct Contest {
     first_overrun: BTreeMap<ValidatorId, Time>,
     /// Those that have waited long enough for the others.
     unrivalled: ValidatorSet,
-    /// Those that lack this history, or have sent it wrong.
+    /// Those that lack this history and the rest of its gap, or have sent it wrong.
     excused: ValidatorSet,
 }
 
@@ -88,6 +88,10 @@ impl Lengths {
     /// The peer has answered, and with nothing of use.
     pub fn excuse(&mut self, after: Point, peer: ValidatorId) {
         self.contests.entry(after).or_default().excused.insert(peer);
+    }
+
+    pub fn is_excused(&self, after: Point, peer: ValidatorId) -> bool {
+        self.contests.get(&after).is_some_and(|contest| contest.excused.contains(peer))
     }
 
     /// The peer has proved a commit that ends at `end`. What it has learnt of the others still holds, or a hole that it

@@ -1,9 +1,10 @@
 //! Keeps history whole: fetches what the log has skipped or cannot read, and writes it into patches.
 //!
 //! One peer at a time is asked for the page of history that follows the patch. Nothing of a commit is kept
-//! until its certificate has proved all of it.
+//! until its certificate has proved all of it. The peer that [leads](leads) begins a patch, and the others help with it.
 
 mod anchor;
+mod leads;
 mod lengths;
 mod page;
 mod proof;
@@ -16,6 +17,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use anchor::{Anchor, Anchorer};
+use leads::{Hole, Leads};
 use lengths::{Lengths, Overrun};
 use page::{PAGE_BYTES_MAX, READS_PER_BYTE_MAX};
 pub(crate) use page::{Page, PageAsk};
@@ -40,6 +42,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
 /// A peer keeps its turn while it proves history this fast, so that a near one is found and used.
 const BYTES_PER_SECOND_AMPLE: u64 = 2 << 20;
+/// A peer may name so many places in a row within a gap, and send nothing from them.
+const PLACES_NAMED_MAX: u32 = 8;
 
 fn time_for(bytes: usize, bytes_per_second: u64) -> Duration {
     Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second)
@@ -52,7 +56,9 @@ pub(crate) struct Mender {
     retain: Option<Duration>,
     /// It fills gaps from here on all the same, since accounts are to be read from here.
     floor: Option<Reach>,
-    sources: Sources,
+    leads: Leads,
+    /// Whom to ask within a patch, whoever has begun it.
+    helpers: Sources,
     lengths: Lengths,
     /// When the pages so far are paid for. It may ask for one step's worth ahead.
     paid_until: Time,
@@ -71,6 +77,11 @@ struct Job {
     from: Reach,
     /// The first commit with a block must be no older, or it would be pruned again.
     since: Timestamp,
+    /// The answered question that has led to `from`.
+    seek: Option<Seek>,
+    leader: ValidatorId,
+    /// Those that have lost a turn since the lead's time ran out. They get no other.
+    spent: ValidatorSet,
     turn: Turn,
 }
 
@@ -111,7 +122,8 @@ impl Turn {
 
 impl Mender {
     pub fn new(history: History, epochs: EpochChain, settings: &Settings, readable: Option<Tip>) -> Self {
-        let sources = Sources::new(settings.me, epochs.current().committee());
+        let leads = Leads::new(settings.me, epochs.current().committee());
+        let helpers = Sources::new(settings.me, epochs.current().committee());
         let lengths = Lengths::new(settings.me, epochs.current().committee());
         let paid_until = if readable.is_some() { Time(0) } else { Time(0) + QUIET_START };
         Self {
@@ -119,7 +131,8 @@ impl Mender {
             epochs,
             retain: settings.retain,
             floor: None,
-            sources,
+            leads,
+            helpers,
             lengths,
             paid_until,
             rests_until: Time(0),
@@ -169,10 +182,10 @@ impl Mender {
     pub fn step(&mut self, now: Time, requests: &mut Requests) -> Result<(), StoreError> {
         let committee = self.committee();
         if let Some(job) = self.job.take_if(|job| job.turn.is_overdue(now, committee)) {
-            self.fail(now, job)?;
+            self.blame(now, job)?;
         }
-        if self.seek.as_ref().and_then(|seek| seek.asked).is_some_and(|asked| now - asked > PATIENCE) {
-            self.pass_seek(now)?;
+        if let Some(seek) = self.seek.take_if(|seek| seek.asked.is_some_and(|asked| now - asked > PATIENCE)) {
+            self.leads.sources.shun(now, seek.peer);
         }
         // Within a commit the peer's time is running, so a rest there would count against it.
         let rests = now < self.rests_until && self.job.as_ref().is_none_or(|job| job.turn.bytes == 0);
@@ -231,21 +244,16 @@ impl Mender {
     }
 
     fn begin(&mut self, now: Time) -> Result<(), StoreError> {
-        let Some(peer) = self.sources.next(now) else { return Ok(()) };
+        let Some(peer) = self.leads.leader(now) else { return Ok(()) };
         if let Some(tip) = &self.readable {
-            return self.begin_patch(now, peer, Reach::of(tip), Timestamp(0));
+            return self.begin_patch(now, peer, Reach::of(tip), Timestamp(0), None);
         }
-        let (gaps, damage) = (self.gaps(), self.history.next_damage());
-        let Some(turn) = self.sources.choose(peer, damage.iter().len() + gaps.len()) else { return Ok(()) };
-        match damage {
-            Some(from) if turn == 0 => self.begin_patch(now, peer, from, Timestamp(0)),
-            _ => self.begin_gap(now, peer, &gaps[turn - damage.iter().len()]),
+        match self.leads.next_hole(now, peer, &self.history, self.gaps()) {
+            Some(Hole::Damage(from)) => self.begin_patch(now, peer, from, Timestamp(0), None),
+            // Only the gap's first commit can show whether that is too old to keep. If it is, a seek follows.
+            Some(Hole::Gap(gap)) => self.begin_patch(now, peer, gap.start, self.fetched_since(), None),
+            None => Ok(()),
         }
-    }
-
-    /// Only the gap's first commit can show whether that is too old to keep. If it is, a [`Seek`] follows.
-    fn begin_gap(&mut self, now: Time, peer: ValidatorId, gap: &Range<Reach>) -> Result<(), StoreError> {
-        self.begin_patch(now, peer, gap.start, self.fetched_since())
     }
 
     fn begin_patch(
@@ -254,9 +262,12 @@ impl Mender {
         peer: ValidatorId,
         from: Reach,
         since: Timestamp,
+        seek: Option<Seek>,
     ) -> Result<(), StoreError> {
         let patch = Patch::begin(&self.history, self.epochs.network(), from)?;
-        self.job = Some(Job { patch, from, since, turn: Turn::new(now, peer, from) });
+        let (spent, turn) = (ValidatorSet::default(), Turn::new(now, peer, from));
+        self.helpers.follow(peer);
+        self.job = Some(Job { patch, from, since, seek, leader: peer, spent, turn });
         Ok(())
     }
 
@@ -267,21 +278,50 @@ impl Mender {
         end: Option<&(Certificate, Header)>,
     ) -> Result<(), StoreError> {
         self.learn_epochs()?;
-        let Some(seek @ &Seek { peer, since, .. }) = self.seek.as_ref() else { return Ok(()) };
+        let Some(seek @ Seek { peer, since, named, .. }) = self.seek.take() else { return Ok(()) };
         if let Some(from) = end.and_then(|end| seek.check(&self.epochs, end)) {
-            self.seek = None;
-            return self.begin_patch(now, peer, from, since);
+            let seek = Seek { after: from.point, named: named + 1, asked: None, ..seek };
+            return self.begin_patch(now, peer, from, since, Some(seek));
         }
         self.lacking.entry(seek.gap.start.point).or_default().insert(peer);
         let gaps = self.gaps();
         self.lacking.retain(|start, _| gaps.iter().any(|gap| gap.start.point == *start));
-        self.pass_seek(now)
+        self.pass_hole(now, peer, seek.gap.start.point);
+        Ok(())
     }
 
-    fn pass_seek(&mut self, now: Time) -> Result<(), StoreError> {
-        let Some(seek) = self.seek.take() else { return Ok(()) };
-        self.sources.shun(now, seek.peer, Duration::ZERO);
-        self.sources.next(now).map_or(Ok(()), |peer| self.begin_gap(now, peer, &seek.gap))
+    /// The leader holds nothing of the hole that begins at `start`.
+    fn pass_hole(&mut self, now: Time, peer: ValidatorId, start: Point) {
+        self.lengths.excuse(start, peer);
+        if self.stands_still() {
+            self.leads.sources.shun(now, peer);
+        } else {
+            self.leads.go_on(peer);
+        }
+    }
+
+    /// The peer has nothing of use from where the job stands.
+    fn take_lack(&mut self, now: Time, mut job: Job) -> Result<(), StoreError> {
+        let (after, peer) = (job.patch.reach().point, job.turn.peer);
+        let gap = self.gaps().into_iter().find(|gap| (gap.start.point..gap.end.point).contains(&after));
+        if peer != job.leader || after != job.from.point {
+            // One that may hold a later part of the gap is still a rival, or a long commit could cover that part.
+            if gap.is_none_or(|gap| self.stands_still() || self.lengths.is_excused(gap.start.point, peer)) {
+                self.lengths.excuse(after, peer);
+            }
+            return self.fail(now, job);
+        }
+        self.charge(now, &job);
+        let since = self.fetched_since();
+        let first = |gap| Seek { gap, since, peer, after, named: 0, asked: None };
+        match job.seek.take().or(gap.filter(|gap| gap.start.point == after).map(first)) {
+            // The peer may hold a later part of the gap.
+            Some(seek) if seek.named == 0 || seek.named < PLACES_NAMED_MAX && !self.leads.is_over(now) => {
+                self.seek = Some(seek);
+            }
+            seek => self.pass_hole(now, peer, seek.map_or(after, |seek| seek.gap.start.point)),
+        }
+        self.finish(job)
     }
 
     fn learn_epochs(&mut self) -> Result<(), StoreError> {
@@ -299,51 +339,47 @@ impl Mender {
         let before = job.patch.reach().point;
         let added = self.add(&mut job, page);
         let (after, peer) = (job.patch.reach().point, job.turn.peer);
-        if added.as_ref().is_err_and(|flaw| !matches!(flaw, Flaw::Overrun { .. })) {
-            self.lengths.excuse(after, peer);
-        }
         match added {
             Ok(()) if after == before => self.job = Some(job),
             Ok(()) => self.advance(now, job)?,
             Err(Flaw::Store(error)) => return Err(error),
-            Err(Flaw::Overrun { doublings }) => match self.lengths.overrun(now, after, peer, doublings) {
-                Overrun::New => {
-                    self.sources.put_off(now, peer, job.turn.wasted(now, self.committee()));
-                    self.pass_turn(now, job)?;
-                }
-                Overrun::Repeated => self.fail(now, job)?,
-                Overrun::LastCall { silent } => {
-                    silent.iter().for_each(|peer| self.sources.recall(peer));
-                    self.fail(now, job)?;
-                }
-            },
-            Err(Flaw::Missing) => {
-                match self.gaps().into_iter().find(|gap| gap.start.point == after) {
-                    // The peer may hold a later part of the gap.
-                    Some(gap) if job.from.point == gap.start.point => {
-                        self.seek = Some(Seek { gap, since: self.fetched_since(), peer, asked: None });
-                        self.finish(job)?;
-                    }
-                    _ => self.fail(now, job)?,
-                }
-            }
+            Err(Flaw::Overrun { doublings }) => self.take_overrun(now, job, doublings)?,
+            Err(Flaw::Missing) => self.take_lack(now, job)?,
             Err(flaw) => {
                 tracing::warn!(%peer, %flaw, "a peer sent wrong history");
-                self.fail(now, job)?;
+                self.lengths.excuse(after, peer);
+                self.blame(now, job)?;
             }
         }
         Ok(())
     }
 
-    fn add(&mut self, Job { patch, turn, from, since }: &mut Job, page: Page) -> Result<(), Flaw> {
+    fn take_overrun(&mut self, now: Time, job: Job, doublings: u32) -> Result<(), StoreError> {
+        match self.lengths.overrun(now, job.patch.reach().point, job.turn.peer, doublings) {
+            Overrun::New => {
+                self.charge(now, &job);
+                self.pass_turn(now, job)
+            }
+            Overrun::Repeated => self.fail(now, job),
+            Overrun::LastCall { silent } => {
+                for peer in silent.iter() {
+                    self.helpers.recall(peer);
+                    self.leads.sources.recall(peer);
+                }
+                self.fail(now, job)
+            }
+        }
+    }
+
+    fn add(&mut self, Job { patch, turn, from, since, .. }: &mut Job, page: Page) -> Result<(), Flaw> {
         for Passage { step, end } in page.join(&mut turn.page)? {
             turn.proof.take_step(self.epochs.network(), &step)?;
             patch.push(&step)?;
             let after = patch.reach().point;
-            let Some((certificate, header)) = end else {
+            if end.is_none() {
                 turn.proof.check_length(self.lengths.allowed(after, turn.peer))?;
-                continue;
-            };
+            }
+            let Some((certificate, header)) = end.or_else(|| self.own_end(&turn.proof)) else { continue };
             if self.stands_still() && self.is_given_up_by(&header, &certificate) {
                 return Err(StoreError::GivenUp { height: self.history.tip().height }.into());
             }
@@ -369,6 +405,17 @@ impl Mender {
             }
         }
         Ok(())
+    }
+
+    /// The certificate that this validator holds for a long commit's last step so far. The commit ends there, or it would
+    /// hide sound history.
+    fn own_end(&self, proof: &Proof) -> Option<(Certificate, Header)> {
+        proof.check_length(Some(0)).err()?;
+        let Point { epoch, sequence } = proof.point();
+        let own = self.history.passages_after(Point { epoch, sequence: Sequence(sequence.0 - 1) }).next()?;
+        own.ok()?
+            .end
+            .filter(|(certificate, header)| proof.check_end(&self.epochs, certificate, header).is_ok())
     }
 
     /// Whether this ends the epoch by a recovery that stands in place of a handoff of the log's.
@@ -398,8 +445,9 @@ impl Mender {
     /// The peer has proved a commit.
     fn advance(&mut self, now: Time, mut job: Job) -> Result<(), StoreError> {
         let Turn { peer, began, bytes, .. } = job.turn;
-        self.sources.forgive(peer);
-        if job.patch.is_full() || !self.is_hole_after(job.patch.reach().point) {
+        self.helpers.forgive(peer);
+        self.leads.credit(peer);
+        if job.patch.is_full() || self.leads.is_over(now) || !self.is_hole_after(job.patch.reach().point) {
             return self.finish(job);
         }
         if now - began > time_for(bytes, BYTES_PER_SECOND_AMPLE) {
@@ -410,13 +458,33 @@ impl Mender {
         Ok(())
     }
 
+    /// Puts the peer off for the time that its turn has wasted.
+    fn charge(&mut self, now: Time, Job { turn, leader, .. }: &Job) {
+        let wasted = turn.wasted(now, self.committee());
+        self.helpers.put_off(now, turn.peer, wasted);
+        if turn.peer == *leader {
+            self.leads.sources.put_off(now, turn.peer, wasted);
+        }
+    }
+
+    /// The peer is silent or wrong. That is its own fault wherever it is asked, so its lead waits too.
+    fn blame(&mut self, now: Time, job: Job) -> Result<(), StoreError> {
+        self.leads.sources.shun(now, job.turn.peer);
+        self.fail(now, job)
+    }
+
     fn fail(&mut self, now: Time, job: Job) -> Result<(), StoreError> {
-        self.sources.shun(now, job.turn.peer, job.turn.wasted(now, self.committee()));
+        self.charge(now, &job);
+        self.helpers.shun(now, job.turn.peer);
         self.pass_turn(now, job)
     }
 
     fn pass_turn(&mut self, now: Time, mut job: Job) -> Result<(), StoreError> {
-        let Some(peer) = self.sources.next(now) else { return self.finish(job) };
+        if self.leads.is_over(now) {
+            job.spent.insert(job.turn.peer);
+        }
+        let mut helpers = std::iter::from_fn(|| self.helpers.next(now)).take(job.spent.len() + 1);
+        let Some(peer) = helpers.find(|peer| !job.spent.contains(*peer)) else { return self.finish(job) };
         job.patch.rewind()?;
         job.turn = Turn::new(now, peer, job.patch.reach());
         self.job = Some(job);

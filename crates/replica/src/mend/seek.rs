@@ -13,12 +13,16 @@ pub(super) struct Seek {
     /// Older blocks are not wanted.
     pub since: Timestamp,
     pub peer: ValidatorId,
+    /// The gap's start, or the last place that the peer has named.
+    pub after: Point,
+    /// How many it has named. Damage may follow one.
+    pub named: u32,
     pub asked: Option<Time>,
 }
 
 impl Seek {
     pub fn request(&self) -> Request {
-        let Point { epoch, sequence: after } = self.gap.start.point;
+        let Point { epoch, sequence: after } = self.after;
         Request::Resumption { epoch, after, since: self.since }
     }
 
@@ -29,7 +33,7 @@ impl Seek {
             Some(next) => Point { epoch: next.number, sequence: Sequence(0) },
             None => Point { epoch: header.epoch, sequence: certificate.statement.slot.sequence },
         };
-        let is_within = self.gap.start.point < point && point < self.gap.end.point;
+        let is_within = self.after < point && point < self.gap.end.point;
         is_within.then_some(Reach { point, height: header.height, time: header.time })
     }
 }

@@ -12,7 +12,8 @@ const SHUN_DOUBLINGS_MAX: u32 = 5;
 struct Source {
     failures: u32,
     shunned_until: Time,
-    holes_begun: usize,
+    /// No later success makes up for time that it has wasted.
+    put_off_until: Time,
 }
 
 pub(super) struct Sources {
@@ -30,37 +31,39 @@ impl Sources {
     pub fn next(&mut self, now: Time) -> Option<ValidatorId> {
         let count = self.sources.len();
         let mut rotation = (1..=count).map(|step| ValidatorId(((self.last.index() + step) % count) as u16));
-        self.last =
-            rotation.find(|&peer| peer != self.me && self.sources[peer.index()].shunned_until <= now)?;
+        let is_free = |source: &Source| source.shunned_until.max(source.put_off_until) <= now;
+        self.last = rotation.find(|&peer| peer != self.me && is_free(&self.sources[peer.index()]))?;
         Some(self.last)
     }
 
-    /// Which of so many `holes` to ask `peer` for. Each has its turn, so one that no peer can fill holds up no other.
-    pub fn choose(&mut self, peer: ValidatorId, holes: usize) -> Option<usize> {
-        let begun = &mut self.sources[peer.index()].holes_begun;
-        begun.checked_rem(holes).inspect(|_| *begun += 1)
+    /// The turns go on from `peer`.
+    pub fn follow(&mut self, peer: ValidatorId) {
+        self.last = peer;
     }
 
     /// `wasted` is how long it kept its turn by sending what it never proved. Each peer is owed as long, so
     /// liars together get no more than their share of the time.
     pub fn put_off(&mut self, now: Time, peer: ValidatorId, wasted: Duration) {
-        self.sources[peer.index()].shunned_until = now + wasted * self.sources.len() as u32;
+        let owed = wasted * self.sources.len() as u32;
+        let until = &mut self.sources[peer.index()].put_off_until;
+        *until = now.max(*until) + owed;
     }
 
-    /// The same for a peer that has failed.
-    pub fn shun(&mut self, now: Time, peer: ValidatorId, wasted: Duration) {
-        self.put_off(now, peer, wasted);
+    /// The peer has failed.
+    pub fn shun(&mut self, now: Time, peer: ValidatorId) {
         let source = &mut self.sources[peer.index()];
-        source.shunned_until = source.shunned_until.max(now + SHUN_MIN * (1 << source.failures));
+        source.shunned_until = now + SHUN_MIN * (1 << source.failures);
         source.failures = SHUN_DOUBLINGS_MAX.min(source.failures + 1);
     }
 
     /// Gives it a turn, however it has failed.
     pub fn recall(&mut self, peer: ValidatorId) {
-        self.sources[peer.index()].shunned_until = Time(0);
+        let source = &mut self.sources[peer.index()];
+        (source.shunned_until, source.put_off_until) = (Time(0), Time(0));
     }
 
     pub fn forgive(&mut self, peer: ValidatorId) {
-        self.sources[peer.index()].failures = 0;
+        let source = &mut self.sources[peer.index()];
+        (source.failures, source.shunned_until) = (0, Time(0));
     }
 }

@@ -17,3 +17,4 @@ mod old_names;
 mod owners;
 mod restarts;
 mod snapshots;
+mod turns;

@@ -1,5 +1,6 @@
 //! Damaged and skipped history, fetched again from peers that hold other certificates, lie or lack it.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -343,23 +344,34 @@ fn a_liar_cannot_hurry_the_wait_for_silent_peers() {
     assert_eq!(longest_commit(&process), 3);
 }
 
+/// A short hole and a long one, and how long a commit fills each. It must end where sound history can take over.
+fn holes_and_lengths() -> [(Machine<'static>, RangeInclusive<usize>); 2] {
+    let ([short, _], (long, _)) = (with_holes(), Machine::at_tip(&EPOCH, SETTINGS));
+    let segments = long.files(".log");
+    segments[1..segments.len() - 3].iter().for_each(|segment| long.data.remove(segment).unwrap());
+    [(short, 64..=66), (long, 201..=usize::MAX)]
+}
+
 #[test]
 fn a_long_commit_is_taken_if_no_peer_has_shorter_ones() {
-    let ([damaged, _], long, lacking) = (with_holes(), (&HOLDER, ONE_COMMIT), (&HOLDER, LIES[0]));
-    for peers in [[long; 3], [long, lacking, long], [lacking, long, lacking]] {
-        let machine = damaged.backup();
-        let mut process = machine.start().unwrap();
-        run(&mut process, peers, 30).unwrap();
-        assert!(longest_commit(&process) > 200);
+    let (long, lacking) = ((&HOLDER, ONE_COMMIT), (&HOLDER, LIES[0]));
+    for (damaged, lengths) in holes_and_lengths() {
+        for peers in [[long; 3], [long, lacking, long], [lacking, long, lacking]] {
+            let machine = damaged.backup();
+            let mut process = machine.start().unwrap();
+            run(&mut process, peers, 30).unwrap();
+            assert!(lengths.contains(&longest_commit(&process)), "{}", longest_commit(&process));
+        }
     }
 }
 
 #[test]
 fn peers_that_stay_silent_do_not_keep_a_long_commit_out_for_ever() {
-    let [damaged, _] = with_holes();
-    let mut process = damaged.start().unwrap();
-    run_with_one_peer(&mut process, (&HOLDER, ONE_COMMIT), 1200);
-    assert!(longest_commit(&process) > 200);
+    for (damaged, lengths) in holes_and_lengths() {
+        let mut process = damaged.start().unwrap();
+        run_with_one_peer(&mut process, (&HOLDER, ONE_COMMIT), 1200);
+        assert!(lengths.contains(&longest_commit(&process)), "{}", longest_commit(&process));
+    }
 }
 
 /// The next page of a chain that never comes to a certificate: one empty proposal, with 500 empty blocks.
