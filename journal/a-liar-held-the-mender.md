@@ -16,6 +16,9 @@ a whole pass has brought nothing, or it was silent, wrong or wasteful. What it l
 **Designs that were dropped.** One peer for a whole patch is simpler, but then nobody else is asked for a commit that the peer sends without certificates. Ending a job by the clock alone has the same fault,
 so after its time each other peer still gets one try. Choosing holes by number lets a liar steer the choice, since it can split a gap.
 
+**A smaller fix** was written at the same time: a peer that lacks another's place ends the patch, and begins its own. A liar could then split a gap into many, each of which cost an honest peer up to 64 s.
+Its tests are kept, in `mending.rs`.
+
 **What a liar can still do.** Each takes 10 s in every round of leads, and the time of a commit that it never proves.
 
 **Cost.** A patch holds at most about 10 s of fetching, so slow lines make more files. A validator that mends for long may fetch an older snapshot every 100 s.

@@ -7,9 +7,10 @@
 **Cause.** A peer that had nothing of use at the liar's place was excused, although it held all that followed. With every rival excused the liar had no limit. Nothing ended its commit where the hole ended.
 
 **Fix.** Within a gap, a peer is excused only once [its own lead](a-liar-held-the-mender.md) has shown that it holds nothing more of that gap. So the honest peers first fill what they hold.
-A commit that has passed the first allowance of 64 steps or 2 MiB then ends at the next certificate that the validator holds itself.
+A commit that has passed the first allowance of 64 steps or 2.75 MiB then ends at the next certificate that the validator holds itself.
 
 **Tests.** `a_liar_gets_no_long_commit_stored_from_a_place_too_old_to_keep` and `a_long_commit_that_only_a_liar_holds_hides_nothing_that_others_hold` fail without the fix.
+`a_liar_gets_no_long_commit_stored_from_a_place_that_is_too_old` was written apart, for a fix that only stopped excusing a peer whose commit was too old.
 
 Two older tests required a commit of over 200 steps in a hole of a few, which is the hiding of sound history. They are `a_long_commit_is_taken_if_no_peer_has_shorter_ones` and
 `peers_that_stay_silent_do_not_keep_a_long_commit_out_for_ever`. With the same peers and times, they now require that length in a hole that is as long, and 64 to 66 steps in the short hole.

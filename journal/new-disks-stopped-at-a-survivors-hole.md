@@ -8,6 +8,6 @@
 
 **Fix.** `History::resumption` goes on to the next commit whose end it can read and prove. If damage follows the place that a peer names, the asker has it name a later one, up to eight in a row.
 
-**Test.** `a_new_disk_gets_the_blocks_that_follow_damage_at_their_only_holder` fails without the fix.
+**Test.** `a_new_disk_gets_the_blocks_that_follow_damage_at_their_only_holder` fails without the fix. `history_that_follows_a_hole_of_its_only_holder_is_fetched` was written apart.
 
 **Cost.** None was measured. As after pruning, the first commit beyond the hole only shows where to begin, and is not fetched.
