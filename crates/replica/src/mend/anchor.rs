@@ -5,8 +5,9 @@
 //! its certificate, and the [`Mender`] fills the gap from there.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_engine::wire::{Offer, Request};
@@ -22,6 +23,8 @@ use crate::snapshot::{Catalog, Listed, Manifest, SnapshotWriter, TipProof};
 const DRAFT: &str = "anchor.draft";
 /// The pause between two surveys doubles so often.
 const PAUSE_DOUBLINGS_MAX: u32 = 5;
+/// Blocks that keep coming put a survey off for no longer, since a liar can drip them.
+const SURVEY_DELAY_MAX: Duration = Duration::from_secs(100);
 /// A request or its answer may be dropped, so a transfer begins with the time for so many.
 const ASKS_IN_HAND: u32 = 3;
 
@@ -87,20 +90,18 @@ pub(crate) struct Anchorer {
     /// Since when it has been idle, and a number that changes while the mender gains blocks. Those come first.
     idle: (Time, u64),
     surveys: u32,
+    /// When it was last at work, or the mender at rest.
+    waits_since: Time,
     /// How often each peer's anchor has been chosen.
     tries: BTreeMap<ValidatorId, u32>,
-    /// The last of them.
-    chosen: BTreeMap<ValidatorId, Height>,
-    /// The snapshots that this process has fetched and still keeps.
-    fetched: BTreeSet<Height>,
     /// Every peer has said that it has nothing better.
     is_in_vain: bool,
 }
 
 impl Anchorer {
     pub fn new(me: ValidatorId, genesis: Arc<Genesis>, catalog: Arc<Catalog>) -> Self {
-        let (idle, surveys, tries, chosen, fetched, is_in_vain) = Default::default();
-        Self { me, genesis, catalog, phase: Phase::Idle, idle, surveys, tries, chosen, fetched, is_in_vain }
+        let (idle, surveys, waits_since, tries, is_in_vain) = Default::default();
+        Self { me, genesis, catalog, phase: Phase::Idle, idle, surveys, waits_since, tries, is_in_vain }
     }
 
     /// The first snapshot that accounts can be read from, if that is a downloaded one, and younger than history is kept for.
@@ -134,6 +135,9 @@ impl Anchorer {
             mender.floor = None;
             return self.abandon(now);
         }
+        if !matches!(self.phase, Phase::Idle) || now < mender.rests_until {
+            self.waits_since = now;
+        }
         match &mut self.phase {
             Phase::Idle => self.begin_survey(now, mender, requests),
             Phase::Survey(survey) if survey.awaited.is_empty() || now - survey.began > PATIENCE => {
@@ -160,7 +164,8 @@ impl Anchorer {
         if progress != self.idle.1 || now < mender.rests_until {
             self.idle = (now, progress);
         }
-        if now - self.idle.0 < QUIET_START * (1 << self.surveys.min(PAUSE_DOUBLINGS_MAX)) {
+        let pause = QUIET_START * (1 << self.surveys.min(PAUSE_DOUBLINGS_MAX));
+        if now - self.idle.0 < pause && now - self.waits_since < SURVEY_DELAY_MAX {
             return;
         }
         self.surveys += 1;
@@ -224,8 +229,6 @@ impl Anchorer {
             return Ok(());
         };
         *self.tries.entry(peer).or_default() += 1;
-        self.chosen.insert(peer, place.height);
-        self.remove_spares(mender)?;
         let own = self.catalog.newest_up_to(place.height).filter(|own| own.height == place.height);
         let Some(manifest) = manifest.filter(|_| own.is_none()) else {
             mender.floor = Some(reach_of(place));
@@ -237,15 +240,6 @@ impl Anchorer {
             Transfer { peer, manifest, checker, writer, began: now, bytes: 0, asked: None, next_ask: now };
         self.phase = Phase::Transfer(Box::new(transfer));
         Ok(())
-    }
-
-    /// A liar can offer another true snapshot at every survey. So one stays only while it is some peer's last offer, or the
-    /// first that accounts are read from.
-    fn remove_spares(&mut self, mender: &Mender) -> Result<(), StoreError> {
-        let first = self.too_young(mender).map(|first| first.height);
-        let is_spare =
-            |height: &Height| Some(*height) != first && !self.chosen.values().any(|its| its == height);
-        self.fetched.extract_if(.., is_spare).try_for_each(|height| self.catalog.remove(height))
     }
 
     pub fn take_piece(
@@ -270,11 +264,28 @@ impl Anchorer {
             && let Phase::Transfer(transfer) = std::mem::replace(&mut self.phase, Phase::Idle)
         {
             let place = Listed::of(&transfer.manifest);
+            self.remove_superseded(&mender.history)?;
             transfer.writer.finish(&transfer.manifest)?;
             self.catalog.add_older(place);
-            self.fetched.insert(height);
             (mender.floor, self.idle.0) = (Some(reach_of(place)), now);
             tracing::info!(%height, "fetched an older snapshot");
+        }
+        Ok(())
+    }
+
+    /// A liar can offer any number of true snapshots. Of those fetched for a part that the log lacks, only the oldest from
+    /// which blocks lead through that part is needed.
+    fn remove_superseded(&self, history: &History) -> Result<(), StoreError> {
+        let gaps = history.gaps();
+        for part in history.unlogged() {
+            let ends = gaps.iter().map(|gap| gap.end.point).filter(|end| *end <= part.end.point);
+            let unbroken_from = ends.max().unwrap_or_default();
+            let mut fetched = self.catalog.listed.lock().clone();
+            fetched
+                .retain(|its| its.downloaded && part.start.point < its.point && its.point < part.end.point);
+            let needed = fetched.iter().find(|its| its.point >= unbroken_from).map(|its| its.height);
+            let heights = fetched.iter().map(|its| its.height);
+            heights.filter(|its| Some(*its) != needed).try_for_each(|its| self.catalog.remove(its))?;
         }
         Ok(())
     }

@@ -23,9 +23,6 @@ const ALLOWED_BYTES: u64 = PAGE_BYTES_MAX as u64 + ALLOWED_STEPS * STEP_BYTES_MI
 pub(super) enum Flaw {
     #[error("it lacks this history")]
     Missing,
-    /// The peer does hold a commit here, so it is no reason to take another's long one.
-    #[error("it is older than this validator keeps history for")]
-    TooOld,
     #[error("it cannot be decoded")]
     Malformed,
     #[error("it is longer than any commit")]
