@@ -1,15 +1,23 @@
-# A long commit from a place that was too old
+# A liar still had thousands of blocks stored as one commit
 
-**Found by** a model that tested the core, with one patched peer among real processes.
+**Found by** a model that tested the core, with one patched peer among real processes. It is a way round [the first fix](a-liar-left-out-certificates.md).
 
-**How it showed.** A validator that prunes got a new disk, and stored 5,000 proposals as one commit, although the honest peers answered. A receipt had 1.6 MB.
+**How it showed.** The liar named a place a little older than a new disk keeps history for, and sent 5,000 proposals from there with one certificate. A receipt took 1.6 MB, and followers stalled.
 
-**Cause.** The liar named a place just older than the validator keeps. The honest peers' first commit from there was refused as too old, and that counted as lacking it. With no rival left, the liar had [no limit](a-liar-left-out-certificates.md).
+**Cause.** A peer that had nothing of use at the liar's place was excused, although it held all that followed. With every rival excused the liar had no limit. Nothing ended its commit where the hole ended.
 
-**Fix.** A commit that is too old excuses nobody. The patch [ends there](a-liar-held-the-mender.md), so honest peers go on to fill the gap from a place of their own.
+**Fix.** Within a gap, a peer is excused only once [its own lead](a-liar-held-the-mender.md) has shown that it holds nothing more of that gap. So the honest peers first fill what they hold.
+A commit that has passed the first allowance of 64 steps or 2.75 MiB then ends at the next certificate that the validator holds itself.
 
-**Test.** `a_liar_gets_no_long_commit_stored_from_a_place_that_is_too_old`.
+**Tests.** `a_liar_gets_no_long_commit_stored_from_a_place_too_old_to_keep` and `a_long_commit_that_only_a_liar_holds_hides_nothing_that_others_hold` fail without the fix.
+`a_liar_gets_no_long_commit_stored_from_a_place_that_is_too_old` was written apart, for a fix that only stopped excusing a peer whose commit was too old.
 
-**A lead.** By the finder's reading, a commit without a limit may run on past its hole. That was not run.
+Two older tests required a commit of over 200 steps in a hole of a few, which is the hiding of sound history. They are `a_long_commit_is_taken_if_no_peer_has_shorter_ones` and
+`peers_that_stay_silent_do_not_keep_a_long_commit_out_for_ever`. With the same peers and times, they now require that length in a hole that is as long, and 64 to 66 steps in the short hole.
 
-**Cost.** None was seen.
+**A wrong guess.** At first the validator's own certificate was tried before the allowance was checked. A liar then got 64 steps stored while an honest peer held shorter commits, which an older test caught.
+
+**What a liar can still do.** History that no honest peer offers can come as one commit. A peer that lacks one damaged commit is excused for the damage that directly follows it.
+The two minutes' wait for rivals also runs while they await their leads, so a dozen liars that each use all of theirs may outlast it. Those two are by reading.
+
+**Cost.** The only holder of a long commit in a gap waits until each other peer has had a lead, which can take a minute.

@@ -72,6 +72,13 @@ impl Core {
             Message::Fetched(batch, rank) => self.on_fetched(from, batch, rank),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
+            Message::Doubt { batch, places } if self.peers.is_voter(self.now, from) => {
+                self.own_batches.take_doubt(from, batch, places)
+            }
+            Message::Doubt { .. } => {}
+            Message::Withdrawn(id) => self.mempool.pool.withdraw(BatchRef { id, source: from }),
+            Message::Unsure(proposals) => self.on_unsure(from, proposals),
+            Message::Cleared(proposals) => self.on_cleared(from, &proposals),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),
             Message::Heartbeat(mut heartbeat) => {
                 self.compare_chains(from, &mut heartbeat);
@@ -80,9 +87,7 @@ impl Core {
             Message::Quorum { quorum, .. } => self.on_relayed_quorum(from, quorum),
             Message::Piece(_) => unreachable!("a piece is taken as it arrives"),
             Message::Plan(plan) => self.on_plan(from, *plan),
-            Message::Lacking { label, held } => {
-                self.router.serve(self.now, from, label, &held, &mut self.outbox)
-            }
+            Message::Lacking { label, held } => self.on_lacking(from, label, &held),
             Message::Pong { nonce } => self.peers.distances.take_pong(self.now, from, nonce),
             Message::Request(request) => self.on_request(from, request),
             Message::Pruned => self.fetcher.take_pruned(from, &self.chain),
