@@ -54,6 +54,7 @@ impl Engine {
             Input::Decision(decision) => core.on_decision(*decision),
             Input::Summoned(start) => core.on_summons(start),
             Input::Remembered(epochs) => core.on_remembered(*epochs),
+            Input::Notice { from, proof } => core.on_notice(from, *proof),
         }
         self.deliver_events();
     }

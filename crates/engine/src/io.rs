@@ -63,22 +63,10 @@ pub enum Input {
     /// A decision or its draft names this start. That only lets the validator catch up, and until then it may lack the
     /// operator keys to check a decision by.
     Summoned(StartId),
-    /// A chain that neither its data nor its links show. Its own record comes before any other input.
-    Remembered(Box<Recollection>),
-}
-
-#[derive(Debug)]
-pub enum Recollection {
-    /// The epochs that this validator had reached before this start, whatever its data holds now.
-    Own(EpochChain),
-    /// A peer without a link holds these epochs, which have been checked. It gives the decision of their newest recovery.
-    Peer(ValidatorId, EpochChain, Option<Box<Approved<Decision>>>),
-}
-
-impl From<EpochChain> for Recollection {
-    fn from(epochs: EpochChain) -> Self {
-        Self::Own(epochs)
-    }
+    /// The epochs that this validator had reached before this start, whatever its data holds now. It comes first.
+    Remembered(Box<EpochChain>),
+    /// A peer with which there is no link holds this chain, which has been checked, and gives this decision for its newest recovery.
+    Notice { from: ValidatorId, proof: Box<(EpochChain, Option<Approved<Decision>>)> },
 }
 
 /// The submissions in a batch that may pay under a name which the ledger has forgotten.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::*;
-use crate::Recollection;
 use crate::chain::Objection;
 use crate::peers::{Peer, heartbeat_interval};
 use crate::sync::lineage::is_on_another_chain;
@@ -14,16 +13,9 @@ use crate::wire::{Heartbeat, Position, Request};
 const CONFIRMING_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 impl Core {
-    pub fn on_remembered(&mut self, recollection: impl Into<Recollection>) {
-        match recollection.into() {
-            Recollection::Own(epochs) => {
-                self.lineages.remembers = true;
-                self.learn_chain(epochs, None);
-            }
-            Recollection::Peer(from, epochs, decision) => {
-                self.on_notice(from, (epochs, decision.map(|its| *its)))
-            }
-        }
+    pub fn on_remembered(&mut self, epochs: EpochChain) {
+        self.lineages.remembers = true;
+        self.learn_chain(epochs, None);
     }
 
     pub fn remembers(&self) -> bool {
@@ -46,7 +38,11 @@ impl Core {
     }
 
     /// Takes a peer's word and proof together, if its recovery has given up this validator's newest block.
-    fn on_notice(&mut self, from: ValidatorId, (theirs, decision): (EpochChain, Option<Approved<Decision>>)) {
+    pub fn on_notice(
+        &mut self,
+        from: ValidatorId,
+        (theirs, decision): (EpochChain, Option<Approved<Decision>>),
+    ) {
         let own = &self.chain.epochs;
         let newest = theirs.current();
         // Of two chains, only the one in the later epoch can rule the other out.
