@@ -37,12 +37,19 @@ impl Aged {
         aged.run_at(IMAGE, "transfer --from 0 --to 1 --amount 1").done();
         ALL.into_iter()
             .for_each(|its| _ = aged.run_at(IMAGE, &format!("balance 1 --validator {its}")).done());
-        aged.net.processes.kill_all();
-        for validator in ALL {
-            copy(&aged.net.folder, &format!("validator-{validator}/data"), &format!("backup-{validator}"));
-        }
-        aged.net.start_all();
+        aged.back_up();
         aged
+    }
+
+    /// Restarts them all with right clocks.
+    fn back_up(&mut self) {
+        self.net.processes.kill_all();
+        for validator in ALL {
+            let backup = format!("backup-{validator}");
+            fs::remove_dir_all(self.net.folder.path(&backup)).ok();
+            copy(&self.net.folder, &format!("validator-{validator}/data"), &backup);
+        }
+        self.net.start_all();
     }
 
     fn command(&self, ahead_seconds: i64, line: &str) -> Command {
@@ -72,6 +79,8 @@ impl Aged {
         let (client, from) = (self.client(), AccountId(0));
         let transfer = Transfer { from, to: AccountId(1), amount, reference: String::new() };
         let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+        // An id is dated by the newest block, if that is ahead.
+        self.runtime.block_on(client.latest_header()).unwrap();
         let payment = client.sign(&key, None, Action::Transfers(vec![transfer]));
         self.runtime.block_on(client.submit(&payment, None)).unwrap();
         holders.iter().for_each(|its| _ = self.run(&format!("balance 1 --validator {its}")).done());
@@ -232,5 +241,23 @@ fn a_changed_rank_gets_past_neither_the_commands_nor_the_validators() {
     }
     approve(folder, "recover approve true.json");
     aged.run("recover submit true.json").done();
+    aged.assert_is_paid_once(&undone);
+}
+
+/// A known issue. The undone id is dated by block time, which is later than the decision.
+#[test]
+#[should_panic(expected = "the undone payment has settled too")]
+fn known_bug_a_loss_outdates_no_id_while_block_time_is_ahead() {
+    let mut aged = Aged::start();
+    aged.net.processes.kill_all();
+    ALL.into_iter().for_each(|validator| aged.launch(validator, 600));
+    aged.net.folder.await_status(|status| status["voters"] == 4);
+    aged.run_at(600, "transfer --from 0 --to 2 --amount 1").done();
+    aged.run_at(600, "transfer --from 0 --to 2 --amount 1").done();
+    ALL.into_iter().for_each(|its| _ = aged.run_at(600, &format!("balance 1 --validator {its}")).done());
+    aged.back_up();
+    let undone = aged.pay(300, &ALL);
+    aged.restore(&[0; 4]);
+    aged.recover("decision.json");
     aged.assert_is_paid_once(&undone);
 }
