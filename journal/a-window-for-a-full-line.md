@@ -23,14 +23,17 @@ The window is still a rate times a time, since a fixed number of bytes suits onl
 
 | Release builds on a very busy machine, one run each unless it says more | Before | Now |
 |---|---|---|
-| 7 validators, 10,000 a second offered, 2 Mbit/s, a queue of 1 s: settled a second; the longest gap | 6,001; 3 s | 9,887; 0.5 s |
-| The same at 1 Mbit/s | 950; 10.8 s | 6,548; 3.1 s |
+| 7 validators, 10,000 a second offered, 2 Mbit/s, a queue of 1 s: settled a second; the longest gap | 6,001; 3 s | 9,900 and 10,100; 0.5 s |
+| The same at 1 Mbit/s | 950; 10.8 s | 6,500 and 5,700; 3.1 s |
 | The same with a queue of 100 ms | 1,664; 11.6 s | 3,977; 2.6 s |
 | 5 under `raft` at 1 Mbit/s | 1,877; 4.5 s | 9,674; none |
-| Dips to 3 Mbit/s: unanswered; the median wait | 5%; 3.1 s | None; 0.3 s |
+| Dips to 3 Mbit/s: unanswered; the median wait | 5%; 3.1 s | None in 5 runs of 6, and 0.01% after a slow first dip; 0.3 to 0.5 s |
 | A laggard fetches 1.5 million transfers at 8 Mbit/s | 32 s | 18 s |
-| 16 validators at 4 Mbit/s: transfers that wait 10 s | 90% | None in 14 runs of 16, and at most 0.1% |
+| 16 validators at 4 Mbit/s: transfers that wait 10 s | 90% | None in 17 runs of 20, and at most 0.12% |
 | Behind an upload: the longest wait | 7 to 9.5 s in 3 runs | 7.6 to over 10 s in 5 runs |
+| The same at 15,000 a second and 40 Mbit/s: unanswered | 0.01% | None, and 0.4% |
+
+Some of the new figures are from before the last two adjustments. Behind an upload nothing was gained, and the longest waits may be a little longer.
 
 **Wrong guesses.**
 
