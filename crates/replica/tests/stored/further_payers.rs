@@ -308,6 +308,45 @@ fn known_bug_a_further_payers_name_is_lost_with_a_block_that_was_pruned_before_t
     assert!(is_bound(&process, "wages"), "the name would pay again");
 }
 
+/// A known issue. The copy needs room, and only pruning makes any.
+#[test]
+#[should_panic(expected = "the name would pay again")]
+fn known_bug_a_disk_too_full_to_start_on_is_pruned_before_the_names_are_copied() {
+    let chain = Chain::with_further_payers(FormatVersion::V2, &["wages"], 300);
+    let (mut machine, _) = Machine::at_tip(&chain, SETTINGS);
+    remove_copy(&machine);
+    machine.settings = PRUNING;
+    assert!(is_bound(&machine.backup().start().unwrap(), "wages"), "room makes no difference");
+    machine.data.remove("spare").unwrap();
+    machine.data.set_capacity(Some(machine.data.used()));
+    assert!(is_bound(&machine.start().unwrap(), "wages"), "the name would pay again");
+}
+
+/// A known issue. One holder among four may be a liar that has made the record up.
+#[test]
+#[should_panic(expected = "the name would pay again")]
+fn known_bug_a_name_with_no_block_left_is_not_learnt_from_as_few_copies_as_can_lie() {
+    let chain = wages(FormatVersion::V2);
+    let [copy, nothing] = [pruned(&chain), lacking(&chain)].map(|its| reader_of(&its));
+    let mut process = lacking(&chain).start().unwrap();
+    process.ask(&[&nothing, &nothing, &copy], 120).unwrap();
+    assert!(is_bound(&process, "wages"), "the name would pay again");
+}
+
+/// A known issue. Only the note or the block says which chain a record is of.
+#[test]
+#[should_panic(expected = "the undone name is still refused")]
+fn known_bug_a_kept_copy_keeps_an_undone_name_if_its_note_and_the_block_are_gone() {
+    let given_up = Chain::with_further_payers(FormatVersion::V2, &["wages", "undone"], 10).continued(5);
+    let chain = Chain::with_further_payers(FormatVersion::V2, &["wages"], 5).recovered().continued(60);
+    let machine = lacking(&chain);
+    put_back(&machine, &Machine::at_tip(&given_up, SETTINGS).0, false);
+    let mut process = machine.start().unwrap();
+    process.ask(&[&reader_of(&pruned(&chain))], 120).unwrap();
+    assert!(is_bound(&process, "wages"), "the copy was not taken");
+    assert!(!is_bound(&process, "undone"), "the undone name is still refused");
+}
+
 #[test]
 fn a_chain_of_this_release_needs_no_copy() {
     let chain = Chain::with_names(1, 20, 3);
