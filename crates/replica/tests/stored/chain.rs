@@ -153,6 +153,11 @@ impl Chain {
         Self { has_rejoins: false, ..Self::new(seed, 0) }.continued(commits)
     }
 
+    pub fn in_one_epoch_among(committee: Committee, commits: usize) -> Self {
+        let chain = Self::founded(committee, FormatVersion::NEWEST, 7, PAYERS);
+        Self { has_rejoins: false, ..chain }.continued(commits)
+    }
+
     /// One in ten of the named payments is the rerun of an earlier one.
     pub fn with_names(seed: u64, commits: usize, names_per_batch: usize) -> Self {
         let mut chain = Self { names_per_batch, ..Self::new(seed, 0) };
@@ -251,20 +256,25 @@ impl Chain {
         self.epochs.current().sign(ValidatorId(signer), &key, statement).into_inner()
     }
 
-    /// Adds a commit of one full proposal and two empty ones.
-    pub fn with_a_full_proposal(mut self) -> Self {
+    /// Adds a commit of so many full proposals and two empty ones.
+    pub fn with_full_proposals(mut self, count: usize) -> Self {
         let names_per_batch = std::mem::replace(&mut self.names_per_batch, 100);
-        let mut room = limits::PROPOSAL_BYTES_MAX;
-        let batches = std::iter::repeat_with(|| self.batch());
-        let fits =
-            |batch: &Batch| room.checked_sub(batch.bytes().len()).inspect(|left| room = *left).is_some();
-        let batches = batches.take_while(fits).collect();
-        let mut steps = vec![self.vote(&self.tip.anchor.clone(), batches)];
-        for last in 0..2 {
-            steps.push(self.vote(&steps[last].proposal.anchor(), Vec::new()));
+        let (mut parent, mut steps) = (self.tip.anchor.clone(), Vec::new());
+        for number in 0..count + 2 {
+            let batches = if number < count { self.full_batches() } else { Vec::new() };
+            let step = self.vote(&parent, batches);
+            parent = step.proposal.anchor();
+            steps.push(step);
         }
         self.certify(steps);
         Self { names_per_batch, ..self }
+    }
+
+    fn full_batches(&mut self) -> Vec<Batch> {
+        let mut room = limits::PROPOSAL_BYTES_MAX;
+        let fits =
+            |batch: &Batch| room.checked_sub(batch.bytes().len()).inspect(|left| room = *left).is_some();
+        std::iter::repeat_with(|| self.batch()).take_while(fits).collect()
     }
 
     fn grow(&mut self) {

@@ -243,7 +243,18 @@ fn steps_of_several_parts_are_mended_at_the_pace_at_which_a_large_network_serves
 
 #[test]
 fn a_commit_with_one_full_proposal_is_fetched_only_once() {
-    let chain = Chain::among(Committee::new(49), 2).with_a_full_proposal().continued(4);
+    assert_fetched_only_once(1);
+}
+
+/// A known issue. It is longer than the first allowance, so more peers than can lie must each send it first.
+#[test]
+#[should_panic(expected = "it is being sent again")]
+fn known_bug_a_commit_with_two_full_proposals_is_fetched_again_and_again() {
+    assert_fetched_only_once(2);
+}
+
+fn assert_fetched_only_once(full_proposals: usize) {
+    let chain = Chain::among(Committee::new(49), 2).with_full_proposals(full_proposals).continued(4);
     let (machine, peer) = Machine::at_tip(&chain, SETTINGS);
     let machine = machine.backup();
     let logs = machine.files(".log");
@@ -259,6 +270,7 @@ fn a_commit_with_one_full_proposal_is_fetched_only_once() {
             let frames = peer.replica.reader.serve(&request).frames;
             let Ok(Message::Stored(bytes)) = Message::decode(&frames[0]) else { continue };
             sent += bytes.len();
+            assert!(sent / limits::PROPOSAL_BYTES_MAX <= full_proposals, "it is being sent again");
             process
                 .replica
                 .chores
@@ -267,7 +279,7 @@ fn a_commit_with_one_full_proposal_is_fetched_only_once() {
         }
     }
     assert!(is_readable(&machine.start().unwrap()), "the hole is still there");
-    assert_eq!(sent / limits::PROPOSAL_BYTES_MAX, 1, "peers have sent {sent} bytes");
+    assert_eq!(sent / limits::PROPOSAL_BYTES_MAX, full_proposals, "peers have sent {sent} bytes");
 }
 
 #[test]

@@ -29,11 +29,16 @@ fn keeping_half() -> Settings {
 }
 
 fn new_disk(settings: Settings) -> Machine<'static> {
-    let mut machine = Machine::new(&CHAIN, settings);
+    let mut machine = new_disk_of(&CHAIN, &ARCHIVE, settings);
+    assert!(machine.run_to(usize::MAX).history().oldest() > Height(PRUNED.history().oldest().0 + 100));
+    machine
+}
+
+fn new_disk_of<'a>(chain: &'a Chain, peer: &Reader, settings: Settings) -> Machine<'a> {
+    let machine = Machine::new(chain, settings);
     let (mut process, peers) = (machine.start().unwrap(), vec![ValidatorId(1)]);
     process.replica.chores.download(process.now, DownloadInput::Wanted { peers }).unwrap();
-    process.ask(&[&ARCHIVE], 2).unwrap();
-    assert!(machine.run_to(usize::MAX).history().oldest() > Height(PRUNED.history().oldest().0 + 100));
+    process.ask(&[peer], 2).unwrap();
     machine
 }
 
@@ -46,7 +51,11 @@ fn truth(reader: &Reader, request: &Request) -> Vec<u8> {
 
 /// The archive's answer, with a `change` if it is a page.
 fn edited(request: &Request, change: impl FnOnce(&mut Vec<Passage>)) -> Vec<u8> {
-    let bytes = truth(&ARCHIVE, request);
+    edited_from(&ARCHIVE, request, change)
+}
+
+fn edited_from(reader: &Reader, request: &Request, change: impl FnOnce(&mut Vec<Passage>)) -> Vec<u8> {
+    let bytes = truth(reader, request);
     let Ok((REPLY_HISTORY, ask, page, true)) = borsh::from_slice::<(u8, (Point, u32), Vec<u8>, bool)>(&bytes)
     else {
         return bytes;
@@ -64,13 +73,26 @@ fn run(
     (delay, mut lie): (Duration, impl FnMut(Request) -> Option<Vec<u8>>),
     seconds: u64,
 ) {
+    run_among(1, process, honest, (delay, |_, request| lie(request)), seconds);
+}
+
+/// Validators 1 to `liars` lie.
+fn run_among(
+    liars: u16,
+    process: &mut Process,
+    honest: &Reader,
+    (delay, mut lie): (Duration, impl FnMut(ValidatorId, Request) -> Option<Vec<u8>>),
+    seconds: u64,
+) {
     let (end, mut answers) = (process.now + Duration::from_secs(seconds), Vec::new());
     while process.now < end {
         process.do_chores().unwrap();
         for (peer, frame) in process.replica.chores.take_frames() {
             let Ok(Message::Request(request)) = Message::decode(&frame) else { panic!("not a request") };
             answers.extend(match peer {
-                ValidatorId(1) => lie(request).map(|bytes| (process.now + delay, peer, bytes)),
+                ValidatorId(id) if id <= liars => {
+                    lie(peer, request).map(|bytes| (process.now + delay, peer, bytes))
+                }
                 _ => Some((process.now, peer, truth(honest, &request))),
             });
         }
@@ -177,6 +199,24 @@ fn a_long_commit_that_only_a_liar_holds_hides_nothing_that_others_hold() {
     }
 }
 
+/// A known issue. A peer that lacks the first damaged commit is not asked for the rest, and is no rival there.
+#[test]
+#[should_panic(expected = "a long commit covers what honest peers hold in short ones")]
+fn known_bug_a_liar_fills_damage_with_one_commit_if_the_others_lack_its_start() {
+    let sound = Machine::at_tip(&CHAIN, SETTINGS).0;
+    let (holder, machine, files) = (sound.backup(), sound.backup(), sound.files(".log"));
+    holder.data.remove(&files[3]).unwrap();
+    files[3..files.len() / 2].iter().for_each(|file| machine.data.remove(file).unwrap());
+    let holder = holder.start().unwrap().replica.reader;
+    let is_lost = |height: &Height| holder.history().commit(*height).is_err();
+    let lost = (1..CHAIN.tip.header.height.0).map(Height).rfind(is_lost).unwrap();
+
+    let mut process = machine.start().unwrap();
+    run(&mut process, &holder, one_commit_from(Timestamp(0)), 200);
+    let longest = longest_commit_from(process.history(), Height(lost.0 + 64));
+    assert!(longest <= 64, "a long commit covers what honest peers hold in short ones: {longest} steps");
+}
+
 #[test]
 fn a_liar_has_only_two_old_snapshots_stored_however_many_it_offers() {
     for serves_blocks in [false, true] {
@@ -238,4 +278,33 @@ fn a_new_disk_gets_the_blocks_that_follow_damage_at_their_only_holder() {
         let (held, offered) = (process.history().oldest(), after_first_commit(&holder, lost.next()));
         assert!(held <= offered, "it holds {held} on, and its peer offers {offered} on");
     }
+}
+
+/// A known issue. The wait for rivals also runs while they await their leads.
+#[test]
+#[should_panic(expected = "a long commit covers what honest peers hold in short ones")]
+fn known_bug_sixteen_liars_outlast_the_wait_for_honest_peers_with_shorter_commits() {
+    let chain = Chain::in_one_epoch_among(Committee::new(49), 120);
+    let retain = Some((chain.tip.header.time - chain.blocks()[0].header.time) * 2 / 3);
+    let [archive, pruned] = [SETTINGS, Settings { retain, ..SETTINGS }]
+        .map(|settings| Machine::at_tip(&chain, settings).1.replica.reader);
+    let mut process = new_disk_of(&chain, &archive, SETTINGS).run_to(usize::MAX);
+    let last = &chain.commits.last().unwrap().certificate;
+    let since = chain.blocks()[10].header.time;
+    // The first starts the wait, the next ones use up their leads, and the last ones pass it the turn.
+    let lie = |ValidatorId(liar), request| match request {
+        Request::History { .. } if (2..=13).contains(&liar) => {
+            Some(edited_from(&archive, &request, Vec::clear))
+        }
+        Request::History { .. } => Some(edited_from(&archive, &request, |page| {
+            page.iter_mut().for_each(|passage| _ = passage.end.take_if(|(its, _)| its != last));
+        })),
+        Request::Resumption { epoch, after, .. } => {
+            Some(truth(&archive, &Request::Resumption { epoch, after, since }))
+        }
+        _ => None,
+    };
+    run_among(16, &mut process, &pruned, (Duration::from_millis(650), lie), 400);
+    let longest = longest_commit_from(process.history(), Height(pruned.history().oldest().0 + 64));
+    assert!(longest <= 64, "a long commit covers what honest peers hold in short ones: {longest} steps");
 }
