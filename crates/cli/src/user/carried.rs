@@ -50,13 +50,16 @@ async fn block_that_ended(client: &Client, number: u64) -> Result<Option<Block>,
             Err(error) => return Err(error.into()),
         }
     }
-    if let Some(doubt @ Error::MaybePruned { .. }) = unread {
-        return Err(doubt.into());
+    match unread {
+        // Blocks from before a checkpoint count as pruned too, and only the detail says so.
+        Some(Error::Pruned { detail }) => {
+            let message = format!(
+                "it is too late for this motion, and the blocks that would show whether it was carried cannot be \
+                 read ({detail}): `switchyard status` shows what is in force"
+            );
+            Err(Failure::refused("pruned", message))
+        }
+        Some(doubt) => Err(doubt.into()),
+        None => Ok(Some(client.block(Height(after)).await?.block)),
     }
-    if unread.is_some() {
-        let message = "it is too late for this motion, and the blocks that would show whether it was carried are \
-                       pruned: `switchyard status` shows what is in force";
-        return Err(Failure::refused("pruned", message));
-    }
-    Ok(Some(client.block(Height(after)).await?.block))
 }

@@ -1,4 +1,5 @@
 use crate::fixture::*;
+use crate::recovery::approve;
 
 #[test]
 fn a_checkpoint_keeps_later_receipts_and_drops_those_of_a_pilot() {
@@ -46,4 +47,19 @@ fn a_payment_from_before_the_checkpoint_is_found_on_the_word_of_enough_validator
     let addresses = switchyard_client::Network::load(&folder.path("")).unwrap().validators;
     folder.write("network.toml", &folder.read("network.toml").replace(&addresses[1].api, &addresses[2].api));
     folder.run(&format!("{by_id} --timeout 2")).fails(3, "it takes the word of 2");
+}
+
+#[test]
+fn a_motion_from_before_the_checkpoint_is_refused_for_that_reason_and_found_without_it() {
+    let Net { folder, .. } = &Net::start(10);
+    let key = folder.run("keygen --out new.key").done()["public_key"].as_str().unwrap().to_owned();
+    folder.run(&format!("operator propose change.json --member 2 --public-key {key}")).done();
+    approve(folder, "operator approve change.json");
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    let first = folder.run("operator submit change.json --member 0").done();
+    folder.await_status(|status| status["epoch"] == 2);
+    folder.run("checkpoint --out checkpoint.json").done();
+    folder.run("operator submit change.json --member 1").fails(1, "older keys than those of the checkpoint");
+    std::fs::remove_file(folder.path("checkpoint.json")).unwrap();
+    assert_eq!(folder.run("operator submit change.json --member 1").done()["id"], first["id"]);
 }
