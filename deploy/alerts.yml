@@ -85,11 +85,11 @@ groups:
           summary: "{{ $labels.instance }} is not ready. Its /readyz lists the reasons."
 
       - alert: SwitchyardNoSpareVoter
-        expr: switchyard_voters == switchyard_quorum
+        expr: switchyard_voters == switchyard_quorum or (switchyard_voters > switchyard_quorum) <= switchyard_switch_quorum
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The network stalls if one more validator fails."
+          summary: "The network stalls, now or at the pending switch, if one more validator fails."
 
       - alert: SwitchyardHistoryIncomplete
         expr: switchyard_blocks_owed > 0

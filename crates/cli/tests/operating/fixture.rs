@@ -1,4 +1,5 @@
 use std::io::Write;
+use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use switchyard_client::{Client, Network, Options, read_genesis};
 use switchyard_crypto::HashDomain;
 use switchyard_harness::processes::Processes;
 use switchyard_harness::testnet::{Spec, validator_folder};
+use switchyard_node::Config;
 use switchyard_types::*;
 use tempfile::TempDir;
 
@@ -114,6 +116,14 @@ pub struct Net {
 impl Net {
     pub fn start(opening_balance: u64) -> Self {
         Self::of(4, opening_balance)
+    }
+
+    pub fn metric(&self, validator: ValidatorId, name: &str) -> u64 {
+        let config = Config::load(&self.processes.folder(validator).join("config.toml")).unwrap();
+        let mut stream = TcpStream::connect(config.listen.http).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let (page, start) = (std::io::read_to_string(stream).unwrap(), format!("switchyard_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse::<f64>().unwrap() as u64
     }
 
     pub fn of(validators: usize, opening_balance: u64) -> Self {

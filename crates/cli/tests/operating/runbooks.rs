@@ -112,7 +112,8 @@ fn of_two_new_keys_that_are_ordered_at_once_only_one_is_taken() {
 
 #[test]
 fn a_pending_switch_out_of_raft_leaves_no_margin_for_a_new_key() {
-    let Net { processes, folder } = &mut Net::of(7, 10);
+    let net = &mut Net::of(7, 10);
+    let Net { processes, folder } = net;
     folder.run("switch now --to raft --in-blocks 2").done();
     folder.run("switch propose motion.json --to pbft --in-blocks 100000").done();
     (0..5).for_each(|member| _ = folder.run(&format!("switch approve motion.json --member {member}")).done());
@@ -122,4 +123,5 @@ fn a_pending_switch_out_of_raft_leaves_no_margin_for_a_new_key() {
     assert_eq!((&status["may_fail"], &status["switch_quorum"]), (&json!(0), &json!(6)));
     folder.run("keygen --out next.key").done();
     folder.run("validator rekey --member 0 --new-key next.key").fails(3, "5 others vote, and it takes 6");
+    assert_eq!((0..6).map(|validator| net.metric(ValidatorId(validator), "switch_quorum")).max(), Some(6));
 }

@@ -1,13 +1,10 @@
 //! Names over days, on a network that prunes.
 
-use std::io::Write;
-use std::net::TcpStream;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use rustix::process::Signal;
 use switchyard_client::{Cause, Client, Network, Options, now};
-use switchyard_node::Config;
 use switchyard_types::*;
 
 use crate::calendar::{Calendar, DAY, OPENING, PAYERS};
@@ -154,16 +151,7 @@ fn a_changed_file_sends_nothing_whichever_payer_it_shares_with_the_first() {
 
 /// The highest count that a validator's metrics give.
 fn names_refused(calendar: &Calendar) -> u64 {
-    let count = |validator| {
-        let config = Config::load(&calendar.net.processes.folder(ValidatorId(validator)).join("config.toml"));
-        let mut stream = TcpStream::connect(config.unwrap().listen.http).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        let page = std::io::read_to_string(stream).unwrap();
-        page.lines()
-            .find_map(|line| line.strip_prefix("switchyard_names_refused_total ")?.parse().ok())
-            .unwrap()
-    };
-    (0..4).map(count).max().unwrap()
+    (0..4).map(|validator| calendar.net.metric(ValidatorId(validator), "names_refused_total")).max().unwrap()
 }
 
 /// Accounts 0 and 4 are at one member.

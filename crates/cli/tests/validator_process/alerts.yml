@@ -42,6 +42,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="SwitchyardStalled", severity="page"}', value: 1 }
 
+  - name: a voter to spare under raft, but none for the switch out of it
+    interval: 1m
+    input_series:
+      - { series: 'switchyard_voters', values: 7+0x19 6+0x40 }
+      - { series: 'switchyard_quorum', values: 4+0x60 }
+      - { series: 'switchyard_switch_quorum', values: 6+0x60 }
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="SwitchyardNoSpareVoter", severity="warning"}', value: 1 }
+
   - name: a disk that fills in three hours
     interval: 1m
     input_series:

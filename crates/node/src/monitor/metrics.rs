@@ -10,6 +10,7 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use switchyard_engine::{EngineStatus, PeerStatus, Phase};
+use switchyard_types::{Committee, Switch};
 
 use super::{Monitor, Snapshot, Surroundings};
 
@@ -99,6 +100,10 @@ impl Page<'_> {
         self.gauge("voting", "1 while this validator votes", u8::from(engine.phase == Phase::Voting));
         self.gauge("voters", "Live voting validators", engine.voters as f64);
         self.gauge("quorum", "Voters that a certificate needs", engine.quorum as f64);
+        let committee = Committee::new(engine.peers.len());
+        let needed = |switch: &Switch| committee.sealers_needed(engine.model, switch.model);
+        let switch_quorum = engine.pending_switch.as_ref().map_or(0, needed);
+        self.gauge("switch_quorum", "Voters that the pending switch needs, or 0", switch_quorum as f64);
         self.gauge(
             "waiting_seconds",
             "How long work has waited for a certificate",
