@@ -10,7 +10,6 @@ pub mod manifests;
 pub mod pool;
 pub mod quarantine;
 mod reports;
-mod sought;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -32,9 +31,9 @@ use self::quarantine::Quarantine;
 use self::reports::Reports;
 use self::window::Window;
 use crate::budget::PIPELINE_BYTES_MAX;
-use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER, TICK};
+use crate::tuning::{LATE_BATCH_INTERVAL_MAX, QUEUEING_MAX, REPORT_AFTER};
 use crate::wire::{Heartbeat, Holdings, Overdue, Rank, Request};
-use crate::{Room, Set};
+use crate::{Map, Room, Set};
 
 const PIPELINE_BYTES_MIN: usize = 1 << 20;
 /// About 130,000 transfers a second. Four cores check that many with some to spare, and a dealer's link carries them.
@@ -182,13 +181,15 @@ impl Mempool {
     /// Takes a reported batch that the leader has fetched. It displaces its origin's others if need be.
     pub fn add_reported(&mut self, outlook: &Outlook, batch: &Batch, from: ValidatorId, rank: Rank) -> bool {
         let mut lacking = self.reports.vouched(batch.id(), outlook);
-        lacking.retain(|&named| !self.pool.is_queued(named));
+        // One that was asked for a proposal's sake may never have heard the rank.
+        let is_ranked = |named| rank.number > 0 || self.reports.is_held_by(named, from);
+        lacking.retain(|&named| !self.pool.is_queued(named) && is_ranked(named));
         for &named in &lacking {
-            self.reports.sought.note_answered(named);
-            self.pool.make_room(named);
+            let is_available = self.reports.is_available(named, outlook);
+            self.pool.make_room(named, is_available);
             self.add(outlook.now, batch.clone(), from, Some(named.source));
             // Otherwise the next one to come would displace it.
-            if self.reports.is_available(named, outlook) {
+            if is_available {
                 self.pool.mark_newest_available(named);
             }
             self.pool.rank(named, rank);
@@ -259,12 +260,8 @@ impl Mempool {
         self.quarantine.take_names(self.me, self.quarantine.named(outlook.now));
         self.quarantine.review(outlook.now, live, &self.pool);
         self.reports.count(live, |id| self.pool.committed_after(id));
-        let sought_since = self.reports.review_sought(outlook, |batch| self.pool.is_lacking(batch));
-        // A leader asks at the first tick after the reports have come.
-        let is_held_back =
-            |origin, since| sought_since.get(&origin).is_some_and(|&sought| sought <= since + TICK);
         self.pool.mark_available(|batch| self.reports.is_available(batch, outlook))
-            | self.pool.release(outlook.now, outlook.round_trip, is_held_back)
+            | self.pool.release(|batch, before| self.reports.goes_without(batch, before))
     }
 
     pub fn manifests(&self) -> &Manifests {
@@ -283,9 +280,11 @@ impl Mempool {
         progress: &Progress,
         height: Height,
     ) -> (Vec<Overdue>, Vec<Holdings>) {
-        let holdings = self.reports.manifests.holdings(|origin| {
-            let checked = self.pool.queue(origin).filter(|queued| self.pool.checked(queued.id).is_some());
-            checked.map(|queued| (queued.id, queued.available)).collect()
+        let holdings = self.reports.manifests.holdings(|origin, manifest| {
+            let is_checked = |id| self.pool.checked(id).is_some();
+            let ripe = self.pool.ripe(origin, |id| is_checked(id) && manifest.binary_search(&id).is_ok());
+            let checked = self.pool.queue(origin).filter(|queued| is_checked(queued.id));
+            checked.map(|queued| (queued.id, ripe.contains(&queued.id))).collect()
         });
         let is_late = |source, queued: &Queued| {
             let patience = if progress.proposed.contains(&queued.id) { PROPOSED_PATIENCE } else { 1 };
@@ -340,9 +339,23 @@ impl Mempool {
             }),
         );
         overdue.truncate(self.reports.list_len_beside(&holdings));
+        self.call_only_ripe(&mut overdue);
         self.reports.take(self.me, &overdue, height);
         self.reports.manifests.take_holdings(self.me, &holdings, height);
         (overdue, holdings)
+    }
+
+    /// Rule 5 of the [reports], for a list that has been cut to its length.
+    fn call_only_ripe(&self, overdue: &mut [Overdue]) {
+        let called = overdue.iter().filter(|its| its.available);
+        let listed: Set<_> = called.map(|its| (its.batch.source, its.batch.id)).collect();
+        let mut ripe = Map::default();
+        for Overdue { batch: BatchRef { id, source }, available } in
+            overdue.iter_mut().filter(|its| its.available)
+        {
+            let of_origin = || self.pool.ripe(*source, |id| listed.contains(&(*source, id)));
+            *available = ripe.entry(*source).or_insert_with(of_origin).contains(id);
+        }
     }
 
     /// How many of its late batches this validator should show everybody. Any more would not be reported.

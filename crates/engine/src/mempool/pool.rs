@@ -4,14 +4,13 @@
 //! then it counts against the proposals' room. A pinned batch is taken from anybody, since its id proves it.
 //!
 //! Each origin's batches are proposed in the order of their [`Rank`]s, however they arrive. One waits for the batch
-//! before it. A lying origin could name one that never comes, and the leader would owe what it does not propose. So a
-//! batch that has been available for a round trip waits only for what the leader is [sure to get](super::sought).
+//! before it, and no timer ends that wait. A lying origin could name one that never comes, so a batch is *released* once
+//! the [reports](super::reports) show that there is nothing to wait for.
 //!
 //! A *doubted* batch may pay under a name that the ledger has forgotten. Where validators can lie it is in no queue, so
 //! it is neither proposed nor reported. It stays while it is pinned, since others may know better and certify it.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
 use switchyard_types::limits::PROPOSAL_BATCHES_MAX;
 use switchyard_types::*;
@@ -30,6 +29,7 @@ const PINNED_ORIGINS_MAX: usize = 2;
 /// being reported.
 const SHORT_QUEUE_MAX: usize = 64;
 /// A leader looks past so many batches that wait for another, such as those that an origin left when it crashed.
+/// Beyond them it looks only at available ones.
 const WAITING_PASSED_MAX: usize = 64;
 
 pub struct Pooled {
@@ -53,10 +53,10 @@ pub struct Queued {
     /// A quorum is known to hold the batch.
     pub available: bool,
     pub rank: Rank,
-    /// When it was first found to be available.
-    available_since: Option<Time>,
-    /// It waits for no other batch, and none is put before it.
+    /// It waits for no other batch, whatever its rank says.
     is_released: bool,
+    /// It is available, and so are all that it waits for. None is put before it, and none displaces it.
+    is_ripe: bool,
     /// Lower turns are checked and proposed first.
     turn: u64,
 }
@@ -206,8 +206,8 @@ impl Pool {
                 since: now,
                 available: false,
                 rank: Rank::default(),
-                available_since: None,
                 is_released: false,
+                is_ripe: false,
                 turn,
             });
             share.loose_bytes += if pinned { 0 } else { cost(id) };
@@ -222,8 +222,7 @@ impl Pool {
         let Some(mut place) = found else { return };
         queue[place].rank = rank;
         self.held.get_mut(&batch.id).expect("a queued batch is held").rank = rank;
-        let is_earlier =
-            |queued: &Queued| queued.is_released || (1..=rank.number).contains(&queued.rank.number);
+        let is_earlier = |queued: &Queued| queued.is_ripe || (1..=rank.number).contains(&queued.rank.number);
         let later = queue.range(..place).rev().take_while(|queued| !is_earlier(queued));
         let steps = (1..).zip(later).filter(|(_, queued)| queued.rank.number > 0).last();
         for _ in 0..steps.map_or(0, |(steps, _)| steps) {
@@ -233,32 +232,61 @@ impl Pool {
         }
     }
 
-    /// Releases each batch that has been available for `patience`, and all before it, unless its origin's
-    /// batches that have been available since then are held back. True if any was waiting.
-    pub fn release(
-        &mut self,
-        now: Time,
-        patience: Duration,
-        is_held_back: impl Fn(ValidatorId, Time) -> bool,
-    ) -> bool {
+    /// The batch that must be in the chain before this one, unless that is known to be committed.
+    fn awaited(&self, queued: &Queued) -> Option<BatchId> {
+        queued.rank.after.filter(|before| !queued.is_released && !self.committed.contains_key(before))
+    }
+
+    /// Those of the origin's available batches that are `listed`, and wait for none but each other.
+    pub fn ripe(&self, origin: ValidatorId, is_listed: impl Fn(BatchId) -> bool) -> Set<BatchId> {
+        let mut listed: Vec<_> =
+            self.queue(origin).filter(|its| its.available && is_listed(its.id)).collect();
+        listed.sort_by_key(|queued| queued.rank.number);
+        let mut ripe = Set::default();
+        for queued in listed {
+            if self.awaited(queued).is_none_or(|before| ripe.contains(&before)) {
+                ripe.insert(queued.id);
+            }
+        }
+        ripe
+    }
+
+    /// Releases each available batch that `goes_without` the one that it waits for, and notes which are ripe. Ranks
+    /// whose numbers do not rise could form a ring, and bind nobody. True if any batch was released.
+    pub fn release(&mut self, goes_without: impl Fn(BatchRef, BatchId) -> bool) -> bool {
         let mut is_news = false;
-        for (origin, share) in (0..).map(ValidatorId).zip(&mut self.shares) {
-            let mut is_due = false;
-            for queued in share.queue.iter_mut().rev().take_while(|queued| !queued.is_released) {
-                let since = queued.available.then(|| *queued.available_since.get_or_insert(now));
-                is_due |= since.is_some_and(|since| now - since >= patience && !is_held_back(origin, since));
-                queued.is_released = is_due;
-                is_news |= is_due && queued.rank.after.is_some();
+        for source in (0..self.shares.len() as u16).map(ValidatorId) {
+            let available = || self.queue(source).filter(|queued| queued.available);
+            let numbers: Map<_, _> = available().map(|queued| (queued.id, queued.rank.number)).collect();
+            let is_void = |queued: &&Queued| {
+                self.awaited(queued).is_some_and(|before| {
+                    numbers.get(&before).is_some_and(|number| *number >= queued.rank.number)
+                        || goes_without(BatchRef { id: queued.id, source }, before)
+                })
+            };
+            let released: Set<_> = available().filter(is_void).map(|queued| queued.id).collect();
+            is_news |= !released.is_empty();
+            for queued in self.shares[source.index()].queue.iter_mut().filter(|queued| queued.available) {
+                queued.is_released |= released.contains(&queued.id);
+            }
+            let ripe = self.ripe(source, |_| true);
+            for queued in self.shares[source.index()].queue.iter_mut().filter(|queued| queued.available) {
+                queued.is_ripe = ripe.contains(&queued.id);
             }
         }
         is_news
     }
 
-    /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available.
-    pub fn make_room(&mut self, batch: BatchRef) {
+    /// Drops the origin's newest batches until `batch` fits, but none that is pinned or available. For one that
+    /// `is_available` itself, those go next that have waited longest for a batch which is not.
+    pub fn make_room(&mut self, batch: BatchRef, is_available: bool) {
         while !self.fits(batch.source, batch.id) {
-            let is_spare = |queued: &&Queued| !queued.available && !self.is_pinned(queued.id);
-            let Some(id) = self.queue(batch.source).rfind(is_spare).map(|queued| queued.id) else { return };
+            let loose = || self.queue(batch.source).filter(|queued| !self.is_pinned(queued.id));
+            let is_stuck =
+                |queued: &&Queued| is_available && !queued.is_ripe && self.awaited(queued).is_some();
+            let stuck = || loose().filter(is_stuck).min_by_key(|queued| queued.since);
+            let spare = loose().rfind(|queued| !queued.available).or_else(stuck);
+            let Some(id) = spare.map(|queued| queued.id) else { return };
             self.dequeue(id, batch.source);
         }
     }
@@ -397,27 +425,39 @@ impl Pool {
         mut bytes_max: usize,
         eligible: impl Fn(ValidatorId, &Queued) -> bool,
     ) -> Vec<BatchRef> {
-        let next = |source: ValidatorId, from: usize, taken: &Set<BatchId>| {
-            let rest = (from..).zip(self.shares[source.index()].queue.range(from..));
-            let is_met = |before| taken.contains(&before) || self.committed.contains_key(&before);
-            let is_free = |queued: &Queued| queued.is_released || queued.rank.after.is_none_or(is_met);
-            let rest = rest.filter(|(_, queued)| !taken.contains(&queued.id) && eligible(source, queued));
-            let first = rest.take(WAITING_PASSED_MAX).find(|(_, queued)| is_free(queued));
-            let (place, queued) = first.filter(|(_, queued)| self.checked(queued.id).is_some())?;
-            Some((queued.turn, source, place, queued.id))
+        // Those that were passed over, each under the batch that it waits for.
+        let mut passed = Map::default();
+        let next = |source: ValidatorId, from: usize, taken: &Set<BatchId>, passed: &mut Map<_, _>| {
+            let mut waiting = 0;
+            for (place, queued) in (from..).zip(self.shares[source.index()].queue.range(from..)) {
+                let is_in_sight = waiting < WAITING_PASSED_MAX || queued.available;
+                if is_in_sight && !taken.contains(&queued.id) && eligible(source, queued) {
+                    let Some(before) = self.awaited(queued).filter(|before| !taken.contains(before)) else {
+                        return self.checked(queued.id).map(|_| (queued.turn, source, place, queued.id));
+                    };
+                    waiting += 1;
+                    passed.entry((source, before)).or_insert_with(Vec::new).push(queued.id);
+                }
+            }
+            None
         };
         let sources = (0..self.shares.len() as u16).map(ValidatorId);
-        let mut heads: BTreeSet<_> = sources.filter_map(|source| next(source, 0, &taken)).collect();
+        let mut heads: BTreeSet<_> =
+            sources.filter_map(|source| next(source, 0, &taken, &mut passed)).collect();
         let mut selected = Vec::new();
-        while let Some((_, source, place, id)) =
-            heads.pop_first().filter(|_| selected.len() < PROPOSAL_BATCHES_MAX)
-        {
-            if taken.insert(id) {
-                let Some(left) = bytes_max.checked_sub(id.bytes as usize) else { break };
-                bytes_max = left;
-                selected.push(BatchRef { id, source });
+        while let Some((_, source, place, head)) = heads.pop_first() {
+            let mut free = vec![head];
+            while let Some(id) = free.pop() {
+                if self.checked(id).is_some() && taken.insert(id) {
+                    if id.bytes as usize > bytes_max || selected.len() == PROPOSAL_BATCHES_MAX {
+                        return selected;
+                    }
+                    bytes_max -= id.bytes as usize;
+                    selected.push(BatchRef { id, source });
+                    free.extend(passed.remove(&(source, id)).into_iter().flatten());
+                }
             }
-            heads.extend(next(source, place + 1, &taken));
+            heads.extend(next(source, place + 1, &taken, &mut passed));
         }
         selected
     }

@@ -147,27 +147,108 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
 }
 
+/// Holds batches of the `source` that each follow the one before, and the first follows `after`.
+fn hold_chain(
+    mempool: &mut Mempool,
+    source: ValidatorId,
+    mut after: Option<BatchId>,
+    batches: &[Batch],
+) -> Vec<BatchRef> {
+    let link = |(number, batch): (u64, &Batch)| {
+        let held = hold(mempool, source, batch.clone());
+        mempool.pool.rank(held, Rank { number, after: after.replace(held.id) });
+        held
+    };
+    (10..).zip(batches).map(link).collect()
+}
+
+fn hear_all(mempool: &mut Mempool, from: &[ValidatorId], batches: &[BatchRef], available: bool) {
+    let overdue = batches.iter().map(|&batch| Overdue { batch, available }).collect();
+    let heartbeat = Heartbeat { overdue, ..Heartbeat::default() };
+    from.iter().for_each(|&from| mempool.take_heartbeat(from, &heartbeat));
+    mempool.review(&outlook(Time(0)), committee().validators().collect());
+}
+
 /// Its one honest holder may be the farthest of all, while the leader's deadline goes by the nearest quorum.
 #[test]
-fn a_leader_waits_for_no_batch_that_only_liars_and_one_other_hold() {
+fn a_leader_that_owes_a_batch_waits_for_none_that_only_liars_and_one_other_call_available() {
     let (committee, now) = (Committee::new(7), Time(0));
-    let (mut leader, outlook) =
-        (Mempool::new(ME, committee, SHARE_BYTES, 1), Outlook { quorum: 5, liars_max: 2, ..outlook(now) });
-    let overdue =
-        vec![Overdue { batch: BatchRef { id: batch(0, 100).id(), source: LIAR }, available: false }];
-    for (holder, is_awaited) in [(1, false), (2, false), (3, false), (4, true)] {
-        leader.take_heartbeat(
-            ValidatorId(holder),
-            &Heartbeat { overdue: overdue.clone(), ..Heartbeat::default() },
-        );
+    let outlook = Outlook { quorum: 5, liars_max: 2, ..outlook(now) };
+    let hidden = BatchRef { id: batch(0, 100).id(), source: LIAR };
+    for (holders, is_awaited) in [(1, false), (2, false), (3, false), (4, false), (5, true)] {
+        let mut leader = Mempool::new(ME, committee, SHARE_BYTES, 1);
+        let owed = hold_chain(&mut leader, LIAR, Some(hidden.id), &[batch(1, 100)])[0];
+        for caller in 1..=5 {
+            let called = [owed].into_iter().chain((caller <= holders).then_some(hidden));
+            let overdue = called.map(|batch| Overdue { batch, available: true }).collect();
+            leader.take_heartbeat(ValidatorId(caller), &Heartbeat { overdue, ..Heartbeat::default() });
+        }
         leader.review(&outlook, committee.validators().collect());
-        leader.asks(&outlook);
-        assert_eq!(
-            leader.reports.review_sought(&outlook, |_| true).contains_key(&LIAR),
-            is_awaited,
-            "{holder} holders"
-        );
+        assert_eq!(leader.select(Set::default(), 0, None).is_empty(), is_awaited, "{holders} holders");
     }
+}
+
+#[test]
+fn no_time_ends_the_wait_for_the_batch_before() {
+    let (mut leader, first) = (mempool(), batch(0, 100));
+    let second = hold_chain(&mut leader, ORIGIN, Some(first.id()), &[batch(1, 100)])[0];
+    hear(&mut leader, &[ORIGIN, OTHER, LIAR], second, false);
+    let proposed = time_until(|now| {
+        leader.review(&outlook(now), committee().validators().collect());
+        !leader.select(Set::default(), 0, None).is_empty()
+    });
+    assert_eq!(proposed, None);
+    let first = hold(&mut leader, ORIGIN, first);
+    assert_eq!(leader.select(Set::default(), 0, None), [first, second]);
+}
+
+#[test]
+fn a_batch_is_called_available_only_beside_the_one_before_or_after_its_commit() {
+    let mut follower = mempool();
+    let batches =
+        hold_chain(&mut follower, ORIGIN, None, &Vec::from_iter((0..9).map(|number| batch(number, 100))));
+    follower.take_manifest(ORIGIN, batches[1..].iter().map(|batch| batch.id).collect(), Some(Time(0)));
+    // The origin's own choice pushes the first out of the list, and the manifest leaves it out too.
+    hear_all(&mut follower, &[ORIGIN, OTHER, LIAR], &batches, false);
+    hear_all(&mut follower, &[ORIGIN], &batches[1..], false);
+    let called = |follower: &mut Mempool| {
+        let (overdue, holdings) = follower.report(&outlook(Time(0)), &idle(), Height(0));
+        (overdue.iter().filter(|its| its.available).count(), holdings[0].available[0].count_ones())
+    };
+    assert_eq!(called(&mut follower), (0, 0));
+    commit(&mut follower.pool, batches[0]);
+    assert_eq!(called(&mut follower), (8, 8));
+}
+
+#[test]
+fn ranks_that_form_a_ring_hold_up_no_batch_that_is_owed() {
+    let (mut leader, ring) = (mempool(), [batch(0, 100), batch(1, 100)]);
+    let ring = hold_chain(&mut leader, LIAR, Some(ring[1].id()), &ring);
+    hear_all(&mut leader, &[ORIGIN, OTHER], &ring, true);
+    assert_eq!(leader.select(Set::default(), 0, None), ring);
+}
+
+#[test]
+fn batches_that_wait_for_ever_keep_an_owed_one_neither_out_of_sight_nor_out_of_the_share() {
+    let (mut leader, owed) = (mempool(), batch(999, BATCH_BYTES_MAX));
+    let stuck: Vec<_> = (1..=200).map(|number| batch(number, SHARE_BYTES / 200 - 400)).collect();
+    let stuck = hold_chain(&mut leader, LIAR, Some(batch(0, 100).id()), &stuck);
+    hear_all(&mut leader, &[ORIGIN, OTHER, LIAR], &stuck, false);
+    let named = BatchRef { id: owed.id(), source: LIAR };
+    hear(&mut leader, &[ORIGIN, OTHER], named, true);
+    assert!(leader.add_reported(&outlook(Time(0)), &owed, OTHER, Rank { number: 999, after: None }));
+    leader.pool.get_mut(named.id).unwrap().checked = true;
+    assert_eq!(leader.select(Set::default(), 0, None), [named]);
+    assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
+}
+
+#[test]
+fn a_leader_takes_no_batch_without_its_rank_from_one_that_does_not_report_it() {
+    let (mut leader, late) = (mempool(), batch(0, 100));
+    hear(&mut leader, &[ORIGIN, OTHER], BatchRef { id: late.id(), source: ORIGIN }, false);
+    let taken =
+        [LIAR, OTHER].map(|from| leader.add_reported(&outlook(Time(0)), &late, from, Rank::default()));
+    assert_eq!(taken, [false, true]);
 }
 
 #[test]

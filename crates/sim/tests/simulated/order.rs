@@ -92,6 +92,29 @@ fn batches_keep_their_order_when_just_a_quorum_is_up_and_the_leader_loses_some()
     }
 }
 
+/// Its peers have to fetch its batches, so the origin is put in quarantine. Each lacks other batches than the rest.
+#[test]
+fn batches_keep_their_order_when_each_line_of_their_origins_loses_most() {
+    for protocol in switchyard_modules::all() {
+        for stride in [2, 3, 5, 7] {
+            let mut cluster = evenly_spread(protocol.name, 4, millis(2));
+            println!("{} with a stride of {stride}", protocol.name);
+            let origin = cluster.others(&[cluster.leader().unwrap()])[0];
+            let (peers, mut cut) = (cluster.others(&[origin]), None);
+            cluster.run_for(seconds(5));
+            expect_order(&mut cluster, origin, |cluster, number| {
+                cut.take().into_iter().for_each(|cut| cluster.lift(cut));
+                let mut losing = peers.clone();
+                losing.rotate_left(number / stride % 3);
+                losing.truncate(if number < 119 { number * stride % 11 % 4 } else { 0 });
+                cut = Some(
+                    cluster.impose(Rule::one_way(&[origin], &losing, Effect::Lose).only(&[Topic::Batch])),
+                );
+            });
+        }
+    }
+}
+
 #[test]
 fn batches_keep_their_order_when_the_leader_dies_with_some_proposed() {
     from_a_follower(|cluster, origin, leader| {
