@@ -19,3 +19,4 @@ Measuring by the nearest f + 1, which liars cannot lengthen, would reorder hones
 By reading, liars might also use up a near holder's ration for answers. That was not run.
 
 **Cost.** Where at most f near validators hold a batch that the leader has lost, and all of those are slow, a later batch can overtake it. The leader cannot tell that from the attack.
+[A later fix](a-stream-overtaken-on-a-narrow-line.md) removed the searches' waits, and this cost with them. The leader still asks near holders first.

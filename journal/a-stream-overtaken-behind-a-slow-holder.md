@@ -23,3 +23,5 @@ A leader's own report can make a batch available one holder sooner than its pred
 **A bug in the fix.** I reckoned that an answer takes a round trip, but that is the trip to a quorum. A model had two liars of seven give their batches to one far validator alone, and the honest leader was deposed.
 Where validators can lie, a leader now waits only for a batch that is available or one report short. `a_leader_waits_for_no_batch_that_only_liars_and_one_other_hold` shows it.
 A second reader showed that this is only part of a cure. Among four validators every vouched batch is one report short, and in larger networks the holders asked can still be the liars and one far validator. [Both were then shown and mended](a-far-holder-cost-the-leader-its-place.md).
+
+**Since replaced** by [a rule without a timer](a-stream-overtaken-on-a-narrow-line.md).

@@ -454,10 +454,10 @@ impl Mempool {
         self.reports.waiting_origins().len() > self.committee.liars_max()
     }
 
-    /// When the oldest available batch came.
+    /// When the oldest available batch came, unless it waits for one that is not.
     pub fn oldest_available(&self) -> Option<Time> {
         let oldest = self.committee.validators().filter_map(|origin| self.pool.queue(origin).next());
-        oldest.filter(|queued| queued.available).map(|queued| queued.since).min()
+        oldest.filter(|queued| queued.is_ripe).map(|queued| queued.since).min()
     }
 
     pub fn sweep(&mut self, now: Time) {

@@ -56,7 +56,7 @@ pub struct Queued {
     /// It waits for no other batch, whatever its rank says.
     is_released: bool,
     /// It is available, and so are all that it waits for. None is put before it, and none displaces it.
-    is_ripe: bool,
+    pub is_ripe: bool,
     /// Lower turns are checked and proposed first.
     turn: u64,
 }
