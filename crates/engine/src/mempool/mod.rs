@@ -181,9 +181,8 @@ impl Mempool {
     /// Takes a reported batch that the leader has fetched. It displaces its origin's others if need be.
     pub fn add_reported(&mut self, outlook: &Outlook, batch: &Batch, from: ValidatorId, rank: Rank) -> bool {
         let mut lacking = self.reports.vouched(batch.id(), outlook);
-        // One that was asked for a proposal's sake may never have heard the rank.
-        let is_ranked = |named| rank.number > 0 || self.reports.is_held_by(named, from);
-        lacking.retain(|&named| !self.pool.is_queued(named) && is_ranked(named));
+        // The answer may be a late one to a proposal's request, from a validator that never heard the rank.
+        lacking.retain(|&named| !self.pool.is_queued(named) && rank.number > 0);
         for &named in &lacking {
             let is_available = self.reports.is_available(named, outlook);
             self.pool.make_room(named, is_available);

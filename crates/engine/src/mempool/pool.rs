@@ -40,7 +40,7 @@ pub struct Pooled {
     pub origins: ValidatorSet,
     /// An origin that says it has sent the batch to everybody.
     pub spread_by: Option<ValidatorId>,
-    /// The last that a sender gave it, for a leader that fetches it.
+    /// The last that a sender gave it, for a leader that fetches it. Its number is 0 only if it has been in no queue.
     pub rank: Rank,
     refreshed: Time,
 }
@@ -198,6 +198,7 @@ impl Pool {
         held.is_doubted &= origin != Some(self.me);
         if let Some(origin) = origin.filter(|&origin| !held.origins.contains(origin) && !held.is_doubted) {
             held.origins.insert(origin);
+            held.rank.number = held.rank.number.max(1);
             // Self-clocked fair queuing: a batch's turn is its origin's backlog in bytes, from the present turn.
             let turn = self.last_turn(origin).max(self.turn_served) + cost(id) as u64;
             let share = &mut self.shares[origin.index()];

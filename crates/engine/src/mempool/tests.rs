@@ -11,6 +11,7 @@ const OTHER: ValidatorId = ValidatorId(2);
 const LIAR: ValidatorId = ValidatorId(3);
 const SHARE_BYTES: usize = 1 << 20;
 const TRIP: Duration = ms(100);
+const FIRST: Rank = Rank { number: 1, after: None };
 
 fn committee() -> Committee {
     Committee::new(4)
@@ -140,7 +141,7 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     // The follower has also heard the liar, which tells the leader nothing.
     hear(&mut leader, &[ORIGIN, OTHER], named, true);
     assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0))).into_keys()), [ORIGIN, OTHER]);
-    assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER, Rank::default()));
+    assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER, FIRST));
     leader.pool.get_mut(named.id).unwrap().checked = true;
     hear(&mut leader, &[], named, true);
     assert_eq!(leader.select(Set::default(), 0, None), [named]);
@@ -243,11 +244,14 @@ fn batches_that_wait_for_ever_keep_an_owed_one_neither_out_of_sight_nor_out_of_t
 }
 
 #[test]
-fn a_leader_takes_no_batch_without_its_rank_from_one_that_does_not_report_it() {
-    let (mut leader, late) = (mempool(), batch(0, 100));
+fn a_leader_takes_a_reported_batch_only_from_one_that_has_had_it_from_its_origin() {
+    let (mut leader, mut holder, late) = (mempool(), mempool(), batch(0, 100));
     hear(&mut leader, &[ORIGIN, OTHER], BatchRef { id: late.id(), source: ORIGIN }, false);
-    let taken =
-        [LIAR, OTHER].map(|from| leader.add_reported(&outlook(Time(0)), &late, from, Rank::default()));
+    holder.pool.pin(late.id());
+    let taken = [None, Some(ORIGIN)].map(|origin| {
+        holder.add(Time(0), late.clone(), ORIGIN, origin);
+        leader.add_reported(&outlook(Time(0)), &late, OTHER, holder.pool.get(late.id()).unwrap().rank)
+    });
     assert_eq!(taken, [false, true]);
 }
 
@@ -449,7 +453,7 @@ fn whatever_a_manifest_makes_owed_the_leader_fetches_and_proposes_despite_a_riva
     leader.take_manifest(LIAR, vec![batch(999, 100).id()], Some(Time(0)));
     assert_eq!(Vec::from_iter(leader.asks(&now).values().map(Vec::len)), [500, 500]);
     for batch in &batches {
-        assert!(leader.add_reported(&now, batch, OTHER, Rank::default()));
+        assert!(leader.add_reported(&now, batch, OTHER, FIRST));
         leader.pool.get_mut(batch.id()).unwrap().checked = true;
     }
     hear_holdings(&mut leader, &[], &[]);
@@ -483,7 +487,7 @@ fn the_batches_of_a_manifest_do_not_displace_each_other_from_a_full_share() {
     decoys.find(|decoy| leader.add(Time(0), decoy.clone(), LIAR, Some(LIAR)) == Arrival::NoRoom);
     hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings);
     leader.take_manifest(LIAR, batches.iter().map(Batch::id).collect(), None);
-    batches.iter().for_each(|batch| assert!(leader.add_reported(&now, batch, OTHER, Rank::default())));
+    batches.iter().for_each(|batch| assert!(leader.add_reported(&now, batch, OTHER, FIRST)));
     assert_eq!(batches.iter().filter(|batch| leader.pool.get(batch.id()).is_some()).count(), 500);
 }
 
