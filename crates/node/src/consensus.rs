@@ -70,6 +70,7 @@ impl<R: Interposer> Consensus<'_, R> {
             if now >= next_deliveries {
                 next_deliveries = now + DELIVERIES_INTERVAL;
                 self.engine.handle(now, Input::Deliveries(self.transport.sample().collect()));
+                self.transport.set_line_full(self.engine.is_line_full());
             }
             self.engine.flush(now, &mut outputs);
             if let Some(epochs) =
@@ -136,6 +137,7 @@ impl<R: Interposer> Consensus<'_, R> {
                     self.transport.pin(self.engine.epochs());
                 }
             }
+            Output::Withdrawn { batch, places, rest } => self.gateway.withdrawn(batch, places, rest),
             Output::Dropped { batch, reason, sent } => self.gateway.dropped(batch, reason, sent),
             Output::ReadSettled { token, height } => self.gateway.read_settled(token, height),
             Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),

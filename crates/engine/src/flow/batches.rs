@@ -28,9 +28,9 @@ impl Core {
 
     pub fn intake(&self) -> Result<Room, DropReason> {
         self.may_submit()?;
-        let (room, waiting_bytes) = (self.mempool.room(), self.mempool.pool.own_loose_bytes());
-        Some(self.peers.line.narrow(self.now, room, self.copies(), waiting_bytes))
-            .filter(|room| room.bytes > 0)
+        let waiting_bytes = self.is_carrying().then(|| self.mempool.pool.own_loose_bytes());
+        Some(self.peers.line.narrow(self.now, self.mempool.room(), self.copies(), waiting_bytes))
+            .filter(|room| room.bytes > 0 && !self.peers.line.is_too_soon(self.now, room))
             .ok_or(DropReason::Busy)
     }
 
@@ -97,12 +97,12 @@ impl Core {
         }
     }
 
-    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: &[BatchId]) {
+    pub fn on_checked(&mut self, job: u64, verdicts: Vec<Option<Verified<Batch>>>, doubted: &[Doubt]) {
         for (sent, verdict) in self.mempool.checker.finish(self.now, job).into_iter().zip(verdicts) {
             match verdict {
                 Some(_) => {
                     self.mark_checked(sent.id);
-                    self.note_doubt(sent.id, doubted.contains(&sent.id));
+                    self.take_doubt(sent.id, doubted.iter().find(|doubt| doubt.batch == sent.id));
                 }
                 None => {
                     self.mempool.pool.remove(sent.id);
