@@ -53,10 +53,16 @@ pub fn proof_of_recovery(epochs: &EpochChain, era: Era) -> Vec<Handoff> {
 
 impl Lineages {
     /// Takes a chain that has been checked, if it stands in place of `own` and of any that was taken before.
-    pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain) {
-        if own.gives_way_to(&theirs, None) && theirs.newest_recovery() > self.newest_recovery(own) {
+    pub fn learn(&mut self, own: &EpochChain, theirs: EpochChain, decision: Option<&Approved<Decision>>) {
+        if own.gives_way_to(&theirs, decision) && theirs.newest_recovery() > self.newest_recovery(own) {
             self.later = Some(theirs);
         }
+    }
+
+    /// `peer` holds `theirs`, which lacks this validator's newest block.
+    pub fn note_holder(&mut self, peer: ValidatorId, theirs: &EpochChain) {
+        self.recovered.insert(peer, theirs.newest_recovery());
+        self.disowning.insert(peer);
     }
 
     /// Whether the proof of `theirs` will do. Where both chains have recovered since they parted, only their ranks tell
@@ -69,6 +75,7 @@ impl Lineages {
     pub fn start_epoch(&mut self, own: &EpochChain) {
         self.later.take_if(|later| own.later_recoveries(later).next().is_none());
         self.recovered.retain(|_, its| *its > own.newest_recovery());
+        self.disowning = self.disowning.iter().filter(|peer| self.recovered.contains_key(peer)).collect();
     }
 
     /// The latest that is proved, on any chain.
