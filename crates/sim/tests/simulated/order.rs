@@ -145,6 +145,29 @@ fn an_origin_that_ranks_a_batch_after_one_that_never_comes_costs_the_leader_noth
     }
 }
 
+/// A known issue. A client gives one payment to two validators, and each makes the same batch of it. That is ordered
+/// for the other validator, which frees the batch that follows it at the stream's.
+#[test]
+#[should_panic(expected = "the second was ordered first")]
+fn a_batch_that_two_origins_make_does_not_let_the_next_one_pass() {
+    let mut cluster = evenly_spread("pbft", 4, millis(2));
+    let leader = cluster.leader().unwrap();
+    let (origin, other) = (cluster.others(&[leader])[0], cluster.others(&[leader])[1]);
+    let [first, copied, second] = [(); 3].map(|()| cluster.payment(1));
+    let cut = cluster.impose(Rule::one_way(&[origin], &[leader], Effect::Lose).only(&[Topic::Batch]));
+    cluster.submit(origin, &first);
+    cluster.run_for(millis(20));
+    cluster.lift(cut);
+    for (machine, payment) in [(origin, &copied), (origin, &second), (other, &copied)] {
+        cluster.submit(machine, payment);
+        cluster.run_for(millis(10));
+    }
+    cluster
+        .expect("both are committed", SOON, |cluster| cluster.is_final(&first) && cluster.is_final(&second));
+    let [first, second] = [first, second].map(|payment| cluster.witness.books.height_of(&payment));
+    assert!(first <= second, "the second was ordered first");
+}
+
 /// A known issue. The liar needs only the client's signature, which says nothing of what came before.
 #[test]
 #[should_panic(expected = "the second was ordered first")]
