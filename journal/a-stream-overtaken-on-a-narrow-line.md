@@ -16,14 +16,15 @@ A leader stops waiting only when somebody calls the batch available without its 
   So a lying origin still cannot have an honest leader replaced.
 
 Three things follow from a wait that may last for ever. A leader looks past any number of waiting batches for an available one. An available batch displaces waiting ones from a full share. And the status does not count a waiting batch as work.
-Also, a leader no longer queues a fetched batch that comes without a rank. That is a late answer to a proposal's request, from a validator that never heard the rank. It was seen twice in four runs.
+Also, a leader no longer queues a fetched batch that comes without a rank. That is a late answer to a proposal's request, from a validator that never heard the rank. My first version still took such an answer from a validator that reports the batch,
+and the finder's script failed two of three runs. Without that exception it passed six of six, in which two such answers came.
 
 **What was weighed.** The predecessor could be in the batch's hash, for voters or the ledger to check. But the ledger does not know which batches are in the chain, so a validator that has restarted could not tell, and that would need new state.
 It would not stop a liar either, which can [put the same submissions in a batch of its own](a-stream-out-of-order.md). So one validator's word is enough to release a batch. Asking for f + 1 would let a lying origin split the honest ones.
 
 **Tests.** `batches_keep_their_order_when_each_line_of_their_origins_loses_most` in the simulator fails without the fix. Six in `mempool/tests.rs` cover the rule and the liars' ways round it.
 
-**A second cause, which is open.** With the timer gone, the finder's script still failed in two of three runs. A batch is named by its bytes alone, and clients send copies to several validators, so two origins can make the same batch.
+**A second cause, which is open.** It was found by reading, and may have had a part in those failures. A batch is named by its bytes alone, and clients send copies to several validators, so two origins can make the same batch.
 If that is ordered for one of them, it frees its successor at the other, ahead of all that came before it there. `a_batch_that_two_origins_make_does_not_let_the_next_one_pass` shows it, and is expected to fail.
 Counting a batch only under its own origin would let a liar that copies batches hold an honest origin to one for each commit.
 
