@@ -92,6 +92,29 @@ fn batches_keep_their_order_when_just_a_quorum_is_up_and_the_leader_loses_some()
     }
 }
 
+/// Its peers have to fetch its batches, so the origin is put in quarantine. Each lacks other batches than the rest.
+#[test]
+fn batches_keep_their_order_when_each_line_of_their_origins_loses_most() {
+    for protocol in switchyard_modules::all() {
+        for stride in [2, 3, 5, 7] {
+            let mut cluster = evenly_spread(protocol.name, 4, millis(2));
+            println!("{} with a stride of {stride}", protocol.name);
+            let origin = cluster.others(&[cluster.leader().unwrap()])[0];
+            let (peers, mut cut) = (cluster.others(&[origin]), None);
+            cluster.run_for(seconds(5));
+            expect_order(&mut cluster, origin, |cluster, number| {
+                cut.take().into_iter().for_each(|cut| cluster.lift(cut));
+                let mut losing = peers.clone();
+                losing.rotate_left(number / stride % 3);
+                losing.truncate(if number < 119 { number * stride % 11 % 4 } else { 0 });
+                cut = Some(
+                    cluster.impose(Rule::one_way(&[origin], &losing, Effect::Lose).only(&[Topic::Batch])),
+                );
+            });
+        }
+    }
+}
+
 #[test]
 fn batches_keep_their_order_when_the_leader_dies_with_some_proposed() {
     from_a_follower(|cluster, origin, leader| {
@@ -120,6 +143,29 @@ fn an_origin_that_ranks_a_batch_after_one_that_never_comes_costs_the_leader_noth
         cluster.serve(&[liar], seconds(5), SOON);
         assert_eq!(cluster.leader(), Some(leader));
     }
+}
+
+/// A known issue. A client gives one payment to two validators, and each makes the same batch of it. That is ordered
+/// for the other validator, which frees the batch that follows it at the stream's.
+#[test]
+#[should_panic(expected = "the second was ordered first")]
+fn a_batch_that_two_origins_make_does_not_let_the_next_one_pass() {
+    let mut cluster = evenly_spread("pbft", 4, millis(2));
+    let leader = cluster.leader().unwrap();
+    let (origin, other) = (cluster.others(&[leader])[0], cluster.others(&[leader])[1]);
+    let [first, copied, second] = [(); 3].map(|()| cluster.payment(1));
+    let cut = cluster.impose(Rule::one_way(&[origin], &[leader], Effect::Lose).only(&[Topic::Batch]));
+    cluster.submit(origin, &first);
+    cluster.run_for(millis(20));
+    cluster.lift(cut);
+    for (machine, payment) in [(origin, &copied), (origin, &second), (other, &copied)] {
+        cluster.submit(machine, payment);
+        cluster.run_for(millis(10));
+    }
+    cluster
+        .expect("both are committed", SOON, |cluster| cluster.is_final(&first) && cluster.is_final(&second));
+    let [first, second] = [first, second].map(|payment| cluster.witness.books.height_of(&payment));
+    assert!(first <= second, "the second was ordered first");
 }
 
 /// A known issue. The liar needs only the client's signature, which says nothing of what came before.
