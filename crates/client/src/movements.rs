@@ -119,7 +119,7 @@ impl Client {
                     blocks = failed_blocks / 2;
                 }
                 Err(pruned @ Error::Pruned { .. }) => return Err(pruned),
-                Err(error) if progress_at.elapsed() > self.timeout => return Err(error),
+                Err(error) if progress_at.elapsed() >= self.timeout => return Err(error),
                 Err(_) => sleep(REOPEN_PAUSE).await,
             }
         }
