@@ -25,9 +25,14 @@ fn babbling_among(honest: Conduct) -> Fakes {
 }
 
 async fn assert_calls_end(honest: Conduct) {
+    let waits = |count: u32| if honest == Frozen { ROLL_CALL + SLACK } else { (TIMEOUT + SLACK) * count };
+    assert_calls_end_within(honest, waits).await;
+}
+
+/// `waits` is the limit for a call that makes so many attempts.
+async fn assert_calls_end_within(honest: Conduct, waits: impl Fn(u32) -> Duration) {
     let net = babbling_among(honest);
     let (client, parts) = (net.client.with_timeout(TIMEOUT), [net.payment(1, None)]);
-    let waits = |count: u32| if honest == Frozen { ROLL_CALL + SLACK } else { (TIMEOUT + SLACK) * count };
     let ends = tokio::join!(
         timeout(waits(1), client.submit_in_order(&parts, None, drop)),
         timeout(waits(1), client.block(Height(1))),
@@ -42,6 +47,14 @@ async fn junk_at_the_rate_of_a_slow_line_prolongs_no_wait() {
     tick_while_idle();
     let honest = [Down, Frozen, Refuses(Cause::Busy), Refuses(Cause::Behind)];
     futures_util::future::join_all(honest.map(assert_calls_end)).await;
+}
+
+/// A known issue. Until the roll call has had its time, frozen validators look like a full line.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Frozen: (Err(Elapsed")]
+async fn known_bug_junk_prolongs_a_short_wait_while_the_honest_are_frozen() {
+    tick_while_idle();
+    assert_calls_end_within(Frozen, |_| Duration::from_secs(2)).await;
 }
 
 #[tokio::test(start_paused = true)]
