@@ -18,6 +18,8 @@ Two older tests required a commit of over 200 steps in a hole of a few, which is
 **A wrong guess.** At first the validator's own certificate was tried before the allowance was checked. A liar then got 64 steps stored while an honest peer held shorter commits, which an older test caught.
 
 **What a liar can still do.** History that no honest peer offers can come as one commit. A peer that lacks one damaged commit is excused for the damage that directly follows it.
-The two minutes' wait for rivals also runs while they await their leads, so a dozen liars that each use all of theirs may outlast it. Those two are by reading.
+The two minutes' wait for rivals also runs while they await their leads, so a dozen liars that each use all of theirs outlast it.
+Both are expected failures: `known_bug_a_liar_fills_damage_with_one_commit_if_the_others_lack_its_start` stores 381 steps as one commit, and `known_bug_sixteen_liars_outlast_the_wait_for_honest_peers_with_shorter_commits` 242.
+Liars that only send the long commit, or that take 0.9 s a page, lose their turns too soon. No fix was tried. The first needs a seek within damage, as there is within a gap, and the second a wait that counts leads.
 
 **Cost.** The only holder of a long commit in a gap waits until each other peer has had a lead, which can take a minute.

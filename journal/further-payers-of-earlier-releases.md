@@ -29,6 +29,13 @@ or a label, and a validator cannot search for the lines that give those hashes. 
 That holds for every label and every account. `known_bug_a_further_payers_name_is_lost_with_a_block_that_was_pruned_before_the_upgrade` is expected to fail.
 
 Where no disk holds the block and at most f hold the record, the others cannot tell those from f liars that have made it up. They keep refusing the name themselves. It takes a validator that prunes the block, or loses it, before its peers have asked.
+The expected failure is `known_bug_a_name_with_no_block_left_is_not_learnt_from_as_few_copies_as_can_lie`.
+
+A disk that is too full to start on is pruned first, since the copy needs room. Its peers make that good, unless they have all done the same. Keeping the records in memory until there is room would lose them in a crash.
+No fix was tried, and `known_bug_a_disk_too_full_to_start_on_is_pruned_before_the_names_are_copied` is expected to fail.
+
+A copy that is kept without its note keeps a name that a recovery has undone, if the validator lacks the block of that height too. Removing every record since the recovery would let true names pay again.
+The expected failure is `known_bug_a_kept_copy_keeps_an_undone_name_if_its_note_and_the_block_are_gone`.
 
 A validator does not hold names back while it learns, since it would have to at every start of every network that prunes. With the few names of the tests that is a fraction of a second. Under `pbft` and `hotstuff`
 f + 1 holders keep a rerun from a quorum meanwhile. Under `raft` and `panel` one that reaches the learner in that time can still pay, and the expected failure is

@@ -14,6 +14,10 @@ Surveys of single validators end within the timeout of the options. Under the sa
 **Tests.** `junk_at_the_rate_of_a_slow_line_prolongs_no_wait` in `distrust/lines.rs`, the one after it, and its like in `test_liars.py`. The old test of that name could not
 be met: it wanted one connection's bytes refused, and its neighbour wanted the same bytes accepted. The tests of honest slow lines are unchanged.
 The Rust tests run on a paused clock, and allow a wait 0.1 s beyond its timeout, or beyond the roll call's 5 s where the honest are frozen.
+`known_bug_junk_prolongs_a_short_wait_while_the_honest_are_frozen` asks for 2 s there, with a timeout of 1 s, and is expected to fail: until the roll has had its time, frozen validators look like a full line.
+
+**A test that failed now and then.** A model saw the first test fail in 11 runs of 18 on a loaded machine. `movements` tried again after an attempt that had taken exactly its timeout, as one does on a paused clock,
+and the second attempt waited for a roll call of its own. It now gives up once the timeout is used up. The test is unchanged.
 
 **What I weighed and left.** Asking f + 1 for the long answer itself would show who is slow, but divides a slow line by 17. In Python the roll needs its own connections, since
 its answers would count as progress of the calls that wait on the others.
