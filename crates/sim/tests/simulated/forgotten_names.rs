@@ -98,10 +98,20 @@ fn a_restart_does_not_clear_a_logged_rerun() {
 
 #[test]
 fn a_new_name_waits_until_a_quorum_knows_it_for_new_and_a_lone_doubter_follows() {
+    clear_a_name_for_all_but_one(Ground::Ignorance);
+}
+
+/// No clearance ends that doubt, so it must yield to the quorum itself.
+#[test]
+fn a_lone_doubter_with_a_record_follows_a_quorum() {
+    clear_a_name_for_all_but_one(Ground::Record);
+}
+
+fn clear_a_name_for_all_but_one(ground: Ground) {
     on_old_networks(&["pbft", "hotstuff", "panel"], |cluster| {
         let (origin, payment, everyone) = (cluster.leader().unwrap(), named(cluster), cluster.everyone());
         let others = cluster.others(&[origin]);
-        set_doubts(cluster, &others, true);
+        set_ground(cluster, &others, Some(ground));
         cluster.submit(origin, &payment);
         cluster.run_for(seconds(2));
         assert!(!cluster.is_final(&payment));
@@ -214,6 +224,41 @@ fn the_payments_around_a_withdrawn_rerun_keep_their_order() {
             cluster.run_for(seconds(2));
             assert!(!cluster.owes_answer(origin), "the origin still offers the rerun");
             all_settle(cluster, &cluster.everyone());
+        });
+    }
+}
+
+/// The lead goes round, so the origin also proposes the doubted batch, and others lead that have just lost their pools.
+#[test]
+fn no_payment_passes_a_doubted_batch_while_leaders_restart() {
+    for place in 0..3 {
+        on_old_networks(&["pbft", "hotstuff", "panel"], |cluster| {
+            let origin = cluster.others(&[cluster.leader().unwrap()])[place];
+            let knowing = cluster.others(&[origin]);
+            set_ground(cluster, &knowing, Some(Ground::Record));
+            let [first, before, after, last] = [(); 4].map(|()| cluster.payment(1));
+            let rerun = named(cluster);
+            [&first, &before, &rerun, &after].into_iter().for_each(|its| cluster.submit(origin, its));
+            cluster.run_for(millis(100));
+            cluster.submit(origin, &last);
+            let is_last_final = |cluster: &Cluster| {
+                let is_final = cluster.is_final(&last);
+                assert!(!is_final || cluster.is_final(&after), "it has overtaken");
+                is_final
+            };
+            for _ in 0..3 {
+                cluster.run_for(millis(200));
+                if let Some(leader) = cluster.leader().filter(|&leader| leader != origin) {
+                    cluster.kill(leader);
+                    cluster.restart(leader);
+                }
+                for _ in 0..300 {
+                    cluster.run_for(millis(10));
+                    is_last_final(cluster);
+                }
+            }
+            set_ground(cluster, &knowing, None);
+            cluster.expect("the last is committed", seconds(20), is_last_final);
         });
     }
 }
