@@ -42,7 +42,7 @@ pub enum Input {
     WallClock(Timestamp),
     /// Every 100 ms, for each link that is up. Without it, the line counts as wide.
     Deliveries(Vec<(ValidatorId, link::Delivery)>),
-    /// This validator's clients' submissions. The batch ends in a commit, in [`Output::Dropped`] or in [`Output::Withdrawn`].
+    /// This validator's clients' submissions. The batch ends in a commit or in [`Output::Dropped`].
     Submit(Verified<Batch>),
     /// Asks how high a read of the latest state must be. Tokens must rise.
     Read { token: u64 },
@@ -69,11 +69,10 @@ pub enum Input {
     Notice { from: ValidatorId, proof: Box<(EpochChain, Option<Approved<Decision>>)> },
 }
 
-/// The submissions in a batch that may pay under a name which the ledger has forgotten.
+/// A batch that may pay under a name which the ledger has forgotten.
 #[derive(Clone, Debug)]
 pub struct Doubt {
     pub batch: BatchId,
-    pub places: Vec<u16>,
     pub ground: Ground,
 }
 
@@ -131,13 +130,6 @@ pub enum Output {
         batch: BatchId,
         reason: DropReason,
         sent: bool,
-    },
-    /// Peers doubt the submissions at these `places`, in rising order, and this validator no longer tries to have them
-    /// ordered. The `rest` of its batch, if any, takes the batch's place.
-    Withdrawn {
-        batch: BatchId,
-        places: Vec<usize>,
-        rest: Option<BatchId>,
     },
     /// Settles all reads up to `token`: the state at `height` or later is fresh, or with none, this
     /// validator is behind.

@@ -78,8 +78,6 @@ fn samples() -> Vec<Message> {
         Message::Recovery(Vec::new()),
         Message::Request(Request::Anchor { since: Timestamp(15) }),
         Message::Request(Request::FurtherPayers(vec![16])),
-        Message::Doubt { batch: batch.id(), places: vec![15] },
-        Message::Withdrawn(batch.id()),
         Message::Unsure(vec![subject]),
         Message::Cleared(vec![subject]),
     ]

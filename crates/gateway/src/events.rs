@@ -14,13 +14,9 @@ use crate::read::Questions;
 use crate::submit::{self, Retries};
 use crate::view::EncodedFinality;
 
-const DOUBTED: &str = "too few validators vote for it: the others know its name from an earlier release, or lack the names \
-                       of release 0.3.0. Ask another validator";
-
 pub enum Event {
     Committed { commit: Arc<Commit>, at: Instant },
     Dropped { batch: BatchId, reason: DropReason, sent: bool },
-    Withdrawn { batch: BatchId, places: Vec<usize>, rest: Option<BatchId> },
     ReadSettled { token: u64, height: Option<Height> },
     Stop,
 }
@@ -52,7 +48,6 @@ impl Events {
             match event {
                 Event::Committed { commit, at } => self.committed(&commit, at),
                 Event::Dropped { batch, reason, sent } => self.dropped(batch, reason, sent),
-                Event::Withdrawn { batch, places, rest } => self.withdrawn(batch, &places, rest),
                 Event::ReadSettled { token, height } => questions.settle(token, height),
                 Event::Stop => return,
             }
@@ -73,13 +68,6 @@ impl Events {
         };
         let tickets = self.context.pending.take(batch).into_iter().flat_map(|batch| batch.into_tickets());
         tickets.for_each(|ticket| ticket.refuse(self.context.refusal(cause, detail)));
-    }
-
-    /// Peers have seen them, so they may yet be ordered.
-    fn withdrawn(&self, batch: BatchId, places: &[usize], rest: Option<BatchId>) {
-        for ticket in self.context.pending.withdraw(batch, places, rest) {
-            ticket.refuse(self.context.refusal(Cause::OutcomeUnknown, DOUBTED));
-        }
     }
 
     fn sweep(&self) {

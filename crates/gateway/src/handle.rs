@@ -127,10 +127,6 @@ impl Gateway {
         self.tell(Event::Dropped { batch, reason, sent });
     }
 
-    pub fn withdrawn(&self, batch: BatchId, places: Vec<usize>, rest: Option<BatchId>) {
-        self.tell(Event::Withdrawn { batch, places, rest });
-    }
-
     pub fn read_settled(&self, token: u64, height: Option<Height>) {
         self.tell(Event::ReadSettled { token, height });
     }

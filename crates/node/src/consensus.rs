@@ -137,7 +137,6 @@ impl<R: Interposer> Consensus<'_, R> {
                     self.transport.pin(self.engine.epochs());
                 }
             }
-            Output::Withdrawn { batch, places, rest } => self.gateway.withdrawn(batch, places, rest),
             Output::Dropped { batch, reason, sent } => self.gateway.dropped(batch, reason, sent),
             Output::ReadSettled { token, height } => self.gateway.read_settled(token, height),
             Output::WantSnapshot { peers } => self.workers.want_snapshot(peers),

@@ -16,10 +16,9 @@ impl Reader {
     }
 
     fn doubt(&self, batch: &Batch) -> Option<Doubt> {
-        let grounds = batch.submissions().map(|(submission, _)| self.ground_against(&submission.content));
-        let (places, grounds): (_, Vec<_>) =
-            (0..).zip(grounds).filter_map(|(place, ground)| Some((place, ground?))).unzip();
-        Some(Doubt { batch: batch.id(), places, ground: grounds.into_iter().max()? })
+        let grounds =
+            batch.submissions().filter_map(|(submission, _)| self.ground_against(&submission.content));
+        Some(Doubt { batch: batch.id(), ground: grounds.max()? })
     }
 
     /// False only if this validator knows that the ledger has forgotten no use of the name which would keep it out.

@@ -6,8 +6,6 @@
 //!
 //! Honest validators may know more or less, so a doubt convicts nobody, and yields to a quorum. One that rests on
 //! [ignorance](Ground::Ignorance) also yields to more than f validators that have cleared the batch, since one is honest.
-//!
-//! A doubter tells the batch's origin, which [withdraws](super::own) what cannot get a quorum.
 
 use switchyard_protocol::Recipient;
 
@@ -40,21 +38,7 @@ impl Core {
                 || !self.heeds_doubts()
                 || !self.mempool.is_vouched(id, &self.outlook())
         };
-        let doubt = doubt.filter(stands);
-        if let Some(Doubt { places, .. }) = doubt.filter(|_| self.heeds_doubts()) {
-            let message = Message::Doubt { batch: id, places: places.clone() };
-            self.origins_of(id).iter().for_each(|origin| self.outbox.send_to(origin, &message));
-        }
-        self.note_doubt(id, doubt.map(|doubt| doubt.ground));
-    }
-
-    /// The peers that have sent the batch as their own, or have by a proposal's word.
-    fn origins_of(&self, id: BatchId) -> ValidatorSet {
-        let (tree, pool) = (&self.chain.tree, &self.mempool.pool);
-        let nodes = pool.is_pinned(id).then(|| tree.ready().chain(tree.gathering())).into_iter().flatten();
-        let named = nodes.flat_map(|node| &node.proposal.batches).find(|named| named.id == id);
-        let senders = pool.get(id).into_iter().flat_map(|held| held.origins.iter());
-        senders.chain(named.map(|named| named.source)).filter(|&origin| self.peers.is_peer(origin)).collect()
+        self.note_doubt(id, doubt.filter(stands).map(|doubt| doubt.ground));
     }
 
     fn note_doubt(&mut self, id: BatchId, doubt: Option<Ground>) {

@@ -72,11 +72,6 @@ impl Core {
             Message::Fetched(batch, rank) => self.on_fetched(from, batch, rank),
             Message::Manifest(batches) => self.mempool.take_manifest(from, batches, Some(self.now)),
             Message::FetchedManifest { origin, batches } => self.mempool.take_manifest(origin, batches, None),
-            Message::Doubt { batch, places } if self.peers.is_voter(self.now, from) => {
-                self.own_batches.take_doubt(from, batch, places)
-            }
-            Message::Doubt { .. } => {}
-            Message::Withdrawn(id) => self.mempool.pool.withdraw(BatchRef { id, source: from }),
             Message::Unsure(proposals) => self.on_unsure(from, proposals),
             Message::Cleared(proposals) => self.on_cleared(from, &proposals),
             Message::Evidence(evidence) => self.on_evidence(from, &evidence),

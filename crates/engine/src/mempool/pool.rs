@@ -330,13 +330,6 @@ impl Pool {
         self.shares[origin.index()].sent_doubted.is_some_and(|sent| now - sent <= RESEND_MAX)
     }
 
-    /// Takes the batch out of its origin's queue, unless a leader may owe it.
-    pub fn withdraw(&mut self, BatchRef { id, source }: BatchRef) {
-        if self.queue(source).any(|queued| queued.id == id && !queued.available) {
-            self.dequeue(id, source);
-        }
-    }
-
     pub fn doubt(&self, id: BatchId) -> Option<Ground> {
         self.get(id)?.doubt
     }

@@ -221,17 +221,6 @@ fn a_batch_is_called_available_only_beside_the_one_before_or_after_its_commit() 
     assert_eq!(called(&mut follower), (8, 8));
 }
 
-/// A known issue. The origin has withdrawn part of a batch, and the leader has lost both the rest and the new rank.
-#[test]
-#[should_panic(expected = "the second was proposed first")]
-fn a_leader_that_has_missed_a_new_rank_still_waits_for_the_batch_before() {
-    let (mut leader, withdrawn) = (mempool(), batch(0, 200).id());
-    let second = hold_chain(&mut leader, ORIGIN, Some(withdrawn), &[batch(1, 100)])[0];
-    let rest = BatchRef { id: batch(0, 100).id(), source: ORIGIN };
-    hear_all(&mut leader, &[ORIGIN, OTHER], &[rest, second], true);
-    assert!(leader.select(Set::default(), 0, None).is_empty(), "the second was proposed first");
-}
-
 #[test]
 fn ranks_that_form_a_ring_hold_up_no_batch_that_is_owed() {
     let (mut leader, ring) = (mempool(), [batch(0, 100), batch(1, 100)]);

@@ -59,8 +59,6 @@ impl Message {
                 (proposals.len() <= UNSURE_PROPOSALS_MAX).then_some(()).ok_or(Unsound::LongRequest)
             }
             Self::Request(_)
-            | Self::Doubt { .. }
-            | Self::Withdrawn(_)
             | Self::Batch(..)
             | Self::Spread(..)
             | Self::Fetched(..)

@@ -40,20 +40,6 @@ impl Pending {
         self.0.lock().remove(&batch)
     }
 
-    /// Returns the tickets at these `places`, which are in rising order. All others wait for `rest` from now on.
-    pub fn withdraw(&self, batch: BatchId, places: &[usize], rest: Option<BatchId>) -> Vec<Ticket> {
-        let mut batches = self.0.lock();
-        let Some(PendingBatch { since, mut copies }) = batches.remove(&batch) else { return Vec::new() };
-        let mut withdrawn = Vec::new();
-        for slots in &mut copies {
-            withdrawn.extend(places.iter().rev().filter_map(|&place| slots.remove(place)));
-        }
-        if let Some(rest) = rest {
-            batches.entry(rest).or_insert(PendingBatch { since, copies: Vec::new() }).copies.extend(copies);
-        }
-        withdrawn
-    }
-
     /// For a batch that stays with the engine.
     pub fn visit(&self, batch: BatchId, visit: impl FnOnce(&mut PendingBatch)) {
         self.0.lock().get_mut(&batch).map(visit);

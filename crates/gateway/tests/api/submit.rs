@@ -282,20 +282,6 @@ async fn a_dropped_batch_is_busy_only_if_no_peer_has_seen_it() {
 }
 
 #[tokio::test]
-async fn a_withdrawn_submission_is_unknown_and_the_rest_of_its_batch_gets_receipts() {
-    let mut validator = Validator::new();
-    let own = [1, 3, 5, 7].map(|from| validator.chain.pay(from, 2, 5));
-    let mut stream = validator.stream().await;
-    stream.send(&own);
-    let (ours, rest) = (validator.next_batch().await, batch(&[own[1].clone(), own[3].clone()]));
-    validator.gateway.withdrawn(ours.id(), vec![0, 2], Some(rest.id()));
-    validator.commit(vec![vec![rest]]).await;
-    let answers = stream.answers(4).await;
-    assert!([0, 2].iter().all(|&place| answers[place] == Err(Cause::OutcomeUnknown)));
-    [1, 3].into_iter().for_each(|place| stream.assert_proves(&validator.chain, &answers[place], &own[place]));
-}
-
-#[tokio::test]
 async fn an_engine_without_room_is_given_nothing() {
     let mut validator = Validator::new();
     let payment = validator.chain.pay(1, 2, 5);

@@ -103,23 +103,6 @@ impl Cluster {
         self.clients.refused.extend(submissions.into_iter().filter(|_| !sent));
     }
 
-    pub(super) fn withdrawn(
-        &mut self,
-        machine: MachineId,
-        batch: BatchId,
-        places: &[usize],
-        rest: Option<BatchId>,
-    ) {
-        self.log(
-            Detail::Events,
-            format_args!("{machine} withdraws {places:?} of batch {}", Brief(&batch.digest)),
-        );
-        let own_batches = &mut self.process(machine).own_batches;
-        let submissions = own_batches.remove(&batch).into_iter().flatten().enumerate();
-        let kept = submissions.filter(|(place, _)| !places.contains(place)).map(|(_, id)| id).collect();
-        own_batches.extend(rest.map(|rest| (rest, kept)));
-    }
-
     /// Whether the submission has been refused at the door since this was last asked.
     pub(super) fn take_refusal(&mut self, submission: &Submission) -> bool {
         self.clients.refused.remove(&submission.content.id)
