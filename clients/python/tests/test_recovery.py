@@ -1,13 +1,15 @@
 """A recovery that gives up blocks, as a client and a follower of credits meet it."""
 
 import shutil
+import time
 from collections.abc import Iterator
+from types import SimpleNamespace
 
 import pytest
 from fronts import Hooks, fronted, refusing
 from networks import VALIDATORS, Cluster, pay
 
-from switchyard import Client, Credit, GivenUp, Network, Transfer, Unanswered
+from switchyard import Client, Credit, GivenUp, Network, Refused, Transfer, Unanswered
 from switchyard.v1 import validator_pb2 as api
 
 ALL = range(VALIDATORS)
@@ -161,3 +163,22 @@ def test_a_liar_and_one_that_can_have_missed_a_recovery_do_not_show_that_a_block
         pytest.raises(Unanswered),
     ):
         reader.block_hash(height)
+
+
+def test_an_unnamed_id_that_is_dated_ahead_of_the_clock_ends_with_its_era(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Only that ends it at an accepted loss, whose date is the clocks'."""
+    network, lines = cluster.network, [Transfer(0, 7, 1)]
+    with Client(network) as client:
+        assert client.submit(pay(client, network, *lines))
+        assert pay(client, network, *lines).content.id.version == 7
+        slow_clock = SimpleNamespace(time_ns=lambda: time.time_ns() - 600 * 10**9)
+        monkeypatch.setattr("switchyard.submission.time", slow_clock)
+        sent, kept = pay(client, network, *lines), pay(client, network, *lines)
+        assert sent.content.id != kept.content.id and client.submit(sent)
+        cluster.replace_an_operator_key()
+        cluster.await_epoch(2)
+        with pytest.raises(Refused, match="tied to another era"):
+            client.submit(kept)
+        assert client.submit(pay(client, network, *lines))

@@ -79,6 +79,10 @@ impl Chain {
         self.epochs.read().clone()
     }
 
+    pub fn era(&self) -> Option<Era> {
+        self.epochs.read().current().config.era
+    }
+
     /// The network's id, and the validator's key in the newest epoch that is proved.
     pub fn key_of(&self, validator: ValidatorId) -> (NetworkId, PublicKey) {
         let epochs = self.epochs.read();

@@ -18,7 +18,7 @@ use crate::race::{Kind, Plan};
 use crate::setback::{Setback, decode};
 use crate::standing::Asking;
 use crate::witness::Words;
-use crate::{Client, Confirmation, Error};
+use crate::{Cause, Client, Confirmation, Error};
 
 /// Validators mark their progress every second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -143,12 +143,14 @@ impl Client {
             }
         };
         let (began, mut next, mut entries, mut transfers) = (Instant::now(), first, Vec::new(), 0);
-        let (line, last, mut is_sound) = (source.link.line.clone(), source.last, true);
+        let (line, last) = (source.link.line.clone(), source.last);
+        let (mut is_sound, mut is_retired) = (true, false);
         while next <= last && transfers < PAGE_TRANSFERS_MAX && began.elapsed() < PAGE_TIME_MAX {
             let received =
                 self.await_on(&line, SILENCE_MAX, TRICKLE_MAX, receive(&mut source, next..=last)).await;
             let Some(Ok((height, proved))) = received else {
                 is_sound = false;
+                is_retired = matches!(received, Some(Err(Setback::Refused { cause: Cause::Pruned, .. })));
                 break;
             };
             transfers += proved.iter().map(|one| one.outcomes().len()).sum::<usize>();
@@ -157,6 +159,14 @@ impl Client {
         }
         let validator = source.link.validator;
         if next == first {
+            if is_retired {
+                // A liar can show a proof from before the checkpoint, so it counts only if nobody has a better one.
+                let prove = |link| async move {
+                    receive(&mut open(link, holder, first, last).await?, first..=last).await
+                };
+                failed.lock().insert(validator);
+                self.for_bulk().read(None, prove).await?;
+            }
             // The witnesses tell a pruned block from one validator's failure.
             self.agreed_digest(request(holder, first, first)).await?;
             failed.lock().insert(validator);

@@ -1,8 +1,8 @@
 //! Signing and submitting.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +37,9 @@ const RECEIPT_DELAY_MAX: Duration = Duration::from_secs(5);
 
 /// A series can do without knowing which of its parts the chain holds.
 const TAKEN_WAIT_MAX: Duration = Duration::from_secs(5);
+
+/// Many tied ids have one time, and too few bits to be drawn singly.
+static SERIAL: LazyLock<AtomicU32> = LazyLock::new(|| AtomicU32::new(rand::random()));
 
 /// A submission within the limits, ready to go to any validator.
 struct Outgoing {
@@ -110,12 +113,25 @@ impl Client {
         chain.header(chain.highest()).map_or_else(now, |newest| newest.time.max(now()))
     }
 
-    /// Signs `action` under a new id, which can be ordered for the next 60 seconds.
+    /// Signs `action` under a new id, which can be ordered for the next 60 seconds. While block time is ahead of this
+    /// machine's clock, the id of a payment without a name also ends with its era.
     pub fn sign(&self, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
-        let id = SubmissionId::new(self.id_time(), &rand::random());
+        let time = self.id_time();
+        let id = match self
+            .era_to_tie(time)
+            .filter(|_| name.is_none() && matches!(action, Action::Transfers(_)))
+        {
+            Some(era) => SubmissionId::tied(time, Some(era), SERIAL.fetch_add(1, Ordering::Relaxed)),
+            None => SubmissionId::new(time, &rand::random()),
+        };
         let submission = Submission::sign(self.network_id(), key, Content { id, name, action });
         self.declare_unsent(id);
         submission
+    }
+
+    /// An accepted loss outdates ids by the clocks. One that is dated ahead of them must end with its era instead.
+    fn era_to_tie(&self, time: Timestamp) -> Option<Era> {
+        (time - now() > limits::ID_EARLY_MAX).then(|| self.shared.chain.era())?
     }
 
     /// For a submission that was not made by [`Self::sign`], and that nobody has ever sent. It spares the receipt a

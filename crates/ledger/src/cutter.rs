@@ -27,7 +27,7 @@ struct OpenBlock {
 
 impl OpenBlock {
     fn after(parent: &Header, proposal: &Proposal, state: &mut State, keeps_names: bool) -> Self {
-        let stamp = Stamp { height: parent.height.next(), time: parent.time.max(proposal.time) };
+        let stamp = Stamp { height: parent.height.next(), time: proposal.block_time(parent.time) };
         state.revise(proposal, stamp.time);
         state.forget_ids(stamp.time);
         if !keeps_names {

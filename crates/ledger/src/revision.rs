@@ -52,7 +52,9 @@ impl State {
         }
         let Some(Revised { ids_from, .. }) = &mut self.added.revision.0 else { return };
         match proposal.loss_accepted_at() {
-            Some(time) => *ids_from = time,
+            Some(rank) if proposal.time == Timestamp(0) => *ids_from = rank,
+            // An id that is dated by this block has its millisecond.
+            Some(_) => *ids_from = Timestamp(now.0 - now.0 % 1000),
             // No leader may date a block so far back, so that rank is no time. It must not stop payments.
             None if *ids_from > now + ID_EARLY_MAX && !proposal.round.is_decided() => {
                 *ids_from = Timestamp(0)

@@ -4,6 +4,8 @@
 //! A decision stands for one empty proposal, which ends the epoch. Validators seal that proposal, whether or
 //! not they may vote, so the epoch ends in an ordinary handoff, and checkers of receipts need know no more.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use switchyard_crypto::{HashDomain, Purpose};
@@ -18,6 +20,9 @@ const DECIDED_ROUND_MIN: u64 = 1 << 63;
 const RANKED_ROUND_MIN: u64 = DECIDED_ROUND_MIN + (1 << 62);
 /// What a rank has beyond a multiple of this says where the account numbers go on. An odd multiple is a date.
 pub const RANK_STEP: u64 = 1 << 10;
+/// Nothing proves how far lost blocks took a block time that was ahead. It gains this much in two hours of payments, or
+/// in one while the clocks are still fast.
+pub const LOSS_LEAP: Duration = Duration::from_secs(3600);
 
 /// The least rank that is a date, and no earlier than `time`.
 pub fn rank_at(time: Timestamp) -> u64 {
@@ -149,6 +154,13 @@ impl Proposal {
     /// validators had lost the later blocks by then, so the chain that it gives up had ended.
     pub fn loss_accepted_at(&self) -> Option<Timestamp> {
         self.round.rank().filter(|_| self.accepts_loss()).map(Timestamp)
+    }
+
+    /// The time of its blocks, after a block of time `parent`. If that is later than the date of an accepted loss, block
+    /// time was ahead of the clocks, and so were the undone ids. It then leaps past them.
+    pub fn block_time(&self, parent: Timestamp) -> Timestamp {
+        let is_dated_loss = self.accepts_loss() && self.time != Timestamp(0);
+        if is_dated_loss && parent > self.time { parent + LOSS_LEAP } else { parent.max(self.time) }
     }
 
     /// The least number that an account may be opened under after it. Releases up to 0.5.0 named none.

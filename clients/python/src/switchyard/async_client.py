@@ -34,7 +34,7 @@ from .results import (
 )
 from .sieve import Sieve
 from .standing import Standing
-from .submission import ID_LATE_MAX_US, Content, Name, Submission, Transfer, id_time_us, new_id, part_number
+from .submission import ID_LATE_MAX_US, Content, Name, Submission, Transfer, id_time_us, new_id, part_number, unnamed_id
 from .submitter import IN_FLIGHT_MAX, Submitter
 from .unsent import Unsent
 from .v1 import validator_pb2 as api
@@ -98,7 +98,8 @@ class AsyncClient:
         """The same transfers under the same name, at any time, get the first receipt and pay nothing."""
         action = tuple(transfers)
         job = None if name is None else Name.of_job(name, action)
-        content = Content(new_id(self._proved.time_us), job, action)
+        time_us, era = self._proved.time_us, self._proved.epochs.current().era
+        content = Content(unnamed_id(time_us, era.id) if era and not job else new_id(time_us), job, action)
         submission = Submission.sign(self._genesis.network_id, key, content)
         self._unsent.note(content.id)
         return submission

@@ -16,9 +16,8 @@ from .crypto import digest, hash_key
 from .encoding import ProofError, Reader, decode, listed
 from .epochs import Epochs
 from .genesis import Genesis
-from .submission import Submission
+from .submission import ID_EARLY_US, Submission
 
-ID_EARLY_US = 5_000_000
 INCLUSION_PLACE = Struct("<QI")
 NODE_KEY = hash_key("entry node")
 FILE_KIND = {"format": "switchyard receipt", "version": 1}

@@ -2,8 +2,10 @@
 
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cache
+from itertools import count
 from struct import Struct
 from typing import Self
 from uuid import UUID
@@ -12,11 +14,13 @@ from .crypto import Purpose, SecretKey, digest, signed_bytes
 from .encoding import Reader, account_number, decode, listed, optional, string, uint, whole
 from .genesis import Model
 
+ID_EARLY_US = 5_000_000
 ID_LATE_MAX_US = 60_000_000
 TRANSFERS_MAX = 2_000
 REFERENCE_BYTES_MAX = 35
 LABEL_BYTES_MAX = 64
 UUID_KIND_MASK, UUID_VERSION_7 = 0xF << 76 | 0b11 << 62, 7 << 76 | 0b10 << 62
+TIED = bytes.fromhex("8e7ab1")
 TRANSFER_NUMBERS = Struct("<IIQ")
 
 
@@ -24,6 +28,20 @@ def new_id(block_time_us: int = 0) -> UUID:
     """A UUIDv7, dated now or by a block that is later. Its submission must be ordered within 60 seconds."""
     raw = max(time.time_ns() // 1000, block_time_us) // 1000 << 80 | int.from_bytes(os.urandom(10))
     return UUID(int=raw & ~UUID_KIND_MASK | UUID_VERSION_7)
+
+
+def unnamed_id(block_time_us: int, era: bytes) -> UUID:
+    """An accepted loss outdates ids by the clocks. One that is dated ahead of them is tied to its era instead."""
+    if block_time_us - time.time_ns() // 1000 <= ID_EARLY_US:
+        return new_id(block_time_us)
+    serial = next(_serials(os.getpid())) % 2**32
+    return UUID(bytes=(block_time_us // 1000).to_bytes(6) + TIED + era[:3] + serial.to_bytes(4))
+
+
+@cache
+def _serials(_process: int) -> Iterator[int]:
+    """Many tied ids have one time, and too few bits to be drawn singly. A forked process counts on its own."""
+    return count(int.from_bytes(os.urandom(4)))
 
 
 def id_time_us(id: UUID) -> int:

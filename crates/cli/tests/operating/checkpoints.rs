@@ -1,3 +1,6 @@
+use switchyard_client::{Client, Error, Holder, Network, Options};
+use switchyard_types::{AccountId, Height};
+
 use crate::fixture::*;
 
 #[test]
@@ -46,4 +49,26 @@ fn a_payment_from_before_the_checkpoint_is_found_on_the_word_of_enough_validator
     let addresses = switchyard_client::Network::load(&folder.path("")).unwrap().validators;
     folder.write("network.toml", &folder.read("network.toml").replace(&addresses[1].api, &addresses[2].api));
     folder.run(&format!("{by_id} --timeout 2")).fails(3, "it takes the word of 2");
+}
+
+#[test]
+fn movements_from_before_the_checkpoint_are_pruned() {
+    let Net { folder, .. } = &Net::start(10);
+    let pay = || Height(number(&folder.run("transfer --from 0 --to 1 --amount 1").done()["height"]));
+    let retired = pay();
+    // A validator may prove an epoch's last blocks by its handoff, which the checkpoint pins.
+    pay();
+    folder.run("switch now --to raft --in-blocks 3").done();
+    folder.run("switch now --to pbft --in-blocks 3").done();
+    let later = pay();
+    folder.run("checkpoint --out checkpoint.json").done();
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
+        let (holder, mut heights) = (Holder::Account(AccountId(1)), Vec::new());
+        let answer = client.movements(holder, retired..=later, |_| {}).await;
+        assert!(matches!(answer, Err(Error::Pruned { .. })), "{answer:?}");
+        client.movements(holder, later..=later, |its| heights.push(its.header.height)).await.unwrap();
+        assert_eq!(heights, [later]);
+    });
 }

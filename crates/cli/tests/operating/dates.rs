@@ -78,13 +78,25 @@ impl Aged {
     fn pay(&self, amount: u64, holders: &[u16]) -> Submission {
         let (client, from) = (self.client(), AccountId(0));
         let transfer = Transfer { from, to: AccountId(1), amount, reference: String::new() };
-        let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
         // An id is dated by the newest block, if that is ahead.
         self.runtime.block_on(client.latest_header()).unwrap();
-        let payment = client.sign(&key, None, Action::Transfers(vec![transfer]));
+        let payment = client.sign(&self.payers_key(), None, Action::Transfers(vec![transfer]));
         self.runtime.block_on(client.submit(&payment, None)).unwrap();
         holders.iter().for_each(|its| _ = self.run(&format!("balance 1 --validator {its}")).done());
         payment
+    }
+
+    fn payers_key(&self) -> SecretKey {
+        self.client().network().genesis.test.unwrap().key(TestKey::Account(AccountId(0)))
+    }
+
+    fn put_block_time_ahead(&mut self) {
+        self.net.processes.kill_all();
+        ALL.into_iter().for_each(|validator| self.launch(validator, 600));
+        self.net.folder.await_status(|status| status["voters"] == 4);
+        self.run_at(600, "transfer --from 0 --to 2 --amount 1").done();
+        self.run_at(600, "transfer --from 0 --to 2 --amount 1").done();
+        ALL.into_iter().for_each(|its| _ = self.run_at(600, &format!("balance 1 --validator {its}")).done());
     }
 
     fn client(&self) -> Client {
@@ -117,8 +129,8 @@ impl Aged {
         self.net.folder.await_status(|_| validators.iter().all(has_heard));
     }
 
-    fn propose(&self, file: &str) {
-        self.run(&format!("recover propose {file} --accept-loss --next-account 100")).done();
+    fn propose(&self, file: &str) -> Value {
+        self.run(&format!("recover propose {file} --accept-loss --next-account 100")).done()
     }
 
     fn recover(&self, file: &str) {
@@ -141,6 +153,11 @@ impl Aged {
     #[track_caller]
     fn assert_is_paid_once(&self, undone: &Submission) {
         self.pay(300, &[]);
+        self.assert_is_expired(undone);
+    }
+
+    #[track_caller]
+    fn assert_is_expired(&self, undone: &Submission) {
         let answer = self.runtime.block_on(self.client().submit(undone, None));
         assert_eq!(self.run("balance 1").done()["balance"], 1301, "the undone payment has settled too");
         assert!(answer.as_ref().is_err_and(|error| error.is_refusal(Cause::Expired)), "{answer:?}");
@@ -201,7 +218,8 @@ fn no_recovery_is_dated_by_validators_whose_clocks_are_mostly_wrong() {
     aged.run("recover submit slow.json").fails(1, "it is dated before");
 
     aged.restore(&[600; 4]);
-    aged.propose("fast.json");
+    let lead = aged.propose("fast.json")["clocks_ahead_seconds"].as_f64();
+    assert!(lead.is_some_and(|lead| lead > 500.0), "{lead:?}");
     aged.run("recover show fast.json").fails(1, "ahead of this machine's");
     aged.run("recover approve fast.json --member 0").fails(1, "dated in the future");
 
@@ -244,18 +262,28 @@ fn a_changed_rank_gets_past_neither_the_commands_nor_the_validators() {
     aged.assert_is_paid_once(&undone);
 }
 
-/// A known issue. The undone id is dated by block time, which is later than the decision.
+/// The undone id is dated by block time, which is later than the decision.
 #[test]
-#[should_panic(expected = "the undone payment has settled too")]
-fn known_bug_a_loss_outdates_no_id_while_block_time_is_ahead() {
+fn a_loss_outdates_ids_while_block_time_is_ahead() {
     let mut aged = Aged::start();
-    aged.net.processes.kill_all();
-    ALL.into_iter().for_each(|validator| aged.launch(validator, 600));
-    aged.net.folder.await_status(|status| status["voters"] == 4);
-    aged.run_at(600, "transfer --from 0 --to 2 --amount 1").done();
-    aged.run_at(600, "transfer --from 0 --to 2 --amount 1").done();
-    ALL.into_iter().for_each(|its| _ = aged.run_at(600, &format!("balance 1 --validator {its}")).done());
+    aged.put_block_time_ahead();
     aged.back_up();
+    let undone = aged.pay(300, &ALL);
+    // A payer whose own clock is fast ties no id to the era.
+    let mut content = undone.content.clone();
+    content.id = SubmissionId::new(content.id.time(), &[7; 10]);
+    let untied = Submission::sign(aged.client().network_id(), &aged.payers_key(), content);
+    aged.runtime.block_on(aged.client().submit(&untied, None)).unwrap();
+    aged.restore(&[0; 4]);
+    aged.recover("decision.json");
+    aged.assert_is_paid_once(&undone);
+    aged.assert_is_expired(&untied);
+}
+
+#[test]
+fn a_loss_ends_the_ids_of_a_payer_with_a_right_clock_although_no_kept_block_is_ahead() {
+    let mut aged = Aged::start();
+    aged.put_block_time_ahead();
     let undone = aged.pay(300, &ALL);
     aged.restore(&[0; 4]);
     aged.recover("decision.json");

@@ -39,6 +39,17 @@ fn decision(chain: &Chain, time: Timestamp, accepts_loss: bool) -> Proposal {
     ranked(chain, time.0 & !RANK_STEP, accepts_loss)
 }
 
+/// The proposal of a decision that has a date just before `time`.
+fn dated(chain: &Chain, time: Timestamp, accepts_loss: bool) -> Proposal {
+    ranked(chain, rank_at(Timestamp(time.0 - 3 * RANK_STEP)), accepts_loss)
+}
+
+type Drafter = fn(&Chain, Timestamp, bool) -> Proposal;
+
+fn with_and_without_date<T: Copy>(cases: &[T]) -> Vec<(Drafter, T)> {
+    [decision, dated].into_iter().flat_map(|make| cases.iter().map(move |case| (make, *case))).collect()
+}
+
 fn ranked(chain: &Chain, rank: u64, accepts_loss: bool) -> Proposal {
     let Tip { header, anchor } = chain.tip();
     let (sequence, height, block) = (anchor.sequence, header.height, header.hash());
@@ -146,9 +157,11 @@ fn a_thief_of_a_key_leaves_the_next_operator_key_all_its_names() {
 
 #[test]
 fn only_a_recovery_of_this_release_that_accepts_loss_ends_what_was_signed_before_it() {
-    for (accepts_loss, is_revised, fate) in
-        [(true, true, Fate::Late), (false, true, Fate::Included), (true, false, Fate::Included)]
-    {
+    for (decision, (accepts_loss, is_revised, fate)) in with_and_without_date(&[
+        (true, true, Fate::Late),
+        (false, true, Fate::Included),
+        (true, false, Fate::Included),
+    ]) {
         let mut chain = Chain::new(8);
         chain.is_revised = is_revised;
         let kept = chain.pay(0, 1, 5);
@@ -168,7 +181,9 @@ fn only_a_recovery_of_this_release_that_accepts_loss_ends_what_was_signed_before
 
 #[test]
 fn a_loss_that_goes_back_to_version_1_ends_what_was_signed_before_it_in_both_versions() {
-    for (is_revised, fate) in [(true, Fate::Late), (false, Fate::Included)] {
+    for (decision, (is_revised, fate)) in
+        with_and_without_date(&[(true, Fate::Late), (false, Fate::Included)])
+    {
         let mut chain = Chain::in_version(FormatVersion::V1, 64);
         let [early, late] = [(); 2].map(|()| chain.pay(0, 1, 5));
         chain.wait(SECOND);
@@ -198,6 +213,65 @@ fn no_slow_clock_brings_back_what_a_dated_loss_has_ended() {
     recover(&mut chain, closing);
     chain.now = slow_time;
     assert_eq!(chain.fate(&undone), Fate::Late);
+}
+
+#[test]
+fn a_loss_after_a_block_from_the_future_leaps_past_the_undone_ids() {
+    let mut chain = Chain::new(8);
+    let date = chain.now;
+    chain.wait(DAY + Duration::from_micros(500));
+    let kept = chain.pay(0, 1, 5);
+    chain.fate(&kept);
+    let kept_at = chain.tip().header.time;
+    chain.wait(LOSS_LEAP - SECOND);
+    let undone = chain.pay(0, 1, 5);
+    let closing = dated(&chain, date, true);
+    recover(&mut chain, closing);
+    restart(&mut chain);
+    chain.now = chain.tip().header.time;
+    assert_eq!(chain.now, kept_at + LOSS_LEAP);
+    let payments = [undone, chain.pay(0, 1, 5)];
+    assert_eq!(chain.settle(&payments).fates, [Fate::Late, Fate::Included]);
+}
+
+/// Earlier releases dated no decision's proposal, whatever its rank.
+#[test]
+fn no_other_recovery_moves_block_time_on() {
+    for (accepts_loss, is_dated) in [(false, true), (true, false)] {
+        let mut chain = Chain::new(8);
+        let date = chain.now;
+        chain.wait(DAY);
+        let kept = chain.pay(0, 1, 5);
+        chain.fate(&kept);
+        let (kept_at, mut content) = (chain.tip().header.time, (*dated(&chain, date, accepts_loss)).clone());
+        content.time = if is_dated { content.time } else { Timestamp(0) };
+        recover(&mut chain, Proposal::new(content));
+        assert_eq!(chain.tip().header.time, kept_at);
+    }
+}
+
+/// A known issue. Block time got ahead only in the lost blocks, so nothing that is kept shows it.
+#[test]
+#[should_panic(expected = "an undone id has its minute yet to come")]
+fn known_bug_a_loss_ends_no_untied_id_that_is_dated_after_its_block() {
+    let mut chain = Chain::new(8);
+    let date = chain.now;
+    chain.wait(DAY);
+    let undone = chain.pay(0, 1, 5);
+    let closing = dated(&chain, date + SECOND, true);
+    recover(&mut chain, closing);
+    assert_eq!(chain.fate(&undone), Fate::Late, "an undone id has its minute yet to come");
+}
+
+#[test]
+fn a_date_in_the_future_holds_up_no_payment_that_is_dated_by_its_block() {
+    let mut chain = Chain::new(8);
+    let before = chain.pay(0, 1, 5);
+    let closing = dated(&chain, chain.now + DAY, true);
+    recover(&mut chain, closing);
+    chain.now = chain.tip().header.time;
+    let payments = [before, chain.pay(0, 1, 5)];
+    assert_eq!(chain.settle(&payments).fates, [Fate::Late, Fate::Included]);
 }
 
 #[test]

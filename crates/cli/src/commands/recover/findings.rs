@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
-use switchyard_client::Client;
+use switchyard_client::{Client, now};
 use switchyard_engine::{EngineStatus, Phase, Turn};
 use switchyard_harness::survey::View;
 use switchyard_types::*;
@@ -180,7 +180,7 @@ impl Findings {
     }
 
     pub fn require_timely(&self, decision: &Decision) -> Result<(), Failure> {
-        self.clocks.require_timely(decision, self.newest_recovery(), &self.readmitted_by(decision))
+        self.clocks.require_timely(decision, self.newest_recovery(), &self.readmitted_by(decision), now())
     }
 
     /// The most accounts that a validator has known of, as far as it is believed.
@@ -566,7 +566,7 @@ impl Findings {
         let json = json!({
             "certified_height": self.certified.height, "own_disks": self.own_disks(), "no_answer": self.silent(), "given_up": self.strays,
             "may_lose_receipts": self.risk(base) != Risk::RuledOut, "loss_takes_a_liar": self.risk(base) == Risk::Liars,
-            "may_reuse_accounts": doubt.is_some(),
+            "may_reuse_accounts": doubt.is_some(), "clocks_ahead_seconds": self.clocks.disagreement(),
         });
         let next = decision.undone.next_account;
         let check = |doubt| {

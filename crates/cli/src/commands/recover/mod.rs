@@ -165,13 +165,13 @@ impl Business for Decision {
         let Self { epoch, base, accepts_loss, trusts_answers, undone, .. } = self;
         json!({
             "epoch": epoch, "height": base.height, "block": base.block, "accepts_loss": accepts_loss,
-            "trusts_answers": trusts_answers, "undone": accepts_loss.then_some(undone),
+            "trusts_answers": trusts_answers, "undone": accepts_loss.then_some(undone), "dated": self.date().is_some(),
         })
     }
 }
 
 /// A line for each thing beside payments that the decision takes back, with no line break after the last.
-fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
+fn undone_text(decision @ Decision { accepts_loss, undone, .. }: &Decision) -> String {
     let Undone { next_account, validator_keys, operator_keys, protocol, switch } = undone;
     if !accepts_loss {
         return String::new();
@@ -183,6 +183,10 @@ fn undone_text(Decision { accepts_loss, undone, .. }: &Decision) -> String {
          room        {left} numbers are left for good, and those below take about {mib} MiB of each validator's memory\n\
          orders      later orders and motions are undone too: replaced keys sign again, and frozen accounts pay"
     );
+    if decision.date().is_none() {
+        text += "\nids         it has no date, since an earlier recovery's lies in the future. An undone payment can still \
+                 settle until its minute has passed";
+    }
     for (kind, members) in [("validator", validator_keys), ("operator", operator_keys)] {
         if !members.is_empty() {
             text += &format!(

@@ -59,14 +59,14 @@ impl Clocks {
         rank_at(self.theirs(now())).max(rank_after(newest_recovery))
     }
 
-    /// `readmitted` are the validators that still run as the decision names them.
+    /// `readmitted` are the validators that still run as the decision names them. `own` is this machine's time.
     pub fn require_timely(
         &self,
         decision: &Decision,
         newest_recovery: Option<Round>,
         readmitted: &[ValidatorId],
+        own: Timestamp,
     ) -> Result<(), Failure> {
-        let own = now();
         if is_ahead(decision, newest_recovery, own.min(self.theirs(own))) {
             return Err(self.refusal("it is dated in the future. Propose another decision"));
         }
@@ -90,17 +90,20 @@ impl Clocks {
         Failure::refused("not_borne_out", format!("{flaw}{}", self.describe()))
     }
 
+    /// How many seconds the validators' clocks are ahead of this machine's, if they disagree.
+    pub fn disagreement(&self) -> Option<f64> {
+        let lead = self.lead_us() as f64 / 1e6;
+        (lead.abs() > ERROR_MAX.as_secs_f64()).then_some(lead)
+    }
+
     /// A line if the clocks disagree, which begins with a line break.
     pub fn describe(&self) -> String {
-        let lead = Duration::from_micros(self.lead_us().unsigned_abs());
-        let side = if self.lead_us() > 0 { "ahead of" } else { "behind" };
-        if lead <= ERROR_MAX {
-            return String::new();
-        }
+        let Some(lead) = self.disagreement() else { return String::new() };
+        let side = if lead > 0.0 { "ahead of" } else { "behind" };
         format!(
             "\nclocks      the validators' are {:.1} s {side} this machine's. A decision's date must hold by both, so set \
              right those that are wrong",
-            lead.as_secs_f64()
+            lead.abs()
         )
     }
 }
@@ -129,19 +132,28 @@ mod tests {
     use crate::commands::status::sample_status;
 
     const SECOND: i64 = 1_000_000;
+    const ALL: [ValidatorId; 3] = [ValidatorId(0), ValidatorId(1), ValidatorId(2)];
 
     /// The validators started 50, 10 and 30 s ago, and take the time to be so many seconds later than this machine does.
     fn clocks(leads: [i64; 3]) -> Clocks {
+        clocks_at(now(), leads)
+    }
+
+    fn clocks_at(own: Timestamp, leads: [i64; 3]) -> Clocks {
         let reading = |(validator, (lead, uptime)): (u16, (i64, i64))| Reading {
             validator: ValidatorId(validator),
             lead_us: lead * SECOND,
-            started: Some(seconds_from_now(-uptime)),
+            started: Some(seconds_from(own, -uptime)),
         };
         Clocks((0..).zip(leads.into_iter().zip([50, 10, 30])).map(reading).collect())
     }
 
     fn seconds_from_now(seconds: i64) -> Timestamp {
-        Timestamp(now().0.saturating_add_signed(seconds * SECOND))
+        seconds_from(now(), seconds)
+    }
+
+    fn seconds_from(time: Timestamp, seconds: i64) -> Timestamp {
+        Timestamp(time.0.saturating_add_signed(seconds * SECOND))
     }
 
     fn decision(rank: u64) -> Decision {
@@ -151,16 +163,19 @@ mod tests {
     }
 
     fn is_timely(clocks: &Clocks, rank: u64, newest_recovery: Option<Round>) -> bool {
-        clocks.require_timely(&decision(rank), newest_recovery, &[0, 1, 2].map(ValidatorId)).is_ok()
+        clocks.require_timely(&decision(rank), newest_recovery, &ALL, now()).is_ok()
     }
 
     #[test]
     fn a_rank_must_lie_between_the_last_start_that_it_names_and_the_present() {
         for liar in [-800, 800] {
-            let clocks = clocks([0, 0, liar]);
-            let is_timely_at = |seconds| is_timely(&clocks, rank_at(seconds_from_now(seconds)), None);
+            let own = now();
+            let clocks = clocks_at(own, [0, 0, liar]);
+            let is_timely_at = |seconds| {
+                clocks.require_timely(&decision(rank_at(seconds_from(own, seconds))), None, &ALL, own).is_ok()
+            };
             assert!(is_timely(&clocks, clocks.next_rank(None), None));
-            assert_eq!([-100, -12, -10, 0, 2].map(is_timely_at), [false, false, true, true, false]);
+            assert_eq!([-100, -11, -10, 0, 1].map(is_timely_at), [false, false, true, true, false]);
         }
     }
 
