@@ -169,16 +169,17 @@ def test_an_unnamed_id_that_is_dated_ahead_of_the_clock_ends_with_its_era(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Only that ends it at an accepted loss, whose date is the clocks'."""
-    network, lines = cluster.network, [Transfer(0, 7, 1)]
+    network, line = cluster.network, Transfer(0, 7, 1)
     with Client(network) as client:
-        assert client.submit(pay(client, network, *lines))
-        assert pay(client, network, *lines).content.id.version == 7
+        assert client.submit(pay(client, network, line))
+        assert pay(client, network, line).content.id.version == 7
         slow_clock = SimpleNamespace(time_ns=lambda: time.time_ns() - 600 * 10**9)
         monkeypatch.setattr("switchyard.submission.time", slow_clock)
-        sent, kept = pay(client, network, *lines), pay(client, network, *lines)
-        assert sent.content.id != kept.content.id and client.submit(sent)
+        sent, kept = pay(client, network, line), pay(client, network, line)
+        assert sent.content.id != kept.content.id
+        assert client.submit(sent)
         cluster.replace_an_operator_key()
         cluster.await_epoch(2)
         with pytest.raises(Refused, match="tied to another era"):
             client.submit(kept)
-        assert client.submit(pay(client, network, *lines))
+        assert client.submit(pay(client, network, line))

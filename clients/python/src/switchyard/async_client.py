@@ -34,7 +34,17 @@ from .results import (
 )
 from .sieve import Sieve
 from .standing import Standing
-from .submission import ID_LATE_MAX_US, Content, Name, Submission, Transfer, id_time_us, new_id, part_number, unnamed_id
+from .submission import (
+    ID_LATE_MAX_US,
+    Content,
+    Name,
+    Submission,
+    Transfer,
+    id_time_us,
+    new_id,
+    part_number,
+    unnamed_id,
+)
 from .submitter import IN_FLIGHT_MAX, Submitter
 from .unsent import Unsent
 from .v1 import validator_pb2 as api

@@ -31,7 +31,7 @@ def new_id(block_time_us: int = 0) -> UUID:
 
 
 def unnamed_id(block_time_us: int, era: bytes) -> UUID:
-    """An accepted loss outdates ids by the clocks. One that is dated ahead of them is tied to its era instead."""
+    """An accepted loss outdates ids by the clocks. One that is dated ahead of them is tied to its era."""
     if block_time_us - time.time_ns() // 1000 <= ID_EARLY_US:
         return new_id(block_time_us)
     serial = next(_serials(os.getpid())) % 2**32
@@ -40,7 +40,7 @@ def unnamed_id(block_time_us: int, era: bytes) -> UUID:
 
 @cache
 def _serials(_process: int) -> Iterator[int]:
-    """Many tied ids have one time, and too few bits to be drawn singly. A forked process counts on its own."""
+    """Many tied ids have one time, and too few bits to be drawn singly. Each process counts on its own."""
     return count(int.from_bytes(os.urandom(4)))
 
 
