@@ -11,6 +11,7 @@ const OTHER: ValidatorId = ValidatorId(2);
 const LIAR: ValidatorId = ValidatorId(3);
 const SHARE_BYTES: usize = 1 << 20;
 const TRIP: Duration = ms(100);
+const FIRST: Rank = Rank { number: 1, after: None };
 
 fn committee() -> Committee {
     Committee::new(4)
@@ -140,34 +141,129 @@ fn whatever_a_follower_counts_as_owed_the_leader_fetches_and_proposes_despite_li
     // The follower has also heard the liar, which tells the leader nothing.
     hear(&mut leader, &[ORIGIN, OTHER], named, true);
     assert_eq!(Vec::from_iter(leader.asks(&outlook(Time(0))).into_keys()), [ORIGIN, OTHER]);
-    assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER, Rank::default()));
+    assert!(leader.add_reported(&outlook(Time(0)), &hidden, OTHER, FIRST));
     leader.pool.get_mut(named.id).unwrap().checked = true;
     hear(&mut leader, &[], named, true);
     assert_eq!(leader.select(Set::default(), 0, None), [named]);
     assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
 }
 
+/// Holds batches of the `source` that each follow the one before, and the first follows `after`.
+fn hold_chain(
+    mempool: &mut Mempool,
+    source: ValidatorId,
+    mut after: Option<BatchId>,
+    batches: &[Batch],
+) -> Vec<BatchRef> {
+    let link = |(number, batch): (u64, &Batch)| {
+        let held = hold(mempool, source, batch.clone());
+        mempool.pool.rank(held, Rank { number, after: after.replace(held.id) });
+        held
+    };
+    (10..).zip(batches).map(link).collect()
+}
+
+fn hear_all(mempool: &mut Mempool, from: &[ValidatorId], batches: &[BatchRef], available: bool) {
+    let overdue = batches.iter().map(|&batch| Overdue { batch, available }).collect();
+    let heartbeat = Heartbeat { overdue, ..Heartbeat::default() };
+    from.iter().for_each(|&from| mempool.take_heartbeat(from, &heartbeat));
+    mempool.review(&outlook(Time(0)), committee().validators().collect());
+}
+
 /// Its one honest holder may be the farthest of all, while the leader's deadline goes by the nearest quorum.
 #[test]
-fn a_leader_waits_for_no_batch_that_only_liars_and_one_other_hold() {
+fn a_leader_that_owes_a_batch_waits_for_none_that_only_liars_and_one_other_call_available() {
     let (committee, now) = (Committee::new(7), Time(0));
-    let (mut leader, outlook) =
-        (Mempool::new(ME, committee, SHARE_BYTES, 1), Outlook { quorum: 5, liars_max: 2, ..outlook(now) });
-    let overdue =
-        vec![Overdue { batch: BatchRef { id: batch(0, 100).id(), source: LIAR }, available: false }];
-    for (holder, is_awaited) in [(1, false), (2, false), (3, false), (4, true)] {
-        leader.take_heartbeat(
-            ValidatorId(holder),
-            &Heartbeat { overdue: overdue.clone(), ..Heartbeat::default() },
-        );
+    let outlook = Outlook { quorum: 5, liars_max: 2, ..outlook(now) };
+    let hidden = BatchRef { id: batch(0, 100).id(), source: LIAR };
+    for (holders, is_awaited) in [(1, false), (2, false), (3, false), (4, false), (5, true)] {
+        let mut leader = Mempool::new(ME, committee, SHARE_BYTES, 1);
+        let owed = hold_chain(&mut leader, LIAR, Some(hidden.id), &[batch(1, 100)])[0];
+        for caller in 1..=5 {
+            let called = [owed].into_iter().chain((caller <= holders).then_some(hidden));
+            let overdue = called.map(|batch| Overdue { batch, available: true }).collect();
+            leader.take_heartbeat(ValidatorId(caller), &Heartbeat { overdue, ..Heartbeat::default() });
+        }
         leader.review(&outlook, committee.validators().collect());
-        leader.asks(&outlook);
-        assert_eq!(
-            leader.reports.review_sought(&outlook, |_| true).contains_key(&LIAR),
-            is_awaited,
-            "{holder} holders"
-        );
+        assert_eq!(leader.select(Set::default(), 0, None).is_empty(), is_awaited, "{holders} holders");
     }
+}
+
+#[test]
+fn no_time_ends_the_wait_for_the_batch_before() {
+    let (mut leader, first) = (mempool(), batch(0, 100));
+    let second = hold_chain(&mut leader, ORIGIN, Some(first.id()), &[batch(1, 100)])[0];
+    hear(&mut leader, &[ORIGIN, OTHER, LIAR], second, false);
+    let proposed = time_until(|now| {
+        leader.review(&outlook(now), committee().validators().collect());
+        !leader.select(Set::default(), 0, None).is_empty()
+    });
+    assert_eq!(proposed, None);
+    let first = hold(&mut leader, ORIGIN, first);
+    assert_eq!(leader.select(Set::default(), 0, None), [first, second]);
+}
+
+#[test]
+fn a_batch_is_called_available_only_beside_the_one_before_or_after_its_commit() {
+    let mut follower = mempool();
+    let batches =
+        hold_chain(&mut follower, ORIGIN, None, &Vec::from_iter((0..9).map(|number| batch(number, 100))));
+    follower.take_manifest(ORIGIN, batches[1..].iter().map(|batch| batch.id).collect(), Some(Time(0)));
+    // The origin's own choice pushes the first out of the list, and the manifest leaves it out too.
+    hear_all(&mut follower, &[ORIGIN, OTHER, LIAR], &batches, false);
+    hear_all(&mut follower, &[ORIGIN], &batches[1..], false);
+    let called = |follower: &mut Mempool| {
+        let (overdue, holdings) = follower.report(&outlook(Time(0)), &idle(), Height(0));
+        (overdue.iter().filter(|its| its.available).count(), holdings[0].available[0].count_ones())
+    };
+    assert_eq!(called(&mut follower), (0, 0));
+    commit(&mut follower.pool, batches[0]);
+    assert_eq!(called(&mut follower), (8, 8));
+}
+
+/// A known issue. The origin has withdrawn part of a batch, and the leader has lost both the rest and the new rank.
+#[test]
+#[should_panic(expected = "the second was proposed first")]
+fn a_leader_that_has_missed_a_new_rank_still_waits_for_the_batch_before() {
+    let (mut leader, withdrawn) = (mempool(), batch(0, 200).id());
+    let second = hold_chain(&mut leader, ORIGIN, Some(withdrawn), &[batch(1, 100)])[0];
+    let rest = BatchRef { id: batch(0, 100).id(), source: ORIGIN };
+    hear_all(&mut leader, &[ORIGIN, OTHER], &[rest, second], true);
+    assert!(leader.select(Set::default(), 0, None).is_empty(), "the second was proposed first");
+}
+
+#[test]
+fn ranks_that_form_a_ring_hold_up_no_batch_that_is_owed() {
+    let (mut leader, ring) = (mempool(), [batch(0, 100), batch(1, 100)]);
+    let ring = hold_chain(&mut leader, LIAR, Some(ring[1].id()), &ring);
+    hear_all(&mut leader, &[ORIGIN, OTHER], &ring, true);
+    assert_eq!(leader.select(Set::default(), 0, None), ring);
+}
+
+#[test]
+fn batches_that_wait_for_ever_keep_an_owed_one_neither_out_of_sight_nor_out_of_the_share() {
+    let (mut leader, owed) = (mempool(), batch(999, BATCH_BYTES_MAX));
+    let stuck: Vec<_> = (1..=200).map(|number| batch(number, SHARE_BYTES / 200 - 400)).collect();
+    let stuck = hold_chain(&mut leader, LIAR, Some(batch(0, 100).id()), &stuck);
+    hear_all(&mut leader, &[ORIGIN, OTHER, LIAR], &stuck, false);
+    let named = BatchRef { id: owed.id(), source: LIAR };
+    hear(&mut leader, &[ORIGIN, OTHER], named, true);
+    assert!(leader.add_reported(&outlook(Time(0)), &owed, OTHER, Rank { number: 999, after: None }));
+    leader.pool.get_mut(named.id).unwrap().checked = true;
+    assert_eq!(leader.select(Set::default(), 0, None), [named]);
+    assert!(leader.pool.loose_bytes() <= SHARE_BYTES);
+}
+
+#[test]
+fn a_leader_takes_a_reported_batch_only_from_one_that_has_had_it_from_its_origin() {
+    let (mut leader, mut holder, late) = (mempool(), mempool(), batch(0, 100));
+    hear(&mut leader, &[ORIGIN, OTHER], BatchRef { id: late.id(), source: ORIGIN }, false);
+    holder.pool.pin(late.id());
+    let taken = [None, Some(ORIGIN)].map(|origin| {
+        holder.add(Time(0), late.clone(), ORIGIN, origin);
+        leader.add_reported(&outlook(Time(0)), &late, OTHER, holder.pool.get(late.id()).unwrap().rank)
+    });
+    assert_eq!(taken, [false, true]);
 }
 
 #[test]
@@ -368,7 +464,7 @@ fn whatever_a_manifest_makes_owed_the_leader_fetches_and_proposes_despite_a_riva
     leader.take_manifest(LIAR, vec![batch(999, 100).id()], Some(Time(0)));
     assert_eq!(Vec::from_iter(leader.asks(&now).values().map(Vec::len)), [500, 500]);
     for batch in &batches {
-        assert!(leader.add_reported(&now, batch, OTHER, Rank::default()));
+        assert!(leader.add_reported(&now, batch, OTHER, FIRST));
         leader.pool.get_mut(batch.id()).unwrap().checked = true;
     }
     hear_holdings(&mut leader, &[], &[]);
@@ -402,7 +498,7 @@ fn the_batches_of_a_manifest_do_not_displace_each_other_from_a_full_share() {
     decoys.find(|decoy| leader.add(Time(0), decoy.clone(), LIAR, Some(LIAR)) == Arrival::NoRoom);
     hear_holdings(&mut leader, &[ORIGIN, OTHER], &holdings);
     leader.take_manifest(LIAR, batches.iter().map(Batch::id).collect(), None);
-    batches.iter().for_each(|batch| assert!(leader.add_reported(&now, batch, OTHER, Rank::default())));
+    batches.iter().for_each(|batch| assert!(leader.add_reported(&now, batch, OTHER, FIRST)));
     assert_eq!(batches.iter().filter(|batch| leader.pool.get(batch.id()).is_some()).count(), 500);
 }
 
