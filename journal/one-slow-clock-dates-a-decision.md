@@ -29,7 +29,7 @@ A field for the date would change the bytes that approvals in the files `epochs`
 
 **Tests.** The four in `operating/dates.rs`, which recover real processes under wrong clocks, and `no_slow_clock_brings_back_what_a_dated_loss_has_ended`.
 
-**What is left.** [A loss while block time is ahead](a-loss-while-block-time-is-ahead.md) outdates no id.
+**What it broke.** [A loss while block time was ahead](a-loss-while-block-time-is-ahead.md) outdated no id.
 
 **Cost.** Wire version 6, since older peers would seal another block. Where the members' clocks and the validators' differ by more than the validators have run, the recovery waits until they are set right.
 A liar that claims to have just started must be named in `--without` at `submit` too. Nothing on the path of a transfer.
