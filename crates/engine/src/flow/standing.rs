@@ -129,11 +129,11 @@ impl Core {
     }
 
     /// Whether so many validators now attest its chain that one of them would have taken part in any later recovery.
-    pub(super) fn is_chain_confirmed(&self) -> bool {
+    pub(super) fn is_chain_confirmed(&self, now: Time) -> bool {
         let epoch = self.chain.epochs.current();
         let silence_max = CONFIRMING_SILENCE_MAX + heartbeat_interval(epoch.committee());
         let shares = |peer: &Peer| {
-            peer.linked_since.is_some() && peer.shared_chain.is_some_and(|then| self.now - then < silence_max)
+            peer.linked_since.is_some() && peer.shared_chain.is_some_and(|then| now - then < silence_max)
         };
         let sharing = self.peers.others().filter(|&peer| shares(&self.peers[peer]));
         let attesters = usize::from(self.attests()) + sharing.count();
