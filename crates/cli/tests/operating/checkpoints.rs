@@ -2,6 +2,7 @@ use switchyard_client::{Client, Error, Holder, Network, Options};
 use switchyard_types::{AccountId, Height};
 
 use crate::fixture::*;
+use crate::recovery::approve;
 
 #[test]
 fn a_checkpoint_keeps_later_receipts_and_drops_those_of_a_pilot() {
@@ -71,4 +72,19 @@ fn movements_from_before_the_checkpoint_are_pruned() {
         client.movements(holder, later..=later, |its| heights.push(its.header.height)).await.unwrap();
         assert_eq!(heights, [later]);
     });
+}
+
+#[test]
+fn a_motion_from_before_the_checkpoint_is_refused_for_that_reason_and_found_without_it() {
+    let Net { folder, .. } = &Net::start(10);
+    let key = folder.run("keygen --out new.key").done()["public_key"].as_str().unwrap().to_owned();
+    folder.run(&format!("operator propose change.json --member 2 --public-key {key}")).done();
+    approve(folder, "operator approve change.json");
+    folder.run("transfer --from 0 --to 1 --amount 1").done();
+    let first = folder.run("operator submit change.json --member 0").done();
+    folder.await_status(|status| status["epoch"] == 2);
+    folder.run("checkpoint --out checkpoint.json").done();
+    folder.run("operator submit change.json --member 1").fails(1, "older keys than those of the checkpoint");
+    std::fs::remove_file(folder.path("checkpoint.json")).unwrap();
+    assert_eq!(folder.run("operator submit change.json --member 1").done()["id"], first["id"]);
 }
