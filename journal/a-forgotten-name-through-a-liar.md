@@ -27,7 +27,7 @@ differ in their pages, which would then have doubted those names for good. A nam
 **Cost.** On every network, a start has its logged batches with names checked once more. Only one that ran version 1 for over a week pays the rest.
 
 - Every validator decodes each batch once more and looks up each name, before its vote.
-- A named payment needs f + 1 validators that have the names. Where too few have, its origin [withdraws it](what-the-withheld-votes-left.md), and a leader that proposes it loses its view.
+- A named payment needs f + 1 validators that have the names. Where too few have, it [waits out its minute](what-the-withheld-votes-left.md) with the rest of its origin's queue, and a leader that proposes it loses its view.
 - A validator with that setting doubts nothing, since copies then differ for good. So the clients keep their own check, which still refuses every name that a copy holds.
 
 **The stall that this made.** One doubter was enough, if all the liars withheld their votes and kept offering named payments. Every other honest leader proposed those and failed, until the doubter led.

@@ -29,8 +29,7 @@ If that is ordered for one of them, it frees its successor at the other, ahead o
 Counting a batch only under its own origin would let a liar that copies batches hold an honest origin to one for each commit. The likely cure is a few bytes after a batch's last submission that make it its origin's own.
 That changes what is stored, and has each copy executed as a duplicate. It was not built, for lack of time to test it.
 
-**A third, also open.** An origin that withdraws doubted submissions gives the next batch a new predecessor. A leader that has lost both the rest and the new rank takes the others' reports for a sign that there is nothing to wait for.
-`a_leader_that_has_missed_a_new_rank_still_waits_for_the_batch_before` shows it, and is expected to fail.
+**A third, which is gone.** An origin that withdrew doubted submissions gave the next batch a new predecessor, which a leader could miss. [Withdrawals are undone](a-withdrawal-reordered-a-stream.md).
 
 A liar can still reorder a stream too, now also by a heartbeat.
 

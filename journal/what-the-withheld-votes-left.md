@@ -6,8 +6,10 @@
 
 **Cause.** Its peers doubted the batch and told nobody. The origin offered it until it expired, and its later batches waited for it.
 
-**Fix.** A doubter tells the origin which submissions it doubts. Once the remaining voters are too few for a quorum, the origin withdraws those, and answers `unknown`. The rest of the batch takes its place in the order, and peers drop the old one
-unless a leader may owe it. Liars alone are too few for this, and only named submissions count. The refusal now says to set `accept_lost_names` everywhere.
+**Still open. A fix was tried and undone.** A doubter told the origin which submissions it doubted. Once the remaining voters were too few for a quorum, the origin withdrew those and answered `unknown`.
+The rest of the batch took its place in the order, and peers dropped the old one. That cut the wait to a second, but a tester broke it in three ways: it [deposed honest leaders](withdrawals-deposed-honest-leaders.md) on any network,
+[refused good payments](one-liar-counted-twice.md) and [reordered streams](a-withdrawal-reordered-a-stream.md). The wait needs an upgrade from an old release and gives no wrong answer, so it is the lesser harm.
+The refusal still says to set `accept_lost_names` everywhere.
 
 | Option | Why not |
 |---|---|
@@ -17,8 +19,4 @@ unless a leader may owe it. Liars alone are too few for this, and only named sub
 
 **Wrong guess.** Later batches seemed only to wait. Under `hotstuff` the new test saw one pass the doubted batch: peers reported it once the one before was proposed, and a leader reports whatever it holds. Neither now holds behind a doubted batch.
 
-**Tests.** In the simulator's `forgotten_names.rs`: `a_rerun_that_only_its_origin_passes_does_not_hold_up_that_origins_later_payments`, which was the expected failure, `the_payments_around_a_withdrawn_rerun_keep_their_order` and
-`a_liars_doubt_withdraws_nothing`. The gateway's part is in `a_withdrawn_submission_is_unknown_and_the_rest_of_its_batch_gets_receipts`.
-
-**Cost.** Wire version 6 has two more messages. The origin's payments still wait about a second behind such a submission, and a leader that has proposed it still loses its view. A stream goes on past a withdrawn submission,
-as it does past one that the door answers with `unknown`.
+**Test.** `known_bug_a_rerun_that_only_its_origin_passes_holds_up_that_origins_later_payments`, in the simulator's `forgotten_names.rs`, is expected to fail.
