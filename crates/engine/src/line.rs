@@ -14,6 +14,8 @@
 //! last backlog, and those grow slowly until the line is no longer full.
 
 mod gauge;
+#[cfg(test)]
+mod path_tests;
 
 use std::time::Duration;
 
@@ -83,6 +85,11 @@ pub struct Line {
 }
 
 impl Line {
+    /// Takes the least that pings to a quorum have taken in the last seconds.
+    pub fn take_distance(&mut self, distance: Duration) {
+        self.gauge.follow_distance(distance, self.is_full());
+    }
+
     /// Takes a sample of the whole line, whose time is how long frames queue on their way to a quorum. That is a part
     /// of their `round_trip`.
     pub fn sample(&mut self, now: Time, sample: Delivery, round_trip: Duration) {
@@ -267,6 +274,16 @@ mod tests {
             let steps: Vec<_> = out.chain(clearing).collect();
             assert!((0..=steps.len()).all(|end| limits_no_traffic(after(steps[..end].to_vec()))), "{length}");
         }
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "the outage still lengthens waits")]
+    fn waits_are_short_again_two_seconds_after_an_outage() {
+        let out = (1..=40).map(|step| (0, 0, step));
+        let clearing = (0..40).rev().step_by(8).map(|left| (100 * left as u64, 9, left));
+        let delay = after(out.chain(clearing).chain([CALM; 20])).delay();
+        assert!(delay <= QUEUEING_MAX, "the outage still lengthens waits, by {delay:?}");
     }
 
     #[test]

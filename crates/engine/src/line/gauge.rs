@@ -30,6 +30,10 @@ const PROVEN_MEMORY: Duration = ms(20_000);
 /// A queue that is draining looks like another sender's for as long as it is, and at least this.
 const FOREIGN_AFTER: Duration = ms(500);
 const FLOOR_MAX: Duration = ms(1000);
+/// A line that delivers less than this part of what it did has room to spare, or has narrowed.
+const SPARE_BELOW: f64 = 0.8;
+/// A floor that is too low by less than this leaves the window room to grow.
+const DISTANCE_JITTER: Duration = ms(25);
 
 #[derive(Default)]
 pub struct Gauge {
@@ -51,6 +55,9 @@ pub struct Gauge {
     round_trip: Duration,
     /// When this validator's bytes last explained half of that.
     explained: Time,
+    /// What pings take without this validator's queue, and the most that the slow average has been since that rose.
+    distance: Duration,
+    best_at_distance: f64,
     /// The round trip without this validator's queue, and with any other sender's.
     pub floor: Duration,
     /// How long the line needs at its peak for what is unsent, and for what flies beyond the floor.
@@ -68,9 +75,23 @@ impl Gauge {
         if !is_full {
             self.floor = round_trip.saturating_sub(sample.time).min(FLOOR_MAX);
         }
+        // A sample's time over TCP is up to a whole interval too short.
+        self.floor = self.floor.max(self.distance.min(FLOOR_MAX));
         let at_peak = |bytes: usize| Duration::from_secs_f64(bytes as f64 / self.peak());
         self.backlog = at_peak(sample.unsent_bytes).mul_f64(UNSENT_WEIGHT)
             + at_peak(sample.flying_bytes).saturating_sub(self.floor);
+    }
+
+    /// Under a floor that is too low, the window lowers the peak that sizes it, without end. But pings on a full line
+    /// may wait in this validator's own queue. Such a queue keeps the line busy, so a longer `distance` counts once
+    /// deliveries have fallen.
+    pub fn follow_distance(&mut self, distance: Duration, is_full: bool) {
+        self.best_at_distance = self.best_at_distance.max(self.sustained);
+        let has_fallen = self.sustained < self.best_at_distance * SPARE_BELOW;
+        if !is_full || has_fallen && distance > self.distance + DISTANCE_JITTER {
+            (self.distance, self.best_at_distance) = (distance, self.sustained);
+        }
+        self.distance = self.distance.min(distance);
     }
 
     fn follow_rates(&mut self, gap: Duration, sample: Delivery) {
