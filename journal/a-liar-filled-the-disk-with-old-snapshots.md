@@ -6,7 +6,7 @@
 
 **Cause.** A downloaded snapshot is never thinned out, since it may be the only start for reads of the blocks after it. That was also applied to the older ones that are fetched for a gap.
 
-**Fix.** Before such a snapshot is stored, the earlier ones within each part that the log lacks are removed, but for the oldest from which blocks lead through that part. So two are held at most.
+**Fix.** Before such a snapshot is stored, the earlier ones within each part that the log lacks are removed, but for the oldest from which blocks lead through that part. That removed too much, and was [widened](a-needed-snapshot-was-removed.md).
 The rule reads only what is on disk, so a restart does not reset it.
 
 **Test.** `a_liar_has_only_two_old_snapshots_stored_however_many_it_offers` fails without the fix. `a_liar_that_offers_one_old_snapshot_after_another_has_only_its_last_kept` was written apart.

@@ -10,4 +10,9 @@
 
 **Test.** `a_new_disk_gets_the_blocks_that_follow_damage_at_their_only_holder` fails without the fix. `history_that_follows_a_hole_of_its_only_holder_is_fetched` was written apart.
 
-**Cost.** None was measured. As after pruning, the first commit beyond the hole only shows where to begin, and is not fetched.
+**Cost.** None was measured.
+
+**Still open.** A model that tested this fix showed two remainders on processes. No cure has been tried, and each has an expected failure in `stored/turns.rs`.
+
+- Twelve damaged commits in a row use up the eight places, and each sweep starts over. Try keeping the last named place in the peer's sweep.
+- The first commit beyond the hole only shows where to begin, and is not fetched. After a catch-up it had about 320 blocks. Its own certificate could prove its start.

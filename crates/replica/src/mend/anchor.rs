@@ -27,6 +27,8 @@ const PAUSE_DOUBLINGS_MAX: u32 = 5;
 const SURVEY_DELAY_MAX: Duration = Duration::from_secs(100);
 /// A request or its answer may be dropped, so a transfer begins with the time for so many.
 const ASKS_IN_HAND: u32 = 3;
+/// Where holes part the skipped blocks, so many runs of them keep the snapshot that they are read from.
+const RUNS_MAX: usize = 8;
 
 /// Where a peer begins to read the accounts of some time: the last place before it, or else the first that it has.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -273,19 +275,26 @@ impl Anchorer {
         Ok(())
     }
 
-    /// A liar can offer any number of true snapshots. Of those fetched for a part that the log lacks, only the oldest from
-    /// which blocks lead through that part is needed.
+    /// A liar can offer any number of true snapshots. Of those fetched for a part that the log lacks, each run of held
+    /// blocks needs only the oldest. A liar can add short runs too, so only the longest keep theirs.
     fn remove_superseded(&self, history: &History) -> Result<(), StoreError> {
         let gaps = history.gaps();
         for part in history.unlogged() {
-            let ends = gaps.iter().map(|gap| gap.end.point).filter(|end| *end <= part.end.point);
-            let unbroken_from = ends.max().unwrap_or_default();
             let mut fetched = self.catalog.listed.lock().clone();
             fetched
                 .retain(|its| its.downloaded && part.start.point < its.point && its.point < part.end.point);
-            let needed = fetched.iter().find(|its| its.point >= unbroken_from).map(|its| its.height);
-            let heights = fetched.iter().map(|its| its.height);
-            heights.filter(|its| Some(*its) != needed).try_for_each(|its| self.catalog.remove(its))?;
+            // The next gap ends the run. A snapshot within a gap has none.
+            let run_end = |its: &Listed| {
+                let later = gaps.iter().filter(|gap| its.point < gap.end.point);
+                later.map(|gap| gap.start.height).min().unwrap_or(Height(u64::MAX))
+            };
+            let mut needed: Vec<_> = fetched.iter().map(|its| (its.height, run_end(its))).collect();
+            needed.retain(|(height, end)| height < end);
+            needed.dedup_by_key(|(_, end)| *end);
+            needed.sort_by_key(|(height, end)| Reverse(end.0 - height.0));
+            needed.truncate(RUNS_MAX);
+            fetched.retain(|its| needed.iter().all(|(height, _)| *height != its.height));
+            fetched.iter().try_for_each(|its| self.catalog.remove(its.height))?;
         }
         Ok(())
     }

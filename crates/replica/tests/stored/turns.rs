@@ -308,3 +308,76 @@ fn known_bug_sixteen_liars_outlast_the_wait_for_honest_peers_with_shorter_commit
     let longest = longest_commit_from(process.history(), Height(pruned.history().oldest().0 + 64));
     assert!(longest <= 64, "a long commit covers what honest peers hold in short ones: {longest} steps");
 }
+
+/// One peer holds older blocks than the others, but none just before theirs. It later offers a still older snapshot.
+#[test]
+fn a_fetched_snapshot_that_balances_are_read_from_outlasts_the_next_although_a_hole_follows() {
+    let oldest = PRUNED.history().oldest();
+    let [early, late] = [Height(oldest.0 - 120), Height(oldest.0 - 200)]
+        .map(|height| ARCHIVE.history().header(height).unwrap().time);
+    let (read, hole) =
+        (Height(oldest.0 - 100), end_of(&ARCHIVE.history().commit(Height(oldest.0 - 60)).unwrap()));
+    let mut process = new_disk(SETTINGS).start().unwrap();
+    let mut fetched = Vec::new();
+    for since in [early, late] {
+        let peer = |request| match request {
+            Request::Anchor { .. } => Some(truth(&ARCHIVE, &Request::Anchor { since })),
+            Request::SnapshotPiece { height, .. } => {
+                fetched.push(height);
+                Some(truth(&ARCHIVE, &request))
+            }
+            Request::Resumption { epoch, after, .. } if after < hole.sequence => {
+                Some(truth(&ARCHIVE, &Request::Resumption { epoch, after, since: early }))
+            }
+            Request::History { after, .. } if Sequence(0) < after && after < hole.sequence => drip(request),
+            _ => Some(edited(&request, Vec::clear)),
+        };
+        run(&mut process, &PRUNED, (Duration::ZERO, peer), 300);
+        assert!(process.history().oldest() > read, "the hole has been filled");
+        process.check_accounts(read).unwrap();
+    }
+    fetched.dedup();
+    assert!(fetched.len() > 1, "it has fetched only {fetched:?}");
+}
+
+/// A known issue. The holder names the end of one damaged commit after another, and the asker gives up.
+#[test]
+#[should_panic(expected = "the blocks after the damage are not fetched")]
+fn known_bug_twelve_damaged_commits_in_a_row_hide_the_blocks_after_them() {
+    assert_fetches_what_follows_damaged_commits(12);
+}
+
+#[test]
+fn four_damaged_commits_in_a_row_hide_no_block_after_them() {
+    assert_fetches_what_follows_damaged_commits(4);
+}
+
+fn assert_fetches_what_follows_damaged_commits(count: usize) {
+    let sound = end_of(&CHAIN.commits[count - 1]).sequence;
+    let holder = |request| match request {
+        Request::History { after, .. } if after < sound => Some(edited(&request, Vec::clear)),
+        Request::Anchor { .. } => None,
+        _ => Some(truth(&ARCHIVE, &request)),
+    };
+    let mut process = new_disk(SETTINGS).start().unwrap();
+    run(&mut process, &PRUNED, (Duration::ZERO, holder), 300);
+    assert!(process.history().oldest() < Height(100), "the blocks after the damage are not fetched");
+}
+
+/// A known issue. A place needs a certificate, and the first that the holder has is at that commit's end.
+#[test]
+#[should_panic(expected = "the holder's first commit is not fetched")]
+fn known_bug_the_first_commit_after_a_holders_hole_is_never_fetched() {
+    let (sound, new) = (Machine::at_tip(&CHAIN, SETTINGS).0, new_disk(SETTINGS));
+    for segment in &sound.files(".log")[1..9] {
+        let holder = sound.backup();
+        holder.data.remove(segment).unwrap();
+        let holder = holder.start().unwrap().replica.reader;
+        let is_lost = |height: &Height| holder.history().commit(*height).is_err();
+        let first = (1..CHAIN.tip.header.height.0).map(Height).rfind(is_lost).unwrap().next();
+        let mut process = new.backup().start().unwrap();
+        process.ask(&[&holder], 120).unwrap();
+        process.history().commit(after_first_commit(&holder, first)).unwrap();
+        assert!(process.history().commit(first).is_ok(), "the holder's first commit is not fetched");
+    }
+}
