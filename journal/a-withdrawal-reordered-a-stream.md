@@ -13,3 +13,5 @@ The tested build also still ended the wait for a predecessor [by a timer](a-stre
 once the timer was gone. The expected failure for a leader that misses a new rank went with the code that made such ranks.
 
 **Cost.** The later payments [wait](what-the-withheld-votes-left.md) instead.
+
+**On release builds.** The finder's script expects a withdrawal, so a variant has the peers set `accept_lost_names` three seconds into each stream. All 16 streams kept their order, under `pbft` and `hotstuff`, through restarts of the leader.
