@@ -19,7 +19,7 @@ had failed. An open roll now excuses 25 ms at a time.
 |---|---|
 | The roll's handshakes got no turn on the full line within their 5 s. Calling it at once mended one payer of three. | A client opens those connections before its first long read. |
 | Four copies shared the line, so none came at 2 kB/s. | A call's copies count together. |
-| The answer to a ping waited behind the receipt for over 10 s, and the client closed a connection that was at work. | Connections for long messages wait a minute, as the validator does. |
+| The answer to a ping waited behind the receipt for over 10 s, and the client closed a connection that was at work. | None. A wait of a minute was [undone](a-firewall-forgot-its-connections.md). |
 
 Asking a crowded-out validator again made it worse. Asking for fewer copies changed nothing, since all four are asked before the first bytes come.
 

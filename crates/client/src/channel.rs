@@ -18,8 +18,6 @@ use crate::{Credentials, Error, Network};
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Only clears away connections to machines that have vanished: failing over does not wait for it.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
-/// On a slow line, the answer to a ping waits behind long messages, and its connection may get no turn for a long time.
-const LONG_PING_WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// Only a commit, or a page of a large network's handoffs, is longer. A liar's reply grows 50-fold as it is decoded.
 const SHORT_REPLY_BYTES_MAX: usize = 4 << 20;
@@ -29,14 +27,14 @@ const HANDOFF_PAGE_BYTES_PER_VALIDATOR: usize = REPLY_HANDOFFS_MAX * 192;
 pub(crate) type Api = ValidatorClient<Channel>;
 
 /// One for each validator. Needs a Tokio runtime.
-pub(crate) fn open_all(network: &Network, is_bulk: bool) -> Result<Vec<(Api, Arc<Line>)>, Error> {
+pub(crate) fn open_all(network: &Network) -> Result<Vec<(Api, Arc<Line>)>, Error> {
     let tls = network.tls.as_ref().map(tls_config).transpose()?;
     let reply_bytes_max =
         SHORT_REPLY_BYTES_MAX.max(HANDOFF_PAGE_BYTES_PER_VALIDATOR * network.committee().size());
     let open = |validator: ValidatorId| {
         let address = &network.validators[validator.index()].api;
         let unusable = |reason| Error::Address { validator, address: address.clone(), reason };
-        let (api, line) = open(address, tls.clone(), is_bulk).map_err(unusable)?;
+        let (api, line) = open(address, tls.clone()).map_err(unusable)?;
         Ok((api.max_decoding_message_size(reply_bytes_max), line))
     };
     network.committee().validators().map(open).collect()
@@ -48,7 +46,7 @@ fn tls_config(credentials: &Credentials) -> Result<ClientTlsConfig, Error> {
     Ok(ClientTlsConfig::new().ca_certificate(authorities).identity(identity))
 }
 
-fn open(address: &str, tls: Option<ClientTlsConfig>, is_bulk: bool) -> Result<(Api, Arc<Line>), String> {
+fn open(address: &str, tls: Option<ClientTlsConfig>) -> Result<(Api, Arc<Line>), String> {
     let scheme = if tls.is_some() { "https" } else { "http" };
     let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
         .ok()
@@ -56,7 +54,7 @@ fn open(address: &str, tls: Option<ClientTlsConfig>, is_bulk: bool) -> Result<(A
         .ok_or("it is not of the form host:port")?
         .connect_timeout(CONNECT_WAIT_MAX)
         .http2_keep_alive_interval(KEEP_ALIVE)
-        .keep_alive_timeout(if is_bulk { LONG_PING_WAIT_MAX } else { KEEP_ALIVE });
+        .keep_alive_timeout(KEEP_ALIVE);
     let endpoint = match tls {
         Some(tls) => endpoint.tls_config(tls).map_err(
             |_| "api-ca.pem, client.pem and client.key must be PEM, with a key that fits the certificate",
@@ -91,9 +89,9 @@ mod tests {
     #[tokio::test]
     async fn plain_text_is_for_loopback_only() {
         for address in ["127.0.0.1:7001", "localhost:7001", "[::1]:7001"] {
-            assert!(open(address, None, false).is_ok(), "{address}");
+            assert!(open(address, None).is_ok(), "{address}");
         }
-        assert!(open("validator.invalid:7001", None, false).unwrap_err().contains("api-ca.pem"));
-        assert!(open("127.0.0.1", None, false).unwrap_err().contains("host:port"));
+        assert!(open("validator.invalid:7001", None).unwrap_err().contains("api-ca.pem"));
+        assert!(open("127.0.0.1", None).unwrap_err().contains("host:port"));
     }
 }

@@ -108,8 +108,8 @@ impl Client {
         let committee = network.committee();
         let chain = Arc::new(Chain::new(&network));
         let submissions = Arc::new(Health::new(committee, SUBMIT_WAIT_ASSUMED));
-        let links = |is_watched: bool, is_bulk: bool| {
-            let channels = channel::open_all(&network, is_bulk)?;
+        let links = |is_watched: bool| {
+            let channels = channel::open_all(&network)?;
             let apis: Arc<[_]> = channels.iter().map(|(api, _)| api.clone()).collect();
             let lookout = || is_watched.then(|| Lookout::new(apis.clone(), submissions.clone()));
             let link =
@@ -118,9 +118,9 @@ impl Client {
         };
         let shared = Shared {
             id: network.genesis.id(),
-            links: links(options.only.is_none(), false)?,
+            links: links(options.only.is_none())?,
             // Pulses would pass for a long message that is still arriving.
-            bulk_links: links(false, true)?,
+            bulk_links: links(false)?,
             chain,
             home: ValidatorId(rand::random_range(0..committee.size() as u16)),
             in_flight: Semaphore::new(IN_FLIGHT_MAX),

@@ -1,9 +1,12 @@
 //! A liar's junk comes as fast as a slow line's bytes would. Its stream of submissions keeps the connection busy.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use switchyard_client::{Cause, Client, Error, Holder, Options};
 use switchyard_types::*;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::clock::tick_while_idle;
@@ -57,4 +60,36 @@ async fn nor_does_it_once_the_honest_have_pruned_the_block_or_in_a_survey() {
         ends = timeout(Duration::from_secs(3) + SLACK, reads) => assert!(matches!(ends, Ok((Err(_), Err(_)))), "{ends:?}"),
         end = liar.submit_in_order(&parts, None, drop) => panic!("a validator that the user has chosen is waited for: {end:?}"),
     }
+}
+
+/// A firewall before `address`. Once `forget` is notified, the bytes of the connections that it has vanish.
+async fn firewall(address: String, forget: Arc<Notify>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let (mut far, forget) = (TcpStream::connect(&address).await.unwrap(), forget.clone());
+            [&near, &far].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = forget.notified() => std::future::pending().await,
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                }
+            });
+        }
+    });
+    own
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_read_outlives_a_connection_that_a_firewall_has_forgotten() {
+    tick_while_idle();
+    let (net, forget) = (three_blocks(&[Honest; VALIDATORS]), Arc::new(Notify::new()));
+    let mut network = net.client.network().clone();
+    network.validators[0].api = firewall(network.validators[0].api.clone(), forget.clone()).await;
+    let client = Client::new(network, Options::default()).unwrap().only(ValidatorId(0));
+    client.block(Height(1)).await.unwrap();
+    forget.notify_waiters();
+    client.block(Height(2)).await.unwrap();
 }
