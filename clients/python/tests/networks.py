@@ -14,7 +14,7 @@ from typing import Any
 
 import pytest
 
-from switchyard import AsyncClient, Client, Network, Submission, Transfer
+from switchyard import AsyncClient, Client, Content, Name, Network, Submission, Transfer, new_id
 
 VALIDATORS = 4
 OPENING_BALANCE = 1_000
@@ -41,6 +41,13 @@ def pay(
     client: Client | AsyncClient, network: Network, transfer: Transfer, name: str | None = None
 ) -> Submission:
     return client.sign(network.genesis.test_account_key(transfer.payer), [transfer], name)
+
+
+def cut(network: Network, name: str, lines: list[Transfer], size: int) -> list[Submission]:
+    genesis, parts = network.genesis, (tuple(lines[at : at + size]) for at in range(0, len(lines), size))
+    contents = (Content(new_id(), Name.of_job(name, lines, part), its) for part, its in enumerate(parts))
+    key = genesis.test_account_key(lines[0].payer)
+    return [Submission.sign(genesis.network_id, key, content) for content in contents]
 
 
 class Cluster:

@@ -10,7 +10,7 @@ from pathlib import Path
 from uuid import UUID
 
 import pytest
-from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, free_ports, pay
+from networks import OPENING_BALANCE, VALIDATORS, Cluster, command, cut, free_ports, pay
 
 from switchyard import (
     AlreadyFinal,
@@ -59,13 +59,6 @@ def test_a_rerun_under_its_name_pays_once(network: Network, client: Client) -> N
         client.submit(pay(client, network, Transfer(2, 3, 101), "rent"))
 
 
-def cut(network: Network, name: str, lines: list[Transfer], size: int) -> list[Submission]:
-    genesis, parts = network.genesis, (tuple(lines[at : at + size]) for at in range(0, len(lines), size))
-    contents = (Content(new_id(), Name.of_job(name, lines, part), its) for part, its in enumerate(parts))
-    key = genesis.test_account_key(lines[0].payer)
-    return [Submission.sign(genesis.network_id, key, content) for content in contents]
-
-
 def test_a_list_that_another_sender_has_cut_otherwise_is_not_paid_again(
     network: Network, client: Client
 ) -> None:
@@ -111,6 +104,27 @@ def test_lines_that_are_alike_need_the_parts_before(network: Network, client: Cl
     assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)[1:]) == [True, False]
     assert confirmed_by_a_new_client(network, cut(network, "alike", lines, 2)) == [True] * 3
     assert client.account(47).balance == before + 5
+
+
+def test_a_payer_that_first_appears_in_a_later_part_may_lead_the_next(cluster: Cluster) -> None:
+    network = cluster.network
+    cluster.run(f"account rekey 1 --public-key {network.genesis.test_account_key(0).public_key.hex()}")
+    parts = cut(network, "firm", [Transfer(0, 2, 1)] * 71 + [Transfer(1, 2, 1)] * 5, 2)
+    assert confirmed_by_a_new_client(network, parts[:-1]) == [True] * 37
+    with Client(network) as client:
+        with pytest.raises(Unanswered, match="from part 0"):
+            client.submit(parts[-1])
+        assert all(client.submit(part) for part in parts)
+        assert client.account(2).balance == 10**9 + 76
+
+
+def test_a_client_that_reaches_only_its_own_validator_resumes_a_list(network: Network) -> None:
+    closed = free_ports(VALIDATORS)
+    others = (f"127.0.0.1:{closed + validator}" for validator in range(1, VALIDATORS))
+    own = replace(network, addresses=(network.addresses[0], *others))
+    for part in cut(network, "resumed", [Transfer(46, 47, 1), Transfer(46, 47, 2)], 1):
+        with Client(own, 0, cross_check=False) as client:
+            assert client.submit(part)
 
 
 def test_a_list_is_finished_in_a_new_cut_after_the_first_has_expired(

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 from fronts import Hooks, fronted, refusing
-from networks import VALIDATORS, Cluster, pay
+from networks import VALIDATORS, Cluster, cut, pay
 
 from switchyard import Client, Credit, GivenUp, Network, Transfer, Unanswered
 from switchyard.v1 import validator_pb2 as api
@@ -95,6 +95,34 @@ def recover_from(cluster: Cluster, name: str, epoch: int) -> None:
     cluster.await_epoch(epoch)
     (cluster.folder / "recover.json").unlink(missing_ok=True)
     cluster.carry("recover", "--accept-loss")
+
+
+def test_an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them(
+    cluster: Cluster,
+) -> None:
+    network = cluster.network
+
+    def submit(client: Client, payer: int, part: int, size: int = 1) -> None:
+        assert client.submit(cut(network, "wages", [Transfer(payer, payer + 5, 1)] * 2, size)[part])
+
+    with Client(network) as kept, Client(network) as wary, Client(network, 0, cross_check=False) as trusting:
+        submit(kept, 0, 0)
+        for validator in ALL:
+            with Client(network, validator) as reader:
+                assert reader.submit(pay(reader, network, Transfer(3, 4, 1)))
+        back_up(cluster, "old")
+        undone = {1: wary, 2: trusting}
+        for payer, client in undone.items():
+            submit(client, payer, 0)
+        recover_from(cluster, "old", epoch=1)
+        with Client(network, 0) as other:
+            for payer, client in undone.items():
+                submit(other, payer, 0, size=2)
+                with pytest.raises(Unanswered, match="cut this list otherwise"):
+                    submit(client, payer, 1)
+        kept.account(0)
+        submit(kept, 0, 1)
+        assert [kept.account(payee).balance for payee in (5, 6, 7)] == [10**9 + 2] * 3
 
 
 def test_credits_go_back_to_where_the_chains_part_after_several_recoveries(cluster: Cluster) -> None:

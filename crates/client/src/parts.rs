@@ -10,7 +10,7 @@ use switchyard_types::limits::{ID_LATE_MAX, SUBMISSION_TRANSFERS_MAX};
 use switchyard_types::*;
 use tokio::sync::watch;
 
-use crate::{Client, Error};
+use crate::{Client, Confirmation, Error};
 
 /// A job is forgotten once other jobs have had this many parts, or twice as many. Its parts then count as another sender's.
 const PARTS_REMEMBERED: usize = 500_000;
@@ -24,8 +24,21 @@ pub(crate) struct Jobs {
     young: Generation,
     old: Generation,
     young_parts: usize,
-    /// What was known before a recovery may have been undone.
+    /// The newest recovery of the chain on which the jobs rest, and the blocks of all.
     recovery: Option<Round>,
+    recoveries: HashSet<(Height, Digest)>,
+}
+
+impl Jobs {
+    /// Two chains part at the first recovery that only one of them has.
+    fn forget_undone(&mut self, recoveries: &[Header]) {
+        let recoveries: HashSet<_> = recoveries.iter().map(|block| (block.height, block.hash())).collect();
+        let parting = recoveries.symmetric_difference(&self.recoveries).map(|(height, _)| *height).min();
+        for generation in [&mut self.young, &mut self.old] {
+            generation.retain(|_, job| parting.is_some_and(|parting| job.lock().newest < parting));
+        }
+        self.recoveries = recoveries;
+    }
 }
 
 #[derive(Default)]
@@ -41,6 +54,8 @@ pub(crate) struct Job {
     known_below: HashMap<AccountId, u32>,
     /// The further payers of the parts that are held or read.
     pub further: HashSet<AccountId>,
+    /// The last block on which all this rests.
+    newest: Height,
 }
 
 struct Attempt {
@@ -62,6 +77,10 @@ fn payers(content: &Content) -> BTreeSet<AccountId> {
 }
 
 impl Job {
+    pub fn rest_on(&mut self, height: Height) {
+        self.newest = self.newest.max(height);
+    }
+
     fn attempts(&self, place: Place) -> impl Iterator<Item = &Attempt> {
         self.open.get(&place).into_iter().flatten()
     }
@@ -130,10 +149,11 @@ impl Job {
             }
             self.known_below.insert(payer, first);
             let places = (first..part).map(|part| (payer, part)).filter(|place| !self.knows(*place));
-            unknown.extend(places.take(if Scope::Account(payer) == content.scope() {
-                READ_NAMES_MAX
-            } else {
-                1
+            unknown.extend(places.take(match Scope::Account(payer) == content.scope() {
+                // The parts that it lacks must not hide those that it has.
+                true if self.further.contains(&payer) => usize::MAX,
+                true => READ_NAMES_MAX,
+                false => 1,
             }));
         }
         unknown
@@ -189,11 +209,14 @@ impl<'a> Sending<'a> {
         Some(Self { client, content, name, lines, _call })
     }
 
-    pub fn end<T>(self, answer: &Result<T, Error>) {
+    pub fn end(self, answer: &Result<Confirmation, Error>) {
         let job = self.client.job(self.name, 0);
         let (job, id) = (&mut *job.lock(), self.content.id);
         // `used` is said of the same contents in a pruned block.
         let failure = answer.as_ref().err().filter(|error| !error.is_refusal(Cause::Used));
+        if failure.is_none_or(|error| error.is_refusal(Cause::Conflict)) {
+            job.rest_on(answer.as_ref().map_or(Height(u64::MAX), Confirmation::height));
+        }
         if failure.is_none() {
             job.note_further(self.content);
         }
@@ -233,7 +256,8 @@ impl Client {
         let recovery = self.shared.chain.newest_recovery();
         let jobs = &mut *self.shared.jobs.lock();
         if recovery > jobs.recovery {
-            *jobs = Jobs { recovery, ..Jobs::default() };
+            jobs.recovery = recovery;
+            jobs.forget_undone(&self.shared.chain.recoveries());
         }
         jobs.young_parts += parts;
         if jobs.young_parts > PARTS_REMEMBERED {

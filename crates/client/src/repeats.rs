@@ -38,12 +38,14 @@ impl Client {
         name.is_none_or(|name| self.job(name, 0).lock().has_only_own_before(content, name.part))
     }
 
-    /// Returns once a part above 0 can pay no line twice, with what is left of the timeout.
+    /// Returns once a part above 0 can pay no line twice, with what is left of the timeout. A recovery may have undone
+    /// the parts before, so it asks for those up to `unsure_at`, by when the part had been signed. A later one makes its id late.
     pub(crate) async fn require_no_repeat(
         &self,
         content: &Content,
         name: &Name,
         payer: AccountId,
+        unsure_at: Option<Instant>,
     ) -> Result<Duration, Error> {
         let unsent =
             |cause| Error::Unavailable { detail: format!("this call has sent nothing, since {cause}") };
@@ -54,7 +56,14 @@ impl Client {
             while let Some(mut call) = call_before() {
                 timeout_at(deadline, call.changed()).await.map_err(late)?.ok();
             }
-            let look = timeout_at(deadline, self.look_before(content, name, payer)).await.map_err(late)?;
+            let look = async {
+                let asking = unsure_at.map(|since| self.asking_since(since));
+                match (self.look_before(content, name, payer).await?, asking) {
+                    (Before::Harmless, Some(asking)) if !self.is_newest(asking).await? => Ok(Before::Unread),
+                    (before, _) => Ok::<_, Error>(before),
+                }
+            };
+            let look = timeout_at(deadline, look).await.map_err(late)?;
             let has_time = Instant::now() + RETRY_PAUSE < deadline;
             match look {
                 Ok(Before::Harmless) => return Ok(deadline - Instant::now()),
@@ -89,15 +98,16 @@ impl Client {
         if unknown.is_empty() && job.lock().repeated_by(content).is_none() {
             return Ok(Before::Harmless);
         }
+        let (last, may_have_gaps) = ((first_payer, name.part - 1), job.lock().further.contains(&first_payer));
         let places = unknown.iter().copied().chain([(first_payer, name.part)]);
         let places: Vec<_> = places.map(|(payer, part)| (Scope::Account(payer), part)).collect();
         let mut found = self.witnessed_uses(&name.label, &name.job, &places).await?;
         let is_taken = found.uses.pop().flatten().is_some();
-        let (mut readable, mut doubt, mut missing, mut has_news) = (Vec::new(), None, None, false);
+        let (mut readable, mut doubt, mut missing, mut has_news) = (Vec::new(), None, Vec::new(), false);
         for (&place @ (payer, part), first) in unknown.iter().zip(&found.uses) {
             let job = &mut *job.lock();
             let Some(first) = first else {
-                missing = missing.or(Some(place).filter(|_| payer == first_payer));
+                missing.extend((place == last || payer == first_payer && !may_have_gaps).then_some(place));
                 continue;
             };
             let is_of_job = first.job == job_mark(&name.job);
@@ -110,6 +120,7 @@ impl Client {
                 }
                 doubt = Some(format!("part {part} was a conflict"));
             } else if first.result.as_ref().is_some_and(|result| job.recognises(place, result.id)) {
+                job.rest_on(first.height);
                 has_news = true;
             } else if first.result.is_some() || found.is_old(first) {
                 readable.push(place);
@@ -120,7 +131,8 @@ impl Client {
                 )));
             }
         }
-        Ok(match missing {
+        // A gap is never filled if its payer has been a further one.
+        Ok(match missing.first().copied().filter(|_| doubt.is_none() || missing.contains(&last)) {
             // The ledger only answers a part whose place is taken.
             _ if is_taken => Before::Harmless,
             Some(place) => Before::Missing(place),
@@ -139,7 +151,9 @@ impl Client {
         let read = |(payer, part)| async move {
             let lookup = Lookup::Name { label: name.label.clone(), part };
             let receipt = self.receipt(Scope::Account(payer), &lookup).await?;
-            job.lock().note_read(&receipt.entry().submission.content, part);
+            let job = &mut *job.lock();
+            job.rest_on(receipt.height());
+            job.note_read(&receipt.entry().submission.content, part);
             Ok(())
         };
         let reads: Vec<_> = places.into_iter().map(read).collect();

@@ -139,7 +139,7 @@ impl Client {
         let client = if outgoing.bytes.len() >= BULK_BYTES_MIN { &self.for_bulk() } else { self };
         let send = |validator| client.link(validator).send(outgoing.bytes.clone());
         let sending = Sending::begin(self, &outgoing.content);
-        let answer = client.confirm(&outgoing, plan, send).await;
+        let answer = client.confirm(&outgoing, plan, false, send).await;
         sending.into_iter().for_each(|sending| sending.end(&answer));
         match answer {
             Ok(receipt) => outgoing.require_fresh(&receipt).map(|()| receipt),
@@ -186,7 +186,7 @@ impl Client {
             };
             // A series would queue anew for each part, even one that has gone ahead.
             let plan = Plan { kind: Kind::Submit, prefer, width: 1, queues: false };
-            let answer = client.confirm(part, plan, send).await;
+            let answer = client.confirm(part, plan, place > 0, send).await;
             sending.into_iter().for_each(|sending| sending.end(&answer));
             let confirmation = match answer {
                 Ok(confirmation) => confirmation,
@@ -265,10 +265,12 @@ impl Client {
         }
     }
 
+    /// A part that `follows_receipt` was signed before the call which has just had the receipt of the one before.
     async fn confirm(
         &self,
         outgoing: &Arc<Outgoing>,
         plan: Plan,
+        follows_receipt: bool,
         mut send: impl FnMut(ValidatorId) -> Ticket,
     ) -> Result<Confirmation, Error> {
         let client = match self.past_of(&outgoing.content).await? {
@@ -278,7 +280,10 @@ impl Client {
         };
         let client = match (&outgoing.content.name, outgoing.content.scope()) {
             (Some(name @ Name { part: 1.., .. }), Scope::Account(payer)) if !self.has_known_cuts => {
-                &client.with_timeout(Box::pin(self.require_no_repeat(&outgoing.content, name, payer)).await?)
+                let unsure_at = (!follows_receipt).then_some(outgoing.began);
+                let left =
+                    Box::pin(self.require_no_repeat(&outgoing.content, name, payer, unsure_at)).await?;
+                &client.with_timeout(left)
             }
             _ => client,
         };

@@ -51,7 +51,7 @@ class AsyncClient:
     """For one event loop at a time. Any number of its calls may run at once.
 
     Requests start at `validator`. Without it, they start at that of the member of the first account used.
-    Without `cross_check`, one validator is trusted on old names, on `account`, and on what was undone.
+    Without `cross_check`, one validator is trusted on old names, parts, `account`, and what was undone.
     """
 
     def __init__(
@@ -73,7 +73,7 @@ class AsyncClient:
         self._sieve: Sieve | None = None
         self._cross_check = cross_check
         self._unsent, self._founders = Unsent(), Founders(self._genesis)
-        self._parts = Parts(self._proved, self._reader, self.receipt)
+        self._parts = Parts(self._proved, self._reader, self._witnesses, self.receipt)
         self._refused_for_now: OrderedDict[UUID, str] = OrderedDict()
         self._loop: asyncio.AbstractEventLoop | None = None
 

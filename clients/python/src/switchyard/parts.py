@@ -5,8 +5,10 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import islice
+from math import inf
 from uuid import UUID
 
+from .proved import Proved
 from .submission import Name, Transfer
 
 # Beyond this, the jobs that were used longest ago are forgotten. Their parts then count as another sender's.
@@ -38,6 +40,11 @@ class Job:
         self._known_below: dict[int, int] = defaultdict(int)
         self.further: set[int] = set()
         """The further payers of the parts that are held or read."""
+        self.newest: float = 0
+        """The last block on which all this rests."""
+
+    def rest_on(self, height: int | None) -> None:
+        self.newest = max(self.newest, inf if height is None else height)
 
     def __len__(self) -> int:
         return len(self._open) + len(self._held) + len(self._read)
@@ -91,7 +98,8 @@ class Job:
             while self._knows((payer, self._known_below[payer])):
                 self._known_below[payer] += 1
             places = ((payer, before) for before in range(self._known_below[payer], part))
-            most = PARTS_ASKED_MAX if payer == transfers[0].payer else 1
+            # Where a payer has been a further one, the parts that it lacks must not hide those that it has.
+            most = 1 if payer != transfers[0].payer else None if payer in self.further else PARTS_ASKED_MAX
             unknown.extend(islice((place for place in places if not self._knows(place)), most))
         return unknown
 
@@ -106,11 +114,19 @@ class Jobs:
         self._jobs: OrderedDict[tuple[str, bytes], tuple[Job, int]] = OrderedDict()
         """Each with its size when it was last used."""
         self._parts = self._recovery = 0
+        self._recoveries: set[tuple[int, bytes]] = set()
 
-    def of(self, name: Name, recovery: int) -> Job:
-        # What was known before a recovery may have been undone.
-        if recovery != self._recovery:
-            self._jobs, self._parts, self._recovery = OrderedDict(), 0, recovery
+    def _forget_undone(self, proved: Proved) -> None:
+        """Two chains part at the first recovery that only one of them has."""
+        recoveries = {(it.header.height, it.header.hash) for it in proved.epochs.recoveries()}
+        parting = min((height for height, _ in recoveries ^ self._recoveries), default=0)
+        self._jobs = OrderedDict(item for item in self._jobs.items() if item[1][0].newest < parting)
+        self._parts = sum(counted for _, counted in self._jobs.values())
+        self._recovery, self._recoveries = proved.recovery_round, recoveries
+
+    def of(self, name: Name, proved: Proved) -> Job:
+        if proved.recovery_round != self._recovery:
+            self._forget_undone(proved)
         job, counted = self._jobs.pop((name.label, name.job), (Job(), 0))
         self._jobs[name.label, name.job] = job, 1 + len(job)
         self._parts += 1 + len(job) - counted

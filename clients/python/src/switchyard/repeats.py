@@ -13,8 +13,10 @@ from typing import TypeVar
 from .errors import AlreadyFinal, Refused, Unanswered
 from .parts import Attempt, Job, Jobs, Place
 from .proved import Proved
+from .race import Race, in_tasks
 from .receipt import Confirmation
-from .results import name_use
+from .results import FirstUse, name_use, use_known_to
+from .standing import Standing
 from .submission import ID_LATE_MAX_US, Content, Name, Transfer, id_time_us
 from .validators import Validators
 
@@ -38,12 +40,14 @@ class Parts:
         self,
         proved: Proved,
         reader: Callable[[], Validators],
+        standing: Callable[[], Standing],
         receipt: Callable[[int, str, int], Awaitable[Confirmation]],
     ) -> None:
         self._proved, self._reader, self._receipt, self._jobs = proved, reader, receipt, Jobs()
+        self._standing = standing
 
     def _job(self, name: Name) -> Job:
-        return self._jobs.of(name, self._proved.recovery_round)
+        return self._jobs.of(name, self._proved)
 
     async def noting(self, content: Content, send: Callable[[], Awaitable[Confirmation]]) -> Confirmation:
         """Remembers a part, and what `send` comes to."""
@@ -64,9 +68,10 @@ class Parts:
 
         for place in places:
             self._job(name).note_attempt(place, attempt, is_over)
-        is_held = False
+        is_held, height = False, None
         try:
             receipt, is_held = await send(), True
+            height = receipt.height
             return receipt
         except Refused as refusal:
             # That is said of the same contents in a pruned block.
@@ -75,6 +80,8 @@ class Parts:
         finally:
             attempt.call.set_result(None)
             job = self._job(name)
+            if is_held or attempt.is_conflict:
+                job.rest_on(height)
             if is_held:
                 job.note_further(transfers)
             for place in places:
@@ -96,7 +103,10 @@ class Parts:
                     while calls := self._job(name).running_calls(before):
                         await asyncio.wait(calls)
                     try:
-                        if await self._is_harmless(transfers, name):
+                        recovery = self._proved.recovery_round
+                        # A recovery may have undone the parts before. A later one makes this id late.
+                        is_harmless = await self._is_harmless(transfers, name)
+                        if is_harmless and await self._standing().is_newest(recovery, began):
                             return time.monotonic() - began
                     except Doubtful as doubt:
                         # Calls that run at once need not begin in order.
@@ -120,18 +130,19 @@ class Parts:
     async def _is_harmless(self, transfers: Sequence[Transfer], name: Name) -> bool:
         """False if it takes another look."""
         job, first_payer = self._job(name), transfers[0].payer
-        unknown = job.unknown_before(transfers, name.part)
+        unknown, last = job.unknown_before(transfers, name.part), (first_payer, name.part - 1)
+        may_have_gaps = first_payer in job.further
         if not unknown and job.repeated_by(transfers) is None:
             return True
         *uses, (taken, _) = await _each(
-            [*unknown, (first_payer, name.part)],
-            lambda place: name_use(self._reader(), place[0], name.label, place[1], name.job),
+            [*unknown, (first_payer, name.part)], lambda place: self._use(name, place)
         )
-        readable, doubt, missing, has_news = [], None, None, False
+        readable, missing, doubt, has_news = [], [], None, False
         for place, (first, is_old) in zip(unknown, uses, strict=True):
             payer, part = place
             if first is None:
-                missing = missing or (place if payer == first_payer else None)
+                if place == last or (payer == first_payer and not may_have_gaps):
+                    missing.append(place)
             # The ledger calls this one a conflict.
             elif not first.is_by(name.job) and part == (name.part - 1 if payer == first_payer else 0):
                 return True
@@ -140,6 +151,7 @@ class Parts:
                 if first.is_by(name.job):
                     raise Doubtful(doubt)
             elif first.id and job.recognises(place, first.id):
+                job.rest_on(first.height)
                 has_news = True
             elif first.id or is_old:
                 readable.append(place)
@@ -149,8 +161,9 @@ class Parts:
         # The ledger only answers a part whose place is taken.
         if taken:
             return True
-        if missing:
-            raise Missing(*missing)
+        # A gap is never filled if its payer has been a further one.
+        if missing and (doubt is None or last in missing):
+            raise Missing(*missing[0])
         if readable or has_news:
             await _each(readable, lambda place: self._read(job, name.label, place))
             return False
@@ -160,13 +173,21 @@ class Parts:
             raise Doubtful(doubt)
         return True
 
+    async def _use(self, name: Name, place: Place) -> tuple[FirstUse | None, bool]:
+        reads, question = self._reader(), (place[0], name.label, place[1], name.job)
+        if reads.trusted is None:
+            return await name_use(reads, *question)
+        return (await Race(reads, in_tasks(lambda link, _: use_known_to(link, *question))).run())[-1]
+
     async def _read(self, job: Job, label: str, place: Place) -> None:
         payer, part = place
         try:
-            lines = (await self._receipt(payer, label, part)).submission.content.action
+            receipt = await self._receipt(payer, label, part)
         except AlreadyFinal:
             raise Doubtful(f"the block of an earlier part has been pruned. {FROM_THE_START}") from None
+        lines = receipt.submission.content.action
         assert not isinstance(lines, bytes), "an account sends no orders"
+        job.rest_on(receipt.height)
         job.note_read(lines, part)
 
 

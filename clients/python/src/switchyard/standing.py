@@ -91,6 +91,13 @@ class Standing:
             if await self.holds(height_of(answer), recovery, since):
                 return answer
 
+    async def is_newest(self, recovery: int, since: float) -> bool:
+        """Whether there had been none after `recovery` at `since`. It asks even without `cross_check`."""
+        if self.is_needed:
+            return await self.holds(1, recovery, since)
+        await Race(self._reads, in_tasks(lambda link, _: self._learn_from(link)), is_short=True).run()
+        return self._proved.recovery_round == recovery
+
     async def holds(self, height: int, recovery: int, since: float) -> bool:
         """Whether a block stands that was proved after `recovery`. If not, there is news, so ask again."""
         if not self.is_needed or height == 0:

@@ -42,7 +42,7 @@ impl Doomed {
         }
     }
 
-    fn back_up(&mut self, height: &Value) {
+    pub fn back_up(&mut self, height: &Value) {
         self.await_height(height);
         self.net.processes.kill_all();
         for validator in ALL {

@@ -1,7 +1,7 @@
 //! Payment files that a recovery undoes.
 
 use rustix::process::Signal;
-use switchyard_client::{Cause, Client, Network, Options};
+use switchyard_client::{Cause, Client, Error, Network, Options};
 use switchyard_types::*;
 
 use crate::fixture::*;
@@ -27,6 +27,59 @@ fn an_undone_job_does_not_pay_again_a_refused_line_whose_payment_outlived_it() {
         doomed.run("submit wages.csv --name wages").fails(4, "receipt --from 10 --name \"wages+refused\"");
         assert_eq!([20, 21, 22].map(|payee| gained(&doomed, payee)), [500, 300, 700]);
     }
+}
+
+#[test]
+fn the_advice_for_withheld_lines_names_every_payer_and_name_that_may_have_paid_them() {
+    let mut doomed = Doomed::start();
+    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n10,22,100\n11,21,300\n");
+    doomed.recover(&ALL);
+    let paid = [(10, 20, 500, "+refused"), (10, 22, 100, "+refused+refused"), (11, 21, 300, "+refused")];
+    for (from, to, amount, end) in paid {
+        doomed.run(&format!("transfer --from {from} --to {to} --amount {amount} --name wages{end}")).done();
+    }
+    for (from, .., end) in paid {
+        let advice = format!("receipt --from {from} --name \"wages{end}\"");
+        doomed.run("submit wages.csv --name wages").fails(4, &advice);
+    }
+}
+
+/// Submits one of the two parts of `payer`'s list, which pays 1 twice to the account 10 above.
+async fn submit_half(client: &Client, payer: u32, part: u32) -> Result<(), Error> {
+    let (from, to) = (AccountId(payer), AccountId(payer + 10));
+    let lines =
+        |count| Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }; count]);
+    let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
+    let name = Name { part, ..Name::of_job("wages", &lines(2)) };
+    client.submit(&client.sign(&key, Some(name), lines(1)), None).await.map(drop)
+}
+
+#[test]
+fn an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let mut doomed = Doomed::start();
+    let connect =
+        || Client::new(Network::load(&doomed.net.folder.path("")).unwrap(), Options::default()).unwrap();
+    let (kept, undone) = (connect(), [(10, connect()), (11, connect().only(ValidatorId(0)))]);
+    runtime.block_on(submit_half(&kept, 12, 0)).unwrap();
+    doomed.back_up(&doomed.pay(2)["height"]);
+    for (payer, client) in &undone {
+        runtime.block_on(submit_half(client, *payer, 0)).unwrap();
+    }
+    doomed.recover(&ALL);
+    doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,1\n10,20,1\n");
+    doomed.run("submit wages.csv --name wages").done();
+    doomed.net.folder.write("wages.csv", "from,to,amount\n11,21,1\n11,21,1\n");
+    doomed.await_height(&doomed.run("submit wages.csv --name wages").done()["height"]);
+    for (payer, client) in &undone {
+        let answer = runtime.block_on(submit_half(client, *payer, 1));
+        assert_eq!(gained(&doomed, payer + 10), 2, "a line was paid twice");
+        assert!(answer.is_err_and(|error| error.to_string().contains("cut this list otherwise")));
+    }
+    runtime.block_on(kept.latest_header()).unwrap();
+    runtime.block_on(submit_half(&kept, 12, 1)).unwrap();
+    assert_eq!(gained(&doomed, 22), 2);
 }
 
 #[test]

@@ -482,6 +482,13 @@ fn lines_that_are_alike_are_paid_only_by_a_client_that_has_had_the_parts_before(
     assert_eq!(paid, 5);
 }
 
+#[test]
+fn a_payer_that_first_appears_in_a_later_part_may_lead_the_next() {
+    let lines = [1, 1, 1, 1, 1, 3, 3, 3].map(|payer| (payer, 2, 1));
+    let (confirmed, paid) = pay_in_steps(&lines, &[(2, 0..4), (2, 0..4)]);
+    assert_eq!((confirmed.concat(), paid), (vec![true; 8], 8));
+}
+
 /// The second sender's part leaves a gap, in which the first finds room for two of its own.
 #[test]
 fn a_part_that_repeats_no_line_does_not_vouch_for_the_next() {

@@ -110,6 +110,7 @@ impl Job {
             self.unfinished(earlier).filter(|payer| earlier.reached(*payer) < newest).collect();
         let parts: Vec<_> = payers.iter().map(|payer| self.part(*payer, 0)).collect();
         let (mut label, kept) = (self.label().to_owned(), self.mark_of_refused(earlier));
+        let mut doubted = Vec::new();
         for _ in 0..RETRIES_FOLLOWED {
             label = refused_label(&label);
             for (&payer, first) in payers.iter().zip(self.client.first_uses(&label, &parts).await?.uses) {
@@ -120,15 +121,21 @@ impl Job {
                 if self.recoveries.0.iter().any(|(height, _)| is_between(*height))
                     && !self.pays_kept_refusals(&label, payer, earlier).await?
                 {
-                    let detail = format!(
-                        "a recovery may have undone this job, but not the payment of its refused lines. `switchyard receipt \
-                         --from {} --name {label:?}` shows those: pay only the others, under a new name",
-                        self.account(payer)
-                    );
-                    earlier.withheld.insert(payer, Error::Unknown { last: None, detail });
+                    doubted.push((payer, label.clone()));
                 }
             }
         }
+        let command = |(payer, label): &(usize, String)| {
+            format!("`switchyard receipt --from {} --name {label:?}`", self.account(*payer))
+        };
+        let detail = format!(
+            "a recovery may have undone this job, but not the payment of its refused lines. Run each of these, and again \
+             with --part 1, 2 and so on until there is none: {}. Of the unknown lines, pay under a new name only those that \
+             none of them shows as settled, mended or not",
+            doubted.iter().map(command).collect::<Vec<_>>().join(", ")
+        );
+        let error = Error::Unknown { last: None, detail };
+        earlier.withheld.extend(doubted.iter().map(|(payer, _)| (*payer, error.clone())));
         Ok(())
     }
 }
