@@ -33,6 +33,7 @@ fn an_undone_job_does_not_pay_again_a_refused_line_whose_payment_outlived_it() {
 fn the_advice_for_withheld_lines_names_every_payer_and_name_that_may_have_paid_them() {
     let mut doomed = Doomed::start();
     doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,500\n10,22,100\n11,21,300\n");
+    doomed.pay(2);
     doomed.recover(&ALL);
     let paid = [(10, 20, 500, "+refused"), (10, 22, 100, "+refused+refused"), (11, 21, 300, "+refused")];
     for (from, to, amount, end) in paid {
@@ -71,7 +72,8 @@ fn an_idle_client_trusts_its_receipts_for_parts_only_if_a_recovery_has_kept_them
     doomed.net.folder.write("wages.csv", "from,to,amount\n10,20,1\n10,20,1\n");
     doomed.run("submit wages.csv --name wages").done();
     doomed.net.folder.write("wages.csv", "from,to,amount\n11,21,1\n11,21,1\n");
-    doomed.await_height(&doomed.run("submit wages.csv --name wages").done()["height"]);
+    doomed.run("submit wages.csv --name wages").done();
+    doomed.await_height(&doomed.pay(3)["height"]);
     for (payer, client) in &undone {
         let answer = runtime.block_on(submit_half(client, *payer, 1));
         assert_eq!(gained(&doomed, payer + 10), 2, "a line was paid twice");
