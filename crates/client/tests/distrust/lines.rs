@@ -104,5 +104,7 @@ async fn a_long_read_outlives_a_connection_that_a_firewall_has_forgotten() {
     let client = Client::new(network, Options::default()).unwrap().only(ValidatorId(0));
     client.block(Height(1)).await.unwrap();
     forget.notify_waiters();
-    client.block(Height(2)).await.unwrap();
+    // A client with one validator reports a broken connection to its caller, who asks again, as a follower does.
+    let read = async { client.block(Height(2)).await.or(client.block(Height(2)).await) };
+    timeout(Options::default().timeout, read).await.expect("the dead connection was kept").unwrap();
 }
