@@ -50,7 +50,7 @@ pub struct Chain {
     has_rejoins: bool,
     is_revised: bool,
     /// For the next batch.
-    waiting: Option<Submission>,
+    waiting: Vec<Submission>,
 }
 
 impl Chain {
@@ -78,23 +78,7 @@ impl Chain {
         let mut chain =
             Self { is_revised: false, has_rejoins: false, ..Self::in_version(version, 3, 0, 2 * PAYERS) };
         for label in labels {
-            let line = |from| Transfer {
-                from: AccountId(from),
-                to: AccountId(1),
-                amount: 1,
-                reference: String::new(),
-            };
-            let action = Action::Transfers([0, PAYERS].map(line).into());
-            let content = Content {
-                id: SubmissionId::new(chain.time, &[1; 10]),
-                name: Some(Name::of_job(*label, &action)),
-                action,
-            };
-            let key = chain.test.key(TestKey::Account(AccountId(0)));
-            while chain.ledger.recall(content.scope(), label, 0).record().unwrap().is_none() {
-                chain.waiting = Some(Submission::sign(chain.epochs.network(), &key, content.clone()));
-                chain.grow();
-            }
+            chain.pay(label, &[&[0, PAYERS]]);
             chain = chain.continued(commits);
         }
         chain.is_revised = true;
@@ -103,6 +87,37 @@ impl Chain {
             chain.begin_era(TestKey::Validator(validator), Action::Upgrade { validator, version });
         }
         chain
+    }
+
+    /// Under an earlier release, account [`PAYERS`] is a further payer of `wages`. Then it pays under `fees` by itself, and
+    /// as a further payer too.
+    pub fn with_a_reused_name(in_one_block: bool) -> Self {
+        let mut chain =
+            Self { is_revised: false, ..Self::with_further_payers(FormatVersion::V2, &["wages"], 3) };
+        let lists: [&[u32]; 2] = [&[PAYERS], &[0, PAYERS]];
+        lists.chunks(if in_one_block { 2 } else { 1 }).for_each(|lists| chain.pay("fees", lists));
+        Self { is_revised: true, ..chain.continued(3) }
+    }
+
+    /// One batch gets a submission for each of the `lists` of payers.
+    fn pay(&mut self, label: &str, lists: &[&[u32]]) {
+        let line = |from: &u32| Transfer {
+            from: AccountId(*from),
+            to: AccountId(1),
+            amount: 1,
+            reference: String::new(),
+        };
+        let key = self.test.key(TestKey::Account(AccountId(0)));
+        let sign = |payers: &&[u32]| {
+            let action = Action::Transfers(payers.iter().map(line).collect());
+            let (id, name) = (SubmissionId::new(self.time, &[1; 10]), Some(Name::of_job(label, &action)));
+            Submission::sign(self.epochs.network(), &key, Content { id, name, action })
+        };
+        let submissions: Vec<_> = lists.iter().map(sign).collect();
+        while self.ledger.recall(submissions[0].content.scope(), label, 0).record().unwrap().is_none() {
+            self.waiting = submissions.clone();
+            self.grow();
+        }
     }
 
     fn in_version(version: FormatVersion, seed: u64, commits: usize, count: u32) -> Self {
@@ -143,7 +158,7 @@ impl Chain {
             amount: 1,
             has_rejoins: true,
             is_revised: true,
-            waiting: None,
+            waiting: Vec::new(),
         };
         chain.note_states();
         chain
@@ -196,7 +211,7 @@ impl Chain {
         let submission = Submission::sign(self.epochs.network(), &self.test.key(key), content);
         let era = self.epochs.current().config.era;
         for _ in 0..100 {
-            self.waiting = Some(submission.clone());
+            self.waiting = vec![submission.clone()];
             self.grow();
             if self.epochs.current().config.era != era {
                 return;
@@ -345,7 +360,7 @@ impl Chain {
         let mut submissions: Vec<_> =
             (0..self.random.random_range(1..4)).map(|_| self.submission()).collect();
         submissions.extend((0..self.names_per_batch).map(|_| self.named_payment()));
-        submissions.extend(self.waiting.take());
+        submissions.append(&mut self.waiting);
         Batch::of(&submissions).unwrap()
     }
 

@@ -107,6 +107,69 @@ fn a_validator_without_the_block_learns_the_name_from_enough_copies_or_from_one_
     }
 }
 
+/// A snapshot leaves it with the copy of its own short history, and with no block from before the upgrade.
+#[test]
+fn a_validator_that_has_skipped_the_last_earlier_blocks_asks_its_peers() {
+    let early = Chain::with_further_payers(FormatVersion::V2, &["early"], 5);
+    let chain = Chain::with_further_payers(FormatVersion::V2, &["early", "wages"], 5).continued(60);
+    let (laggard, _) = Machine::at_tip(&early, SETTINGS);
+    laggard.start().unwrap();
+    let machine = lacking(&chain);
+    put_back(&machine, &laggard, true);
+    let mut process = machine.start().unwrap();
+    assert!(is_bound(&process, "early") && !is_bound(&process, "wages"));
+    process.ask(&[&reader_of(&pruned(&chain))], 1).unwrap();
+    assert!(is_bound(&process, "wages"));
+}
+
+#[test]
+fn a_name_that_the_ledger_has_hides_no_older_one_from_proof() {
+    for in_one_block in [false, true] {
+        let chain = Chain::with_a_reused_name(in_one_block).continued(60);
+        let [archive, nothing] =
+            [Machine::at_tip(&chain, SETTINGS).0, lacking(&chain)].map(|its| reader_of(&its));
+        // A copy that is made at one start has all these names on one page.
+        let (machine, _) = Machine::at_tip(&chain, SETTINGS);
+        remove_copy(&machine);
+        for archive in [reader_of(&machine), archive] {
+            let mut process = lacking(&chain).start().unwrap();
+            process.ask(&[&nothing, &nothing, &archive], 1).unwrap();
+            assert!(is_bound(&process, "wages"), "in one block: {in_one_block}");
+        }
+    }
+}
+
+#[test]
+fn earlier_blocks_that_come_after_the_start_are_copied_with_no_revised_one() {
+    for (count, seconds) in [(2, 0), (60, 1)] {
+        let labels: Vec<_> = (0..count).map(|label| label.to_string()).collect();
+        let labels: Vec<_> = labels.iter().map(String::as_str).collect();
+        let chain = Chain::with_further_payers(FormatVersion::V2, &labels, 0);
+        let mut machine = Machine::new(&chain, NO_SNAPSHOTS);
+        let mut process = machine.start().unwrap();
+        machine.follow(&mut process, chain.turns.len()).unwrap();
+        talk(&mut process, seconds, |_, _| None);
+        assert!(labels.iter().all(|label| is_bound(&process, label)), "of {count}");
+        let end = stored(&process.replica.reader, &Request::FurtherPayers(vec![0]));
+        let (_, pages, _): ([u8; 2], u64, Digest) = borsh::from_slice(&end).unwrap();
+        assert!(pages < 20, "{pages} pages");
+    }
+}
+
+#[test]
+fn a_peer_whose_copy_was_empty_or_short_is_asked_again() {
+    let early = Chain::with_further_payers(FormatVersion::V2, &["early"], 5);
+    let chain = Chain::with_further_payers(FormatVersion::V2, &["early", "wages"], 5).continued(60);
+    let (behind, whole) = (Machine::at_tip(&early, SETTINGS).0, reader_of(&pruned(&chain)));
+    for at_first in [Machine::new(&chain, SETTINGS), lacking(&chain), behind] {
+        let mut process = lacking(&chain).start().unwrap();
+        process.ask(&[&reader_of(&at_first)], 5).unwrap();
+        assert!(!is_bound(&process, "wages"));
+        process.ask(&[&whole], 10).unwrap();
+        assert!(is_bound(&process, "wages"));
+    }
+}
+
 #[test]
 fn the_first_start_copies_the_names_before_it_prunes() {
     let chain = Chain::with_further_payers(FormatVersion::V2, &["wages"], 70);

@@ -4,6 +4,8 @@
 //! an [`Inquiry`] of its peers' copies shows to be true.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use switchyard_ledger::{Ledger, NameRecord};
@@ -18,6 +20,9 @@ use super::{Library, Shelves};
 use crate::download::Requests;
 
 const FILE: &str = "further-payers";
+/// Each pass ends its page. So once the copy has grown by so many since the start, new blocks wait for the tip to rest.
+const PROMPT_PAGES: u64 = 8;
+const TIP_REST: Duration = Duration::from_millis(500);
 
 pub(crate) struct FurtherPayers {
     edition: Edition,
@@ -32,6 +37,9 @@ pub(crate) struct FurtherPayers {
     reach: Height,
     /// The end of the blocks that the last pass was to read.
     passed_to: Height,
+    /// The tip, and when it was first seen.
+    tip_since: (Height, Time),
+    pages_at_start: u64,
 }
 
 impl FurtherPayers {
@@ -48,6 +56,8 @@ impl FurtherPayers {
         let reach = edition.source.as_ref().map_or_else(|| edition.newest_use(), |source| source.newest.0);
         let (shelves, history, library) = (shelves.clone(), history.clone(), library.clone());
         let mut payers = Self {
+            pages_at_start: edition.keeper.archive.pages(),
+            tip_since: (Height(0), Time(0)),
             edition,
             shelves,
             history,
@@ -58,12 +68,12 @@ impl FurtherPayers {
             reach,
             passed_to: Height(0),
         };
-        payers.step(ledger, usize::MAX)?;
+        payers.step(Time(0), ledger, usize::MAX)?;
         Ok(payers)
     }
 
     /// Takes in so many `commits` of those that have come since. True if a new start must mend the edition.
-    pub fn step(&mut self, ledger: &RwLock<Ledger>, commits: usize) -> Result<bool, StoreError> {
+    pub fn step(&mut self, now: Time, ledger: &RwLock<Ledger>, commits: usize) -> Result<bool, StoreError> {
         let (oldest, tip) = (self.history.oldest(), self.history.tip().height);
         // The ledger runs ahead of the history, which must hold a revised block before all earlier ones are there.
         let is_revised =
@@ -76,7 +86,14 @@ impl FurtherPayers {
             }
             self.sift()?;
         }
-        let is_news = self.seen.is_none_or(|(held, was_revised)| oldest < held || is_revised && !was_revised);
+        if tip != self.tip_since.0 {
+            self.tip_since = (tip, now);
+        }
+        let is_due = self.edition.keeper.archive.pages() < self.pages_at_start + PROMPT_PAGES
+            || now >= self.tip_since.1 + TIP_REST;
+        // An idle network makes no revised block, so the last earlier ones cannot wait for it.
+        let has_grown = is_revised || is_due && tip >= self.passed_to.max(oldest);
+        let is_news = self.seen.is_none_or(|(held, was_revised)| oldest < held || has_grown && !was_revised);
         if is_news && self.pass.is_none() {
             let held = oldest..self.unrevised_end(oldest);
             if !held.is_empty() {
@@ -90,6 +107,8 @@ impl FurtherPayers {
         {
             self.pass = None;
         }
+        let is_complete = self.seen == Some((oldest, true)) && self.pass.is_none() && !self.may_lack_some();
+        self.library.has_all_further_payers.store(is_complete, Ordering::Release);
         self.edition.tend()
     }
 
@@ -137,10 +156,12 @@ impl FurtherPayers {
         Ok(())
     }
 
-    /// False once it has read every earlier block itself.
+    /// False if it has read every earlier block itself. Blocks between those that it has read and those that it holds may
+    /// have been skipped by a snapshot, and nothing says that they were revised.
     fn may_lack_some(&self) -> bool {
         let covered = &self.edition.covered;
-        self.history.oldest() > Height(1) && !covered.contains(&Height(1)) || covered.end < self.passed_to
+        let read_to = if covered.contains(&Height(1)) { covered.end } else { Height(1) };
+        read_to < self.history.oldest().max(self.passed_to)
     }
 
     pub fn awaited(&self) -> ValidatorSet {

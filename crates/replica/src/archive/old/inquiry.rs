@@ -5,7 +5,8 @@
 //! entry that it comes from. Nothing else is stored.
 //!
 //! Peers take turns, with a page each and the newest first, since those are the likeliest to be shown true. A peer whose
-//! page has nothing true is put off, so a liar gets little of the validator's time.
+//! page has nothing true is put off, so a liar gets little of the validator's time. A copy may grow, so a peer that has
+//! told all is asked again too, at ever longer intervals.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -58,8 +59,6 @@ struct Visit {
     /// How many pages are left, and the digest of the last.
     rest: (u64, Digest),
     pages_read: u64,
-    /// Some of its records could not be shown true.
-    has_leftovers: bool,
 }
 
 /// The work on one page.
@@ -148,9 +147,7 @@ impl Inquiry {
                 visit.rest = (visit.rest.0 - 1, *before);
             }
             let (peer, pages_max) = (visit.peer, 2 * own.copy.pages() + SPARE_PAGES);
-            if visit.rest.0 == 0 && !visit.has_leftovers {
-                self.peers.remove(&peer);
-            } else if visit.rest.0 == 0 || visit.pages_read >= pages_max {
+            if visit.rest.0 == 0 || visit.pages_read >= pages_max {
                 self.put_off(now, peer);
             } else {
                 // A liar could make up ever new pages of true names.
@@ -210,7 +207,6 @@ impl Inquiry {
             let is_settled = is_finished && !turn.has_leftovers;
             self.settled.extend(is_settled.then_some((visit.rest.1, before)));
             (visit.rest, visit.pages_read) = ((visit.rest.0 - 1, before), visit.pages_read + 1);
-            visit.has_leftovers |= !is_settled;
         }
         // A peer that tells much need not wait for slow ones.
         let place = if turn.learnt.len() >= RECORDS_ASKED_MAX { 0 } else { self.visits.len() };
@@ -224,8 +220,11 @@ impl Inquiry {
         match (answer, turn) {
             (InquiryAnswer::End(pages, digest), _) => {
                 let is_asked = self.peers.get_mut(&peer).is_some_and(|its| its.due.take().is_some());
-                let visit = Visit { peer, rest: (pages, digest), pages_read: 0, has_leftovers: false };
-                self.visits.extend(is_asked.then_some(visit));
+                if is_asked && pages == 0 {
+                    self.peers.remove(&peer);
+                } else if is_asked {
+                    self.visits.push_back(Visit { peer, rest: (pages, digest), pages_read: 0 });
+                }
             }
             (InquiryAnswer::Page(page), Some(turn)) if turn.before.is_none() => turn.take_page(&page, own),
             (InquiryAnswer::Holds(digest, held), Some(turn)) if turn.counting == Some(digest) => {
@@ -245,23 +244,24 @@ impl Inquiry {
     }
 }
 
-/// The records of an entry that is final in this chain. None if it is from the revised rules, so that the ledger has them.
+/// The records of an entry that is final in this chain, and whether to keep them. Under the revised rules the ledger has
+/// each of the names, and took one in that very block.
 fn proved(
     (finality, inclusion): (Finality, Inclusion),
     epochs: &EpochChain,
     own: &Own,
-) -> Option<Vec<Record>> {
+) -> Option<(Vec<Record>, bool)> {
     let finality = finality.check(epochs).ok()?;
     inclusion.check(&finality).ok()?;
     let content = &inclusion.entry.submission.content;
-    let is_in_ledger = |(payer, part)| {
+    let used_at = |(payer, part)| {
         let label = &content.name.as_ref().expect("it has further parts").label;
         let recall = own.ledger.read().recall(Scope::Account(payer), label, part);
-        recall.first_use().is_ok_and(|first| first.is_some_and(|first| first.height <= inclusion.height))
+        Some(recall.first_use().ok()??.height)
     };
-    let is_news = !content.further_parts().into_iter().all(is_in_ledger);
-    let header = finality.header(inclusion.height).filter(|_| is_news)?;
-    Some(NameRecord::of_further_payers(&inclusion.entry, header))
+    let uses: Option<Vec<_>> = content.further_parts().into_iter().map(used_at).collect();
+    let is_news = uses.and_then(|uses| uses.into_iter().max()) != Some(inclusion.height);
+    Some((NameRecord::of_further_payers(&inclusion.entry, finality.header(inclusion.height)?), is_news))
 }
 
 impl Turn {
@@ -319,16 +319,16 @@ impl Turn {
         self.is_fruitful |= !self.learnt.is_empty();
     }
 
-    fn take_proved(&mut self, mut records: Vec<Record>, own: &Own) {
+    fn take_proved(&mut self, (mut records, is_news): (Vec<Record>, bool), own: &Own) {
         self.awaited = ValidatorSet::default();
         if self.asked.first().is_none_or(|(wanted, _)| !records.contains(wanted)) {
             return self.give_up_asked();
         }
         self.asked.retain(|(record, _)| !records.contains(record));
         self.unknown.retain(|record| !records.contains(record));
-        records.retain(|record| !self.learnt.contains(record) && !holds(own.copy, record));
+        records.retain(|record| is_news && !self.learnt.contains(record) && !holds(own.copy, record));
         self.learnt.extend(records);
-        self.is_fruitful = true;
+        self.is_fruitful |= is_news;
     }
 
     /// A peer that cannot prove the newest of them has pruned the rest too, or lies.

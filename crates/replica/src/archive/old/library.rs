@@ -1,6 +1,7 @@
 //! The editions as other threads see them: for the gateway's look-ups, and for peers.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::RwLock;
 use switchyard_ledger::{NameKey, NameRecord, Shelf, Unreadable};
@@ -76,6 +77,8 @@ pub(crate) struct Library {
     accepts_loss: bool,
     shown: RwLock<Arc<Shown>>,
     further_payers: RwLock<Option<Arc<Archive>>>,
+    /// The copy is known to lack none, so it will not grow.
+    pub(super) has_all_further_payers: AtomicBool,
 }
 
 impl Library {
@@ -87,6 +90,7 @@ impl Library {
             accepts_loss: *accept_lost_names,
             shown: RwLock::new(Arc::new(Shown { knowledge, ..Shown::default() })),
             further_payers: RwLock::default(),
+            has_all_further_payers: AtomicBool::new(false),
         }
     }
 

@@ -123,7 +123,7 @@ impl OldNames {
         ledger: &RwLock<Ledger>,
         requests: &mut Requests,
     ) -> Result<(), StoreError> {
-        self.must_reopen |= self.further_payers.step(ledger, COMMITS_PER_STEP)?;
+        self.must_reopen |= self.further_payers.step(now, ledger, COMMITS_PER_STEP)?;
         self.further_payers.ask_peers(now, None, ledger, requests)?;
         if self.editions.is_empty() {
             return Ok(());

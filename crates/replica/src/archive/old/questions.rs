@@ -1,5 +1,7 @@
 //! What an [inquiry](super::inquiry) asks of a peer, and how the peer answers.
 
+use std::sync::atomic::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_ledger::{NameKey, NamePage, NameRecord, Shelf};
@@ -30,7 +32,8 @@ pub(super) enum Question {
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum InquiryAnswer {
-    /// How many pages the copy has, and the digest of the last.
+    /// How many pages the copy has, and the digest of the last. None means that the chain has no such name, so a
+    /// peer whose copy is only empty so far does not answer.
     End(u64, Digest),
     Page(NamePage),
     /// For the records that have this [`digest_of`].
@@ -55,8 +58,10 @@ pub(super) fn final_block(history: &History, height: Height) -> Option<(Block, F
 
 impl Reader {
     pub(crate) fn answer_inquiry(&self, question: &[u8], meter: &Meter) -> Option<InquiryAnswer> {
+        let has_all = self.old_names.has_all_further_payers.load(Ordering::Acquire);
         let copy = self.old_names.further_payers();
         Some(match borsh::from_slice(question).ok()? {
+            Question::End if copy.is_none() && !has_all => return None,
             Question::End => {
                 let (pages, digest) = copy.map(|copy| copy.end()).unwrap_or_default();
                 InquiryAnswer::End(pages, digest)
