@@ -156,6 +156,19 @@ fn earlier_blocks_that_come_after_the_start_are_copied_with_no_revised_one() {
     }
 }
 
+/// A known issue. The copy follows the log, and nothing holds names back meanwhile.
+#[test]
+#[should_panic(expected = "the name would pay again")]
+fn known_bug_an_earlier_block_that_has_just_come_binds_no_further_payer_until_it_is_copied() {
+    let chain = Chain::with_further_payers(FormatVersion::V2, &["wages"], 0);
+    let mut process = Machine::new(&chain, NO_SNAPSHOTS).start().unwrap();
+    for _ in &chain.turns {
+        process.take_turn().unwrap();
+    }
+    let first = process.replica.reader.first_use(Scope::Account(AccountId(PAYERS)), "wages", 0);
+    assert!(first != Ok(None), "the name would pay again");
+}
+
 #[test]
 fn a_peer_whose_copy_was_empty_or_short_is_asked_again() {
     let early = Chain::with_further_payers(FormatVersion::V2, &["early"], 5);

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use switchyard_ledger::{Ledger, NameRecord};
+use switchyard_ledger::{Ledger, NameRecord, Shelf};
 use switchyard_store::{History, StoreError};
 use switchyard_types::*;
 
