@@ -32,13 +32,14 @@ pub(super) enum Question {
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum InquiryAnswer {
-    /// How many pages the copy has, and the digest of the last. None means that the chain has no such name, so a
-    /// peer whose copy is only empty so far does not answer.
+    /// How many pages the copy has, and the digest of the last. With no pages, the chain has no such name.
     End(u64, Digest),
     Page(NamePage),
     /// For the records that have this [`digest_of`].
     Holds(Digest, Vec<bool>),
     Proof(Option<Box<(Finality, Inclusion)>>),
+    /// In place of an end: the copy is empty, and may not stay so.
+    NoneYet,
 }
 
 pub(super) fn digest_of(records: &[Record]) -> Digest {
@@ -61,7 +62,7 @@ impl Reader {
         let has_all = self.old_names.has_all_further_payers.load(Ordering::Acquire);
         let copy = self.old_names.further_payers();
         Some(match borsh::from_slice(question).ok()? {
-            Question::End if copy.is_none() && !has_all => return None,
+            Question::End if copy.is_none() && !has_all => InquiryAnswer::NoneYet,
             Question::End => {
                 let (pages, digest) = copy.map(|copy| copy.end()).unwrap_or_default();
                 InquiryAnswer::End(pages, digest)
