@@ -1,6 +1,6 @@
 # What the fixes of 0.6.0 cost
 
-**Result.** A long payment file takes about a third longer. Little else stands out from the noise of one machine.
+**Result.** A long payment file takes about a third longer, and a validator uses a little more processor time. Little else stands out from the noise of one machine.
 
 Release 0.5.0 (2b81bc3) and 096e6ec ran in turn, three times each, on one idle machine with 32 cores and no AVX-512 IFMA:
 
@@ -52,6 +52,20 @@ requests, and the date of a proposal.
 | The same: p99 | 645, 451, 639 | 659, 637, 657 |
 | The same: longest wait | 788, 582, 788 | 801, 823, 846 |
 | Cores of one validator, calm | 1.00, 1.23, 1.26 | 1.37, 1.23, 1.23 |
+
+**The fourth group** was timed on 2e8048c. It adds the window for a full line, the order of batches without a timer, and the clients' check of parts. The mendings of its testers' finds came later, and were not timed.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Calm: p50 | 180, 183, 199 | 187, 196, 189 |
+| Calm: p99 | 211, 215, 221 | 216, 219, 220 |
+| Beside the file: p50 | 191, 182, 186 | 189, 184, 193 |
+| The same: p99 | 289, 243, 236 | 232, 241, 237 |
+| The file itself | 614, 569, 596 | 715, 727, 932 |
+| Leader killed: p50 | 193, 183, 184 | 196, 179, 188 |
+| The same: p99 | 662, 672, 694 | 625, 668, 651 |
+| The same: longest wait | 797, 864, 850 | 807, 836, 852 |
+| Cores of one validator, calm | 0.96, 1.28, 1.24 | 1.38, 1.36, 1.34 |
 
 **A first try said nothing.** With 49 validators and 20,000 transfers/s, such a machine is overloaded under both builds, and most transfers got no receipt in 10 s. Receipts a second, for 0.5.0 and 563b2b6:
 
