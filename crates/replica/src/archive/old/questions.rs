@@ -1,5 +1,7 @@
 //! What an [inquiry](super::inquiry) asks of a peer, and how the peer answers.
 
+use std::sync::atomic::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 use switchyard_ledger::{NameKey, NamePage, NameRecord, Shelf};
@@ -30,12 +32,14 @@ pub(super) enum Question {
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum InquiryAnswer {
-    /// How many pages the copy has, and the digest of the last.
+    /// How many pages the copy has, and the digest of the last. With no pages, the chain has no such name.
     End(u64, Digest),
     Page(NamePage),
     /// For the records that have this [`digest_of`].
     Holds(Digest, Vec<bool>),
     Proof(Option<Box<(Finality, Inclusion)>>),
+    /// In place of an end: the copy is empty, and may not stay so.
+    NoneYet,
 }
 
 pub(super) fn digest_of(records: &[Record]) -> Digest {
@@ -55,8 +59,10 @@ pub(super) fn final_block(history: &History, height: Height) -> Option<(Block, F
 
 impl Reader {
     pub(crate) fn answer_inquiry(&self, question: &[u8], meter: &Meter) -> Option<InquiryAnswer> {
+        let has_all = self.old_names.has_all_further_payers.load(Ordering::Acquire);
         let copy = self.old_names.further_payers();
         Some(match borsh::from_slice(question).ok()? {
+            Question::End if copy.is_none() && !has_all => InquiryAnswer::NoneYet,
             Question::End => {
                 let (pages, digest) = copy.map(|copy| copy.end()).unwrap_or_default();
                 InquiryAnswer::End(pages, digest)
