@@ -216,15 +216,10 @@ impl Run {
         undone.retain(|&job| self.model.jobs[job].is_transfer());
         self.check_saved_receipts(&checkpoint);
 
+        // It must halt even if its key was given up, so that no peer links with it.
+        let mut kept_key = None;
         while let Some(key) = self.new_keys.pop_if(|key| key.height > kept_height) {
-            if let Some(bytes) = key.replaced {
-                // No peer listens to a key that was given up, so the validator cannot learn that it must halt.
-                self.start(&[away]);
-                self.await_views(|_| true);
-                self.look_up(undone[0], Some(away));
-                self.calendar.net.processes.kill(away);
-                fs::write(self.home(away).join("validator.key"), bytes).unwrap();
-            }
+            kept_key = key.replaced.or(kept_key);
         }
         self.start(&[away]);
         let halt = eventually(|| {
@@ -238,6 +233,9 @@ impl Run {
                 .ok_or("a validator goes on with blocks that were given up".into())
         });
         assert_eq!((halt.validator, halt.status.code()), (away, Some(2)), "{halt}");
+        if let Some(bytes) = kept_key {
+            fs::write(self.home(away).join("validator.key"), bytes).unwrap();
+        }
         self.wipe(away);
         self.discard_backup(away);
         self.start(&[away]);
