@@ -19,11 +19,13 @@ Three testers found 16 bugs in f39e518. Five of them paid twice. One tester chec
 
 ## The fixes
 
-Each group went to a new tester, and every one of the first six found bugs: 16 in all, about half of them made by the fixes. Their checked records of about 650,000 answers held.
-Two more runs, made before [the timer on a batch's order](a-stream-out-of-order.md) was removed, reordered streams and stalled on an overloaded machine.
+Each group went to a new tester, and every one of the first six found bugs: 16 in all, about half of them made by the fixes. Their checked records of about 650,000 answers held, but for an upgrade run whose flags, as far as they were read, concern blocks of 0.5.0.
+Two more runs, made before [the timer on a batch's order](a-stream-overtaken-on-a-narrow-line.md) was removed, reordered streams and stalled on an overloaded machine.
 
 Folders of 0.5.0 and of f39e518 opened under all four protocols, with every validator voting.
 
 ## The tests
 
 A full run of the tests beside eight other jobs, at a load of 167 on 32 cores, failed two drills. Validators paused for up to 2 s. One of the two was repeated on starved cores, where it failed on the builds before and after the fixes alike.
+
+The mixed test failed once, since it waited for a validator with undone keys to stay up. Such a validator now halts, as it should, so the test demands that.
