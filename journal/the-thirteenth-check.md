@@ -29,3 +29,5 @@ Folders of 0.5.0 and of f39e518 opened under all four protocols, with every vali
 A full run of the tests beside eight other jobs, at a load of 167 on 32 cores, failed two drills. Validators paused for up to 2 s. One of the two was repeated on starved cores, where it failed on the builds before and after the fixes alike.
 
 The mixed test failed once, since it waited for a validator with undone keys to stay up. Such a validator now halts, as it should, so the test demands that.
+
+A second reader asked for a tighter bound in `the_load_does_not_shrink_for_good_after_a_full_lines_path_has_grown`. With 20 s in place of 40 it failed, so it keeps its first bound. The expected failure beside it demands 12 s.

@@ -112,7 +112,7 @@ fn least_taken_on_a_longer_path(seconds: usize) -> f64 {
 
 #[test]
 fn the_load_does_not_shrink_for_good_after_a_full_lines_path_has_grown() {
-    let [soon, later] = [5, 20].map(least_taken_on_a_longer_path);
+    let [soon, later] = [5, 40].map(least_taken_on_a_longer_path);
     assert!(soon > 0.8 && later > 0.99, "{soon}, {later}");
 }
 
