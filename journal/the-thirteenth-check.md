@@ -31,3 +31,10 @@ A full run of the tests beside eight other jobs, at a load of 167 on 32 cores, f
 The mixed test failed once, since it waited for a validator with undone keys to stay up. Such a validator now halts, as it should, so the test demands that.
 
 A second reader asked for a tighter bound in `the_load_does_not_shrink_for_good_after_a_full_lines_path_has_grown`. With 20 s in place of 40 it failed, so it keeps its first bound. The expected failure beside it demands 12 s.
+
+## Later testers
+
+One tried the order of batches without a timer, in 11 drills and 110 phases of faults, and found nothing. Another had a quarter of an hour for the last mendings of recoveries, and found [two](a-suspended-survivor.md) [bugs](a-slow-payer-at-a-switch.md).
+It also repeated `a_survivor_that_was_cut_off_and_never_restarted_calls_nothing_settled`, which had failed once. That failed 1 run in 76 on a debug build that may have lacked the fix, and none of 120 on a release build with it.
+
+No tester has had the mendings of the first six testers' finds in names, clients, lines and snapshots, or the undoing of withdrawals.

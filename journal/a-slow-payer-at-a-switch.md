@@ -1,0 +1,11 @@
+# A switch expires the payments of a client with a slow clock
+
+**Found by** a model that tested the tie of unnamed ids to their era, which caused it. **It is open, and no cure has been tried.** The tie stays, since without it an undone payment can settle twice.
+
+**How it showed.** With a clock 10 s slow, every unnamed payment in flight was `expired` at a switch to or from `raft`, and at a new key. With 3 s, none was. No money was lost.
+
+**Cause.** A client cannot tell its own slow clock from a chain that is ahead, so it ties the id. Every change of keys or fault model ends an era, not only a recovery.
+
+**To try.** Let a tie end only at a recovery, or have the client sign anew after a witnessed `expired`.
+
+**Test.** `scripts/known-issues/issue_slow_payer_at_a_switch.py` is expected to fail.
