@@ -12,6 +12,6 @@ the serial to the time, so a log from elsewhere often outranked it. Every frame 
 from an early image and then counts the same amnesias again. The mark names its validator, so a peer's `data/` does not pass with the peer's mark either.
 Every release has begun a segment under the current token at each start, so sound disks of 0.3.0 to 0.5.0 pass.
 
-**Tests.** `owners.rs` in `crates/replica/tests/stored`. The stored samples show that older disks are not taken for foreign.
+**Tests.** `owners.rs` in `crates/settlement/replica/tests/stored`. The stored samples show that older disks are not taken for foreign.
 
 **Cost.** Seven bytes in each slot of the mark, which earlier releases do not read. A mark names its validator only from its first start under 0.6.0 on.

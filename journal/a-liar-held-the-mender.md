@@ -11,7 +11,7 @@ A job had no limit on time. Any gain of blocks also put off the search for an ol
 **Fix.** Peers lead in turn (`mend/leads.rs`). A lead ends with the first commit or hole after 10 s. Each peer goes through all holes by itself, by place, and its next lead waits only if
 a whole pass has brought nothing, or it was silent, wrong or wasteful. What it lacks within another's patch counts only against it as a helper. The search for a snapshot is put off for 100 s at most.
 
-**Tests.** In `crates/replica/tests/stored/turns.rs`, the two of `a_liar_that_drips_old_history` and `a_liar_that_names_a_place_and_serves_nothing_keeps_no_block_out` fail without the fix.
+**Tests.** In `crates/settlement/replica/tests/stored/turns.rs`, the two of `a_liar_that_drips_old_history` and `a_liar_that_names_a_place_and_serves_nothing_keeps_no_block_out` fail without the fix.
 
 **Designs that were dropped.** One peer for a whole patch is simpler, but then nobody else is asked for a commit that the peer sends without certificates. Ending a job by the clock alone has the same fault,
 so after its time each other peer still gets one try. Choosing holes by number lets a liar steer the choice, since it can split a gap.

@@ -21,7 +21,7 @@ knows its votes, and whether it can rebuild its ledger.
 - A patch that reaches past the log extends it. A reader checks that each commit follows the last, and the index of accounts reports a gap
   where it used to abort.
 
-**Tests.** `damage.rs` in `crates/replica/tests/stored`, two in `names.rs`, and
+**Tests.** `damage.rs` in `crates/settlement/replica/tests/stored`, two in `names.rs`, and
 `validators_that_all_restart_with_another_block_damaged_lose_nothing_and_need_no_new_epoch` in the simulator.
 
 Five tests asserted the deletion or the needless amnesia, and were replaced: `damage_past_the_mark_is_told_from_a_torn_tail`,

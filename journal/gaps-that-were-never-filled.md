@@ -13,7 +13,7 @@ told an operator that a voting validator still lacked its history.
 history resumes. The answer is a certificate with its header, so the patch begins at a proved place and time. `status` warns, and an alert fires, until every gap
 is filled or every peer has said that it holds none of it. The runbook waits for that before the next disk.
 
-**Tests.** The first two in `crates/replica/tests/stored/gaps.rs`. `a_validator_that_prunes_fills_no_gap_and_prunes_its_patches` asserted the bug in
+**Tests.** The first two in `crates/settlement/replica/tests/stored/gaps.rs`. `a_validator_that_prunes_fills_no_gap_and_prunes_its_patches` asserted the bug in
 its first half, which is gone.
 
 **What failed.** At first the question was put only after every peer had failed on the gap's start. Their pauses then ran out one by one, and the

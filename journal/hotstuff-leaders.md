@@ -17,7 +17,7 @@ with a stride of 18, 319 ms in one random order, and 335 to 346 ms with strides 
 how `wan5.toml` deals out regions, and lets 16 neighbours that censor lead in a row. So the stride is three eighths of
 the size, and remote leaders bench themselves to win the time back.
 
-**Two corrections**, measured in virtual time (`examples/wan.rs` in `crates/sim`; 49 validators, one run each):
+**Two corrections**, measured in virtual time (`examples/wan.rs` in `crates/testing/sim`; 49 validators, one run each):
 
 - The bench was first filled by whichever validators were not central and led first. Only New York counts as central, so
   Chicago took seats that San Francisco should have had. Volunteers now state their round trip, and the furthest stay.

@@ -15,7 +15,7 @@
 | Take the first peer's snapshot | One liar could name the genesis, and have years of blocks fetched. |
 | **Take the newest that is old enough, of all peers' answers** | Chosen. Others get a turn if it is not delivered, but none that more peers than can lie have bettered. |
 
-**Tests.** In `crates/replica/tests/stored/gaps.rs`: `a_new_disk_that_prunes_reads_balances_from_before_its_snapshot`, `every_balance_of_the_retention_outlasts_disks_that_are_replaced_one_from_another` and
+**Tests.** In `crates/settlement/replica/tests/stored/gaps.rs`: `a_new_disk_that_prunes_reads_balances_from_before_its_snapshot`, `every_balance_of_the_retention_outlasts_disks_that_are_replaced_one_from_another` and
 `one_peer_neither_withholds_the_older_snapshot_nor_has_the_whole_chain_fetched`. The first test of that file allowed no block from over 5 s before the retention, and now none from before that snapshot.
 
 **Cost.** One more request on the wire. A new disk fetches a second snapshot, a piece at a time, and up to 5 million more transfers. If too few honest peers hold any older snapshot, a liar can still

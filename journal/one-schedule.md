@@ -11,7 +11,7 @@ liars, and three more rules existed to undo that.
 
 ## The design
 
-`crates/protocol/src/schedule` holds a map of round trips that both ends have measured, and one kind of probation that grows with each
+`crates/consensus/protocol/src/schedule` holds a map of round trips that both ends have measured, and one kind of probation that grows with each
 relapse. All four protocols rank leaders by it. The ranks are each validator's opinion, and each protocol already has a way to agree on
 a leader. Only HotStuff, which changes leader without a vote, keeps its bench in the chain. Deriving the whole schedule from the chain
 was not built: the chain says nothing while views fail, which is when the schedule is needed.

@@ -15,7 +15,7 @@ vote that the network needs when 16 are silent.
 A complaint names a view and counts for all views up to it. Taking the 17th furthest makes different opinions converge
 with no further exchange, and liars cannot push it past what some honest validator asked for.
 
-**Measured** in virtual time (`examples/wan.rs` in `crates/sim`; 49 validators, `wan5.toml`, one run each):
+**Measured** in virtual time (`examples/wan.rs` in `crates/testing/sim`; 49 validators, `wan5.toml`, one run each):
 
 | Fault | Longest gap between commits | Slowest payment |
 |---|---|---|

@@ -16,7 +16,7 @@ first central validator stands at once and the others in turns, with randomness 
 candidate may lack the last entries, and with 24 down it needs every remaining vote, so a refusal names the better log
 and the candidate fetches it. Random timeouts were not built for comparison.
 
-Measured in virtual time (`examples/wan.rs` in `crates/sim`; 49 validators, `wan5.toml`, one run each):
+Measured in virtual time (`examples/wan.rs` in `crates/testing/sim`; 49 validators, `wan5.toml`, one run each):
 
 | Fault | Longest gap between commits | Slowest payment |
 |---|---|---|

@@ -12,7 +12,7 @@ In two releases running, tests stopped or censored the network with lawful moves
 | Each view that a liar leads leaves 128 empty proposals | The chain ended for good at 8 MiB | They are shed at 4 MiB |
 
 The figures are from the simulator, one seed each, with round trips of 80 ms. The third is at 13 validators and the others at 49.
-Mending such holes one by one had failed twice, so the promise now rests on one rule with an argument: `crates/protocol/src/backstop.rs`.
+Mending such holes one by one had failed twice, so the promise now rests on one rule with an argument: `crates/consensus/protocol/src/backstop.rs`.
 
 ## How the rotation meets the heuristics
 

@@ -41,7 +41,7 @@ They also ran beside most of `pbft-overload`, which was kept. `full/overload` ha
 | 16 to 46 | The liar is cut off, and the three honest validators are well. They are enough to leave the epoch, but commit nothing |
 
 Validator 1 has the true log, and is refused votes for it. Validators 2 and 3 win terms with a log that does not extend the certified chain. `on_certified` in
-`crates/raft/src/server.rs` took the certified entry as the log only if it ranked higher, so nothing dropped the rival.
+`crates/consensus/raft/src/server.rs` took the certified entry as the log only if it ranked higher, so nothing dropped the rival.
 
 The lie came before any honest validator had left the crash epoch, so it can be argued to be outside what is assumed. But a certificate of the switch had formed, the seeded runs
 allow lies from then on, and `docs/promises.md` says that the sealers make a lost certificate again. The Raft module had not changed since the eighth check.

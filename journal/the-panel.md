@@ -6,7 +6,7 @@ Figures are from the simulator's `wan` example: 49 validators, virtual time, fre
 
 On `wan5.toml` the network alone makes PBFT's slowest region wait 179 ms. Its prepare wave crosses the ocean and comes back, only
 because any 33 of 49 may form a quorum. PBFT needs less: two prepare quorums of one view must share an honest validator. Within a
-fixed set of 21 that takes 19. The rules and the proof are in `crates/pbft/src/panel/mod.rs`.
+fixed set of 21 that takes 19. The rules and the proof are in `crates/consensus/pbft/src/panel/mod.rs`.
 
 Leaderless slots, a leader in each region and a one-wave fast path were ruled out on paper, at 164 (242 with one liar), no better,
 and 151 with 48 of 49 needed. The panel's floor is 140.

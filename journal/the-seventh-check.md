@@ -59,7 +59,7 @@ With 15 of 19 up, the chain waited 7 s at the last block of `raft`, as the manua
 within 90 ms the backstop replaced its first leader. That leader had done nothing wrong. Receipts came again within the second, so the harm is one change of leader and a
 false count in `backstop_turns_total`.
 
-`count_arrears` in `crates/engine/src/flow/watch.rs` means that nothing is owed while no leader could make progress. But its `has_quorum` compares the
+`count_arrears` in `crates/consensus/engine/src/flow/watch.rs` means that nothing is owed while no leader could make progress. But its `has_quorum` compares the
 voters with the running epoch's quorum, 10, and not with the 16 that this block needs. So arrears grow during the wait, and they outlive the epoch.
 
 Seven validators on one machine showed the same at the first try: order a switch out of `raft` under load, kill two before its height, and

@@ -9,7 +9,7 @@ use serde_json::{Value, from_value, json};
 use switchyard_types::*;
 
 fn path(name: &str) -> PathBuf {
-    PathBuf::from(format!("{}/../../vectors/{name}.json", env!("CARGO_MANIFEST_DIR")))
+    PathBuf::from(format!("{}/../../../vectors/{name}.json", env!("CARGO_MANIFEST_DIR")))
 }
 
 fn vectors(name: &str) -> Value {

@@ -116,7 +116,7 @@ fn main() {
     };
     let mut cluster = Cluster::start(setup, None);
     let wan = args.wan.as_ref().map(|path| std::fs::read_to_string(path).expect("the map can be read"));
-    let regions = impose_wan(&mut cluster, wan.as_deref().unwrap_or(include_str!("../../../wan5.toml")));
+    let regions = impose_wan(&mut cluster, wan.as_deref().unwrap_or(include_str!("../../../../wan5.toml")));
     let everyone = cluster.everyone();
     cluster.expect_voting(&everyone, START);
     load(&mut cluster, &everyone, 1, Duration::from_secs(args.warm_up));

@@ -11,7 +11,7 @@ fn seconds(count: u64) -> Duration {
 
 fn wan5(one: ValidatorId, other: ValidatorId) -> Option<Duration> {
     static ROUND_TRIPS: std::sync::LazyLock<Vec<Vec<u64>>> = std::sync::LazyLock::new(|| {
-        let wan: toml::Table = include_str!("../../../wan5.toml").parse().unwrap();
+        let wan: toml::Table = include_str!("../../../../wan5.toml").parse().unwrap();
         wan["round_trip_ms"].clone().try_into().unwrap()
     });
     Some(Duration::from_millis(ROUND_TRIPS[one.index() % 5][other.index() % 5]))

@@ -344,7 +344,7 @@ fn write_the_vectors_among_49() {
         },
     });
     std::fs::write(
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/epochs.json"),
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/epochs.json"),
         format!("{vectors:#}\n"),
     )
     .unwrap();

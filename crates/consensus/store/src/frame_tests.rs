@@ -10,7 +10,7 @@ use crate::salvage::Contents;
 use crate::segments::segment_name;
 use crate::{Disk, MemoryDisk, Preamble};
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../replica/tests/samples/1/data");
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../settlement/replica/tests/samples/1/data");
 const START: Place = Place { segment: 3, offset: 0 };
 
 fn sample_payloads() -> Vec<Vec<u8>> {

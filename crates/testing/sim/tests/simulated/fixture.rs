@@ -121,7 +121,7 @@ pub fn lean(protocol: &'static str, validators: usize) -> Setup {
 
 /// The round trips in milliseconds between regions; validator `i` is in region `i % 5`.
 pub fn wan5() -> Vec<Vec<u64>> {
-    let wan: toml::Table = include_str!("../../../../wan5.toml").parse().unwrap();
+    let wan: toml::Table = include_str!("../../../../../wan5.toml").parse().unwrap();
     wan["round_trip_ms"].clone().try_into().unwrap()
 }
 
