@@ -24,8 +24,10 @@ impl Cause {
             Self::GivenUp => Code::Aborted,
             Self::NotFound => Code::NotFound,
             Self::Malformed | Self::TooLarge | Self::BadSignature => Code::InvalidArgument,
-            Self::Conflict | Self::Used => Code::AlreadyExists,
-            Self::Expired | Self::Early | Self::UnknownPayer | Self::OutOfOrder => Code::FailedPrecondition,
+            Self::Conflict | Self::Used | Self::Overtaken => Code::AlreadyExists,
+            Self::Expired | Self::Early | Self::UnknownPayer | Self::OutOfOrder | Self::HistoryUnknown => {
+                Code::FailedPrecondition
+            }
             Self::Unauthorised => Code::PermissionDenied,
             Self::OutcomeUnknown | Self::Unspecified => Code::Unknown,
         }

@@ -79,6 +79,10 @@ impl Chain {
         self.epochs.read().clone()
     }
 
+    pub fn terms(&self) -> Terms {
+        self.epochs.read().current().config.terms()
+    }
+
     pub fn era(&self) -> Option<Era> {
         self.epochs.read().current().config.era
     }

@@ -177,7 +177,7 @@ async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confir
     let matches = match &lookup {
         Lookup::Id(id) => content.id == *id,
         Lookup::Name { label, part } => {
-            content.name.as_ref().is_some_and(|name| name.label == *label && name.part == *part)
+            content.name.as_ref().is_some_and(|name| name.label == *label && name.part() == *part)
         }
     };
     if !matches || content.scope() != scope {

@@ -41,7 +41,7 @@ impl Client {
         let Some(name) = content.name.as_ref().filter(|_| self.may_meet_old_names()) else {
             return Ok(Past::New);
         };
-        let past = match name.part {
+        let past = match name.part() {
             0 => Box::pin(self.look_up_old_name(content, name)).await?,
             // The ledger takes the first payer's later part only after the one before.
             _ => Past::Unknown,
@@ -60,7 +60,7 @@ impl Client {
         };
         let sifted = try_join_all(content.further_parts().into_iter().map(sift)).await?;
         let parts: &Vec<_> =
-            &[(content.scope(), name.part)].into_iter().chain(sifted.into_iter().flatten()).collect();
+            &[(content.scope(), name.part())].into_iter().chain(sifted.into_iter().flatten()).collect();
         if parts.len() == 1 {
             return Ok(());
         }
@@ -81,7 +81,7 @@ impl Client {
             .zip(&found.uses)
             .skip(1)
             .filter_map(|((_, part), first)| Some((part, first.as_ref()?)));
-        match used.find(|(part, first)| found.is_old(first) && (**part == name.part || !is_own(first))) {
+        match used.find(|(part, first)| found.is_old(first) && (**part == name.part() || !is_own(first))) {
             Some((_, first)) => Err(Error::Refused {
                 cause: Cause::Conflict,
                 detail: format!("a further payer has used this name, in block {}", first.height),
@@ -155,7 +155,7 @@ impl Client {
             for (&place, first) in places.iter().zip(claimed) {
                 if let Some(first) = first.filter(is_own) {
                     let (scope, part) = parts[place];
-                    let name = Name { label: label.into(), part, job: *job };
+                    let name = Name { label: label.into(), cut: Cut::Part(part), job: *job };
                     proved.push((place, self.proved_use(scope, &name, first).await?));
                 }
             }

@@ -195,7 +195,7 @@ impl<'a> Sending<'a> {
         let ((_call, call), payers, now) = (watch::channel(()), payers(content), client.id_time());
         let job = client.job(name, payers.len());
         let job = &mut *job.lock();
-        for place in payers.into_iter().map(|payer| (payer, name.part)) {
+        for place in payers.into_iter().map(|payer| (payer, name.part())) {
             // A cut whose minute has passed has been given up for this one.
             let is_over = |old: &Attempt| {
                 old.id == content.id && old.lines == lines
@@ -220,7 +220,7 @@ impl<'a> Sending<'a> {
         if failure.is_none() {
             job.note_further(self.content);
         }
-        for place in payers(self.content).into_iter().map(|payer| (payer, self.name.part)) {
+        for place in payers(self.content).into_iter().map(|payer| (payer, self.name.part())) {
             match failure {
                 None => job.hold(place, self.lines),
                 Some(error) if error.is_refusal(Cause::Conflict) => {

@@ -35,7 +35,7 @@ impl Client {
 
     pub(crate) fn has_only_own_parts_before(&self, content: &Content) -> bool {
         let name = content.name.as_ref().filter(|_| !self.has_known_cuts);
-        name.is_none_or(|name| self.job(name, 0).lock().has_only_own_before(content, name.part))
+        name.is_none_or(|name| self.job(name, 0).lock().has_only_own_before(content, name.part()))
     }
 
     /// Returns once a part above 0 can pay no line twice, with what is left of the timeout. A recovery may have undone
@@ -49,7 +49,7 @@ impl Client {
     ) -> Result<Duration, Error> {
         let unsent =
             |cause| Error::Unavailable { detail: format!("this call has sent nothing, since {cause}") };
-        let (deadline, before) = (Instant::now() + self.timeout, name.part - 1);
+        let (deadline, before) = (Instant::now() + self.timeout, name.part() - 1);
         let call_before = || self.job(name, 0).lock().running_call((payer, before));
         let late = |_| unsent(format!("the parts up to {before} have not all been confirmed in time"));
         loop {
@@ -94,12 +94,13 @@ impl Client {
         first_payer: AccountId,
     ) -> Result<Before, Error> {
         let job = self.job(name, 0);
-        let unknown = job.lock().unknown_before(content, name.part);
+        let unknown = job.lock().unknown_before(content, name.part());
         if unknown.is_empty() && job.lock().repeated_by(content).is_none() {
             return Ok(Before::Harmless);
         }
-        let (last, may_have_gaps) = ((first_payer, name.part - 1), job.lock().further.contains(&first_payer));
-        let places = unknown.iter().copied().chain([(first_payer, name.part)]);
+        let (last, may_have_gaps) =
+            ((first_payer, name.part() - 1), job.lock().further.contains(&first_payer));
+        let places = unknown.iter().copied().chain([(first_payer, name.part())]);
         let places: Vec<_> = places.map(|(payer, part)| (Scope::Account(payer), part)).collect();
         let mut found = self.witnessed_uses(&name.label, &name.job, &places).await?;
         let is_taken = found.uses.pop().flatten().is_some();
@@ -111,7 +112,7 @@ impl Client {
                 continue;
             };
             let is_of_job = first.job == job_mark(&name.job);
-            if !is_of_job && part == if payer == first_payer { name.part - 1 } else { 0 } {
+            if !is_of_job && part == if payer == first_payer { name.part() - 1 } else { 0 } {
                 // The ledger calls this one a conflict.
                 return Ok(Before::Harmless);
             } else if job.is_conflict(place) {

@@ -113,6 +113,11 @@ impl Client {
         chain.header(chain.highest()).map_or_else(now, |newest| newest.time.max(now()))
     }
 
+    /// The terms of a submission for the newest generation that this client has proved.
+    pub fn terms(&self) -> Terms {
+        self.shared.chain.terms()
+    }
+
     /// Signs `action` under a new id, which can be ordered for the next 60 seconds. While block time is ahead of this
     /// machine's clock, the id of a payment without a name also ends with its era.
     pub fn sign(&self, key: &SecretKey, name: Option<Name>, action: Action) -> Submission {
@@ -124,7 +129,8 @@ impl Client {
             Some(era) => SubmissionId::tied(time, Some(era), SERIAL.fetch_add(1, Ordering::Relaxed)),
             None => SubmissionId::new(time, &rand::random()),
         };
-        let submission = Submission::sign(self.network_id(), key, Content { id, name, action });
+        let submission =
+            Submission::sign(self.network_id(), key, Content { id, terms: self.terms(), name, action });
         self.declare_unsent(id);
         submission
     }
@@ -232,7 +238,11 @@ impl Client {
     async fn count_taken(&self, parts: &[Arc<Outgoing>]) -> usize {
         let Some(Name { label, .. }) = &parts[0].content.name else { return 0 };
         let place = |Outgoing { content, .. }: &Outgoing| {
-            content.name.as_ref().filter(|name| name.label == *label).map(|name| (content.scope(), name.part))
+            content
+                .name
+                .as_ref()
+                .filter(|name| name.label == *label)
+                .map(|name| (content.scope(), name.part()))
         };
         let places: Vec<_> = parts.iter().map_while(|part| place(part)).collect();
         let found = self.with_timeout(TAKEN_WAIT_MAX.min(self.timeout)).first_uses(label, &places).await;
@@ -295,7 +305,9 @@ impl Client {
             Past::New | Past::Unknown => self,
         };
         let client = match (&outgoing.content.name, outgoing.content.scope()) {
-            (Some(name @ Name { part: 1.., .. }), Scope::Account(payer)) if !self.has_known_cuts => {
+            (Some(name @ Name { cut: Cut::Part(1..), .. }), Scope::Account(payer))
+                if !self.has_known_cuts =>
+            {
                 let unsure_at = (!follows_receipt).then_some(outgoing.began);
                 let left =
                     Box::pin(self.require_no_repeat(&outgoing.content, name, payer, unsure_at)).await?;

@@ -1,17 +1,14 @@
 //! Blocks: submissions in order, with what became of them.
 
 use std::io;
-use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use switchyard_crypto::{HashDomain, hash_all};
+use switchyard_crypto::HashDomain;
 
+use crate::optional::{flags_of, read_flags, read_if, write_if};
 use crate::*;
 
 const HEADER: HashDomain = HashDomain::new("switchyard 1 header");
-const ENTRY: HashDomain = HashDomain::new("switchyard 1 entry");
-/// Enough entries to fill the lanes, in few enough bytes to stay in the cache.
-const UNHASHED_ENTRIES_MAX: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -37,22 +34,22 @@ pub struct Header {
     pub epoch_ending: bool,
     /// The protocol that ordered it. Block 0 and the blocks of version 1 do not say.
     pub protocol: Option<String>,
+    /// Block 0 and the blocks of versions 1 and 2 have none.
+    pub generation: Option<Generation>,
+    /// Empty in a header without a generation.
+    pub extensions: Extensions,
     /// Present in an epoch's last header only.
     pub next_epoch: Option<Box<EpochConfig>>,
 }
-
-/// The bits of a header's byte of flags. Version 1 has only the first.
-const EPOCH_ENDING: u8 = 1;
-const NAMES_PROTOCOL: u8 = 2;
 
 impl BorshSerialize for Header {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { height, parent, epoch, time, sequence, part, entries, transfers, .. } = self;
         (height, parent, epoch, time, sequence, part, entries, transfers).serialize(writer)?;
-        let flags =
-            u8::from(self.epoch_ending) * EPOCH_ENDING + u8::from(self.protocol.is_some()) * NAMES_PROTOCOL;
+        let flags = flags_of([self.epoch_ending, self.protocol.is_some(), self.generation.is_some()]);
         (self.entries_root, self.state_root, self.motions, &self.pending_switch, flags).serialize(writer)?;
-        self.protocol.iter().try_for_each(|protocol| protocol.serialize(writer))?;
+        write_if(&self.protocol, writer)?;
+        write_if(&self.generation.map(|generation| (generation, &self.extensions)), writer)?;
         self.next_epoch.serialize(writer)
     }
 }
@@ -63,10 +60,9 @@ impl BorshDeserialize for Header {
             BorshDeserialize::deserialize_reader(reader)?;
         let (entries_root, state_root, motions, pending_switch) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let flags = u8::deserialize_reader(reader)?;
-        if flags > EPOCH_ENDING | NAMES_PROTOCOL {
-            return Err(io::Error::other("the header has an unknown flag"));
-        }
+        let [epoch_ending, has_protocol, has_generation] = read_flags(reader)?;
+        let protocol = read_if(has_protocol, reader)?;
+        let (generation, extensions) = read_if::<(Generation, Extensions)>(has_generation, reader)?.unzip();
         Ok(Self {
             height,
             parent,
@@ -80,10 +76,10 @@ impl BorshDeserialize for Header {
             state_root,
             motions,
             pending_switch,
-            epoch_ending: flags & EPOCH_ENDING != 0,
-            protocol: (flags & NAMES_PROTOCOL != 0)
-                .then(|| String::deserialize_reader(reader))
-                .transpose()?,
+            epoch_ending,
+            protocol,
+            generation,
+            extensions: extensions.unwrap_or_default(),
             next_epoch: BorshDeserialize::deserialize_reader(reader)?,
         })
     }
@@ -105,114 +101,6 @@ impl Header {
         let is_near =
             |switch: &Switch| switch.height.0.saturating_sub(self.height.0) <= limits::EMPTY_BLOCKS_MAX;
         self.pending_switch.as_ref().is_some_and(is_near) || self.epoch_ending
-    }
-}
-
-/// The ledger's final word on one transfer or order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Outcome {
-    Settled,
-    InsufficientFunds,
-    UnknownAccount,
-    Frozen,
-    ZeroAmount,
-    Opened(AccountId),
-    /// The key is of small order, or is already a validator's.
-    WeakKey,
-    /// The account is another member's.
-    NotHeld,
-    /// No more accounts can be opened.
-    LedgerFull,
-    /// A Byzantine quorum has not approved the motion.
-    NotApproved,
-    /// The motion's number has been used.
-    Lapsed,
-    /// The protocol is unknown or is running, or has another fault model.
-    UnsuitableProtocol,
-    /// The switch's height is not far enough ahead.
-    HeightPassed,
-    SwitchPending,
-    NoSuchSwitch,
-    /// This validator ended an epoch too recently.
-    TooSoon,
-}
-
-impl Outcome {
-    pub fn is_success(self) -> bool {
-        matches!(self, Self::Settled | Self::Opened(_))
-    }
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Settled | Self::Opened(_) => "settled",
-            Self::InsufficientFunds => "insufficient_funds",
-            Self::UnknownAccount => "unknown_account",
-            Self::Frozen => "frozen",
-            Self::ZeroAmount => "zero_amount",
-            Self::WeakKey => "weak_key",
-            Self::NotHeld => "not_held",
-            Self::LedgerFull => "ledger_full",
-            Self::NotApproved => "not_approved",
-            Self::Lapsed => "lapsed",
-            Self::UnsuitableProtocol => "unsuitable_protocol",
-            Self::HeightPassed => "height_passed",
-            Self::SwitchPending => "switch_pending",
-            Self::NoSuchSwitch => "no_such_switch",
-            Self::TooSoon => "too_soon",
-        }
-    }
-}
-
-/// A leaf of a block's Merkle tree.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Entry {
-    pub submission: Submission,
-    /// The place of its first transfer in the block.
-    pub index: u32,
-    pub outcomes: Vec<Outcome>,
-}
-
-impl Entry {
-    pub fn hash(&self) -> Digest {
-        ENTRY.hash_value(self)
-    }
-}
-
-/// Makes a block's tree from the parts of its entries, which it hashes many at once.
-#[derive(Default)]
-pub struct Leaves {
-    hashed: Vec<Digest>,
-    /// Encoded entries, and where each lies among them.
-    unhashed: Vec<u8>,
-    places: Vec<Range<usize>>,
-}
-
-impl Leaves {
-    /// `submission` is encoded.
-    pub fn push(&mut self, submission: &[u8], index: u32, outcomes: &[Outcome]) {
-        let start = self.unhashed.len();
-        self.unhashed.extend_from_slice(submission);
-        borsh::to_writer(&mut self.unhashed, &(index, outcomes)).expect("writing to memory cannot fail");
-        self.places.push(start..self.unhashed.len());
-        if self.places.len() == UNHASHED_ENTRIES_MAX {
-            self.hash();
-        }
-    }
-
-    pub fn count(&self) -> u32 {
-        (self.hashed.len() + self.places.len()) as u32
-    }
-
-    pub fn into_tree(mut self) -> MerkleTree {
-        self.hash();
-        MerkleTree::new(self.hashed)
-    }
-
-    fn hash(&mut self) {
-        let entries: Vec<_> = self.places.drain(..).map(|place| &self.unhashed[place]).collect();
-        hash_all(&ENTRY, &entries, |leaf| self.hashed.push(leaf));
-        self.unhashed.clear();
     }
 }
 

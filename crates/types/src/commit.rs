@@ -34,6 +34,14 @@ pub enum Fate {
     OutOfNames,
     /// It asks for a validator key alone, and another member's waits, or took effect after the time in its id or just before.
     Crowded,
+    /// It was signed for another generation, or in the bytes of an earlier version. A block of its own generation may hold it.
+    OtherGeneration,
+    /// Its job has come further than one of its offsets, by submissions that were cut otherwise.
+    Overtaken,
+    /// The fence of its key has been raised above the one that it signs. It may have been included before that.
+    Fenced,
+    /// An earlier version may have used its name, and the members have not imported the old names yet.
+    HistoryUnknown,
 }
 
 /// The result of executing one proposal: a pure function of the chain up to it.

@@ -5,6 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use switchyard_crypto::HashDomain;
 
+use crate::optional::{read_if, write_if};
 use crate::*;
 
 const ERA: HashDomain = HashDomain::new("switchyard 1 era");
@@ -26,6 +27,10 @@ pub struct EpochConfig {
     pub operators: Vec<PublicKey>,
     /// None in version 1, where each epoch is an era of its own.
     pub era: Option<Era>,
+    /// None before version 3.
+    pub generation: Option<Generation>,
+    /// Empty before version 3.
+    pub extensions: Extensions,
 }
 
 /// A run of epochs with the same keys and fault model, and no recovery.
@@ -53,6 +58,17 @@ impl EpochConfig {
         (self.version >= FormatVersion::V2).then(|| Era { first: self.number, id: ERA.hash_value(&identity) })
     }
 
+    /// Makes this epoch the first of a generation. It must be the first of an era.
+    pub fn begin_generation(&mut self) {
+        self.generation =
+            self.era.filter(|_| self.version >= FormatVersion::V3).map(|era| Generation(era.id));
+    }
+
+    /// The terms of a submission for this epoch that sets no condition of its own.
+    pub fn terms(&self) -> Terms {
+        self.generation.map_or(Terms::VERSION_2, Terms::of)
+    }
+
     pub fn begins_era(&self) -> bool {
         self.era.is_none_or(|era| era.first == self.number)
     }
@@ -60,12 +76,14 @@ impl EpochConfig {
 
 impl BorshSerialize for EpochConfig {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, number, protocol, model, validators, first_leader, rejoined, operators, era } =
-            self;
+        let Self {
+            version, number, protocol, model, validators, first_leader, rejoined, operators, era, ..
+        } = self;
         version.write_added(&(VERSION_FOLLOWS, version), writer)?;
         (number, protocol, model, validators, first_leader, rejoined).serialize(writer)?;
         version.write_added(operators, writer)?;
-        era.iter().try_for_each(|era| era.serialize(writer))
+        write_if(era, writer)?;
+        write_if(&self.generation.map(|generation| (generation, &self.extensions)), writer)
     }
 }
 
@@ -80,7 +98,22 @@ impl BorshDeserialize for EpochConfig {
         let (protocol, model, validators, first_leader, rejoined) =
             BorshDeserialize::deserialize_reader(reader)?;
         let operators = version.read_added(reader)?;
-        let era = (version >= FormatVersion::V2).then(|| Era::deserialize_reader(reader)).transpose()?;
-        Ok(Self { version, number, protocol, model, validators, first_leader, rejoined, operators, era })
+        let era = read_if(version >= FormatVersion::V2, reader)?;
+        let (generation, extensions) =
+            read_if::<(_, Extensions)>(version >= FormatVersion::V3, reader)?.unzip();
+        let extensions = extensions.unwrap_or_default();
+        Ok(Self {
+            version,
+            number,
+            protocol,
+            model,
+            validators,
+            first_leader,
+            rejoined,
+            operators,
+            era,
+            generation,
+            extensions,
+        })
     }
 }

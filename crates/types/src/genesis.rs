@@ -185,6 +185,8 @@ impl Genesis {
             rejoined: Vec::new(),
             operators: operators.filter(|_| version >= FormatVersion::V2).collect(),
             era: None,
+            generation: (version >= FormatVersion::V3).then_some(Generation(parent)),
+            extensions: Extensions::default(),
         };
         first.begin_era(&parent);
         Header {
@@ -202,6 +204,8 @@ impl Genesis {
             pending_switch: None,
             epoch_ending: false,
             protocol: None,
+            generation: None,
+            extensions: Extensions::default(),
             next_epoch: Some(Box::new(first)),
         }
     }

@@ -14,12 +14,25 @@ const PROTOCOLS_SINCE_2: [&str; 1] = ["panel"];
 pub enum FormatVersion {
     /// Release 0.3.
     V1 = 1,
+    /// Releases 0.4 to 0.6.
     V2 = 2,
+    V3 = 3,
+}
+
+/// The bytes announce a version or a field that this release does not know. They may be perfectly valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it is in a newer format than this release reads: upgrade this program")]
+pub struct NewerFormat;
+
+impl From<NewerFormat> for io::Error {
+    fn from(newer: NewerFormat) -> Self {
+        Self::new(io::ErrorKind::Unsupported, newer)
+    }
 }
 
 impl FormatVersion {
     /// A new network starts in it, and an older network upgrades to it.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     pub fn of(number: u32) -> Option<Self> {
         borsh::from_slice(&[u8::try_from(number).ok()?]).ok()

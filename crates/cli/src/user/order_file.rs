@@ -82,7 +82,7 @@ impl OrderFile {
             self.from + ID_STEP * step,
             self.salt.as_ref().unwrap_or(name.job.first_chunk().expect("a job has 16 bytes")),
         );
-        Content { id, name: Some(name), action }
+        Content { id, terms: Terms::of(Generation(self.network)), name: Some(name), action }
     }
 
     fn until(&self) -> Timestamp {

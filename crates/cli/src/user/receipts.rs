@@ -65,7 +65,7 @@ impl Summary {
     pub fn new(entry: &Entry, header: &Header, signatures: usize) -> Self {
         let warrant = format!("under {signatures} signatures");
         let place = (header.height, entry.index, header.time);
-        let Content { id, name, action } = &entry.submission.content;
+        let Content { id, name, action, .. } = &entry.submission.content;
         let label = name.as_ref().map(|name| &name.label[..]);
         let mut summary = Self::vouched(label, Some(action), *id, &entry.outcomes, place, &warrant);
         (summary.json["epoch"], summary.json["signatures"]) = (json!(header.epoch), json!(signatures));
@@ -197,6 +197,8 @@ impl Summary {
 
 fn describe(action: &Action, outcomes: &[Outcome]) -> String {
     let lines: Vec<String> = match action {
+        Action::Lines(lines) => vec![format!("{} lines", lines.len())],
+        Action::Account { account, .. } => vec![format!("an order of account {account}")],
         Action::Transfers(transfers) => {
             transfers.iter().take(LINES_SHOWN_MAX).map(describe_transfer).collect()
         }
@@ -223,6 +225,8 @@ fn describe_transfer(Transfer { from, to, amount, reference }: &Transfer) -> Str
 
 pub fn describe_order(order: &MemberOrder) -> String {
     match order {
+        MemberOrder::OpenAccounts { count, .. } => format!("open {count} accounts"),
+        MemberOrder::SetCurrency(approved) => format!("set the currency {}", approved.motion.code),
         MemberOrder::OpenAccount { key } => format!("opens an account under the key {key}"),
         MemberOrder::FreezeAccount { account, frozen: true } => format!("freezes account {account}"),
         MemberOrder::FreezeAccount { account, frozen: false } => format!("unfreezes account {account}"),

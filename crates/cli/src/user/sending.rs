@@ -25,7 +25,7 @@ pub async fn send(
 }
 
 fn scope_of(action: &Action) -> Scope {
-    Content { id: SubmissionId([0; 16]), name: None, action: action.clone() }.scope()
+    action.scope()
 }
 
 /// Waits for a validator that is ready, and only then has `sign` make the submission, so that its id has its

@@ -51,7 +51,7 @@ async fn submit_half(client: &Client, payer: u32, part: u32) -> Result<(), Error
     let lines =
         |count| Action::Transfers(vec![Transfer { from, to, amount: 1, reference: String::new() }; count]);
     let key = client.network().genesis.test.unwrap().key(TestKey::Account(from));
-    let name = Name { part, ..Name::of_job("wages", &lines(2)) };
+    let name = Name { cut: Cut::Part(part), ..Name::of_job("wages", &lines(2)) };
     client.submit(&client.sign(&key, Some(name), lines(1)), None).await.map(drop)
 }
 

@@ -179,7 +179,7 @@ fn the_door_refuses_a_later_part_whose_further_payer_had_used_the_name_in_the_ol
             reference: String::new(),
         };
         let send = async |part, payers: &[u32]| {
-            let name = Name { label: "first".into(), part, job: [9; 16] };
+            let name = Name { label: "first".into(), cut: Cut::Part(part), job: [9; 16] };
             client
                 .submit(
                     &client.sign(&key, Some(name), Action::Transfers(payers.iter().map(line).collect())),

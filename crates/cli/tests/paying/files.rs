@@ -266,7 +266,7 @@ fn one_of_two_files_pays_although_each_has_claimed_some_of_the_others_payers() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::new(Network::load(&folder.path("")).unwrap(), Options::default()).unwrap();
         for payer in (57..63).map(AccountId) {
-            let name = Name { label: claim.clone(), ..files[payer.0 as usize % 2] };
+            let name = Name { label: claim.clone(), ..files[payer.0 as usize % 2].clone() };
             let nothing = Transfer { from: payer, to: payer, amount: 0, reference: String::new() };
             let key = client.network().genesis.test.unwrap().key(TestKey::Account(payer));
             client
@@ -371,7 +371,7 @@ fn cut(folder: &Folder, client: &Client, lines: &[(u32, u32, u64)], size: usize)
     let key = switchyard_client::key_file::read(&folder.path("firm.key")).unwrap();
     let name = Name::of_job("wages", &action_of(lines.to_vec()));
     let sign = |(lines, part): (&[_], u32)| {
-        client.sign(&key, Some(Name { part, ..name.clone() }), action_of(lines.to_vec()))
+        client.sign(&key, Some(Name { cut: Cut::Part(part), ..name.clone() }), action_of(lines.to_vec()))
     };
     lines.chunks(size).zip(0..).map(sign).collect()
 }

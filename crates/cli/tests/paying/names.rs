@@ -166,7 +166,7 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
         let junk = |number: u32| {
             let nothing =
                 Transfer { from: AccountId(4), to: AccountId(5), amount: 0, reference: String::new() };
-            let name = Some(Name { label: format!("junk {number}"), part: 0, job: [0; 16] });
+            let name = Some(Name { label: format!("junk {number}"), cut: Cut::Part(0), job: [0; 16] });
             let id = SubmissionId::new(
                 now() + calendar.ahead,
                 &std::array::from_fn(|i| u128::from(number).to_be_bytes()[i + 6]),
@@ -174,7 +174,7 @@ fn an_account_that_is_out_of_names_is_told_so_and_stops_nobody_else() {
             Submission::sign(
                 client.network_id(),
                 &key,
-                Content { id, name, action: Action::Transfers(vec![nothing]) },
+                Content { id, terms: Terms::VERSION_2, name, action: Action::Transfers(vec![nothing]) },
             )
         };
         let mut results = Vec::new();

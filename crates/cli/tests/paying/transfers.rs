@@ -101,7 +101,8 @@ fn a_wrong_key_is_refused_for_good_by_the_first_call_after_its_minute() {
         let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: String::new() };
         let signed_at = Timestamp(switchyard_client::now().0 - limits::ID_LATE_MAX.as_micros() as u64);
         let id = SubmissionId::new(signed_at, &[1; 10]);
-        let content = Content { id, name: None, action: Action::Transfers(vec![transfer]) };
+        let content =
+            Content { id, terms: client.terms(), name: None, action: Action::Transfers(vec![transfer]) };
         std::thread::sleep(std::time::Duration::from_millis(10));
         let end = client.submit(&Submission::sign(client.network_id(), &key, content), None).await;
         assert!(matches!(end, Err(switchyard_client::Error::Refused { .. })), "{end:?}");

@@ -12,7 +12,7 @@ use crate::fake::Fakes;
 use crate::ledger::{Chain, LIARS_MAX, TEST, VALIDATORS};
 
 fn name(part: u32) -> Option<Name> {
-    Some(Name { label: "payroll".into(), part, job: [7; 16] })
+    Some(Name { label: "payroll".into(), cut: Cut::Part(part), job: [7; 16] })
 }
 
 #[tokio::test]

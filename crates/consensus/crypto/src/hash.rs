@@ -37,6 +37,11 @@ impl HashDomain {
         Digest(blake3::keyed_hash(&self.0, bytes).into())
     }
 
+    /// Fills `output` with the extended hash of `bytes`.
+    pub fn expand(&self, bytes: &[u8], output: &mut [u8]) {
+        blake3::Hasher::new_keyed(&self.0).update(bytes).finalize_xof().fill(output);
+    }
+
     /// Hashes the Borsh encoding of `value`.
     pub fn hash_value(&self, value: &impl BorshSerialize) -> Digest {
         self.hash(&borsh::to_vec(value).expect("writing to memory cannot fail"))

@@ -31,6 +31,7 @@ pub enum Purpose {
     Possession = 6,
     OperatorChange = 7,
     Decision = 8,
+    Currency = 9,
     Witness = 32,
 }
 

@@ -27,7 +27,7 @@ fn fingerprint(scope: Scope, lookup: &Lookup, scratch: &mut Vec<u8>) -> u32 {
 }
 
 fn lookups(content: Content) -> impl Iterator<Item = Lookup> {
-    let name = content.name.map(|name| Lookup::Name { label: name.label, part: name.part });
+    let name = content.name.map(|name| Lookup::Name { part: name.part(), label: name.label });
     std::iter::once(Lookup::Id(content.id)).chain(name)
 }
 

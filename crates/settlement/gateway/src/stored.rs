@@ -117,7 +117,7 @@ impl StoredBlock {
 }
 
 pub fn name_of(content: &Content) -> Option<Lookup> {
-    content.name.as_ref().map(|name| Lookup::Name { label: name.label.clone(), part: name.part })
+    content.name.as_ref().map(|name| Lookup::Name { label: name.label.clone(), part: name.part() })
 }
 
 pub fn refusal(error: ReadError) -> Refusal {

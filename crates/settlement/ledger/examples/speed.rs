@@ -62,8 +62,12 @@ impl Driver {
     fn submission(&mut self, transfers: usize) -> Submission {
         let (from, id) = (self.account(), SubmissionId::new(self.time, &self.random.random()));
         let transfer = |_| Transfer { from, to: self.account(), amount: 1, reference: String::new() };
-        let content =
-            Content { id, name: None, action: Action::Transfers((0..transfers).map(transfer).collect()) };
+        let content = Content {
+            id,
+            terms: Terms::VERSION_2,
+            name: None,
+            action: Action::Transfers((0..transfers).map(transfer).collect()),
+        };
         Submission { key: key_of(from), signature: Signature([0; 64]), content }
     }
 

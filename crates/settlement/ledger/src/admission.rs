@@ -65,6 +65,7 @@ impl State {
             Action::Member { member, .. } => listed(self.operators_under(governance), *member),
             Action::Rejoin(rejoin) => listed(governance.validators(), rejoin.validator),
             Action::Upgrade { validator, .. } => listed(governance.validators(), *validator),
+            Action::Lines(_) | Action::Account { .. } => Err(Fate::Unauthorised),
             Action::Transfers(transfers) => {
                 let holder = |transfer: &Transfer| match account(transfer.from) {
                     Some(payer) if payer.key == submission.key => Ok(payer.member),

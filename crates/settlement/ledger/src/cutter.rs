@@ -168,6 +168,7 @@ impl<'a> Cutter<'a> {
                 let outcomes = transfers.iter().map(|transfer| self.state.accounts.transfer(transfer));
                 self.execution.outcomes.extend(outcomes);
             }
+            Action::Lines(_) | Action::Account { .. } => unreachable!("no key has authority for it"),
             Action::Member { member, order } => {
                 let outcome = self.obey(*member, order);
                 self.execution.outcomes.push(outcome);
@@ -184,7 +185,7 @@ impl<'a> Cutter<'a> {
         }
         let (index, outcomes) = (self.block.transfers as u32, &self.execution.outcomes[start..]);
         self.state.remember(candidate, admission, self.block.stamp, index, outcomes);
-        self.block.leaves.push(candidate.encoding, index, outcomes);
+        self.block.leaves.push(&candidate.submission, candidate.encoding, index, outcomes);
         self.block.transfers += outcomes.len();
     }
 
@@ -193,6 +194,7 @@ impl<'a> Cutter<'a> {
         let stamp = self.block.stamp;
         match *order {
             MemberOrder::OpenAccount { key } => self.state.open_account(member, key),
+            MemberOrder::OpenAccounts { .. } | MemberOrder::SetCurrency(_) => Outcome::UnknownCurrency,
             MemberOrder::FreezeAccount { account, frozen } => accounts.freeze(member, account, frozen),
             MemberOrder::RekeyAccount { account, key } => accounts.rekey(member, account, key),
             MemberOrder::RekeyValidator { key, .. } | MemberOrder::RekeyValidatorAlone { key, .. } => {
@@ -238,7 +240,8 @@ impl<'a> Cutter<'a> {
 
     fn close_block(&mut self, last_of_proposal: bool) {
         let stamp = self.block.stamp;
-        let EpochConfig { number: epoch, version, ref protocol, .. } = self.state.governance.epoch;
+        let EpochConfig { number: epoch, version, generation, ref protocol, .. } =
+            self.state.governance.epoch;
         let protocol = (version >= FormatVersion::V2).then(|| protocol.clone());
         let parent = newest(self.versions).hash();
         let ends_epoch = self.state.governance.ends_with(stamp, last_of_proposal)
@@ -274,6 +277,8 @@ impl<'a> Cutter<'a> {
             pending_switch: governance.pending_switch.clone(),
             epoch_ending: governance.is_ending(),
             protocol,
+            generation,
+            extensions: Extensions::default(),
             next_epoch: ends_epoch.then(|| Box::new(governance.epoch.clone())),
         };
         self.execution.headers.push(header.clone());

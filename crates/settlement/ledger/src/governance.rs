@@ -219,5 +219,8 @@ impl Governance {
         if !self.epoch.has_signers_of(ended) || proposal.round.is_decided() {
             self.epoch.begin_era(&proposal.era_seed(parent));
         }
+        if proposal.round.is_decided() {
+            self.epoch.begin_generation();
+        }
     }
 }

@@ -124,7 +124,7 @@ impl<'a> Candidate<'a> {
 
     pub fn name_memo(&self, member: ValidatorId) -> Option<NameMemo> {
         let name = self.submission.content.name.as_ref()?;
-        let key = name_key(self.submission.content.scope(), &name.label, name.part);
+        let key = name_key(self.submission.content.scope(), &name.label, name.part());
         let mut memo = [0; NAME_MEMO_BYTES];
         memo[..KEY_BYTES].copy_from_slice(&key);
         memo[KEY_BYTES..JOB_OFFSET].copy_from_slice(&self.contents);

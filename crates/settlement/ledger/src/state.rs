@@ -135,7 +135,7 @@ impl State {
             added: Additions::default(),
             charter,
         };
-        if state.version() >= FormatVersion::V2 {
+        if state.version() == FormatVersion::V2 {
             state.upgrade();
         }
         state
@@ -153,7 +153,7 @@ impl State {
     pub fn operators_under<'a>(&'a self, governance: &'a Governance) -> &'a [PublicKey] {
         match governance.epoch.version {
             FormatVersion::V1 => &self.charter.operators,
-            FormatVersion::V2 => &governance.epoch.operators,
+            _ => &governance.epoch.operators,
         }
     }
 

@@ -36,8 +36,9 @@ impl Bench {
             self.time,
             &std::array::from_fn(|i| u128::from(self.serial).to_be_bytes()[i + 6]),
         );
-        let name = is_named.then(|| Name { label: number.to_string(), part: 0, job: [0; 16] });
-        let content = Content { id, name, action: Action::Transfers(vec![transfer]) };
+        let name = is_named.then(|| Name { label: number.to_string(), cut: Cut::Part(0), job: [0; 16] });
+        let content =
+            Content { id, terms: Terms::VERSION_2, name, action: Action::Transfers(vec![transfer]) };
         Submission { key: self.key, signature: Signature([0; 64]), content }
     }
 

@@ -31,7 +31,7 @@ impl Reader {
         let is_at_risk = |_: &&Name| self.old_names.may_hold_forgotten(Some(content.id.time()));
         let name = content.name.as_ref().filter(is_at_risk)?;
         // The ledger takes the first payer's later part only after the one before.
-        let own = (name.part == 0).then_some((content.scope(), 0));
+        let own = (name.part() == 0).then_some((content.scope(), 0));
         let further = content.further_parts().into_iter().map(|(payer, part)| (Scope::Account(payer), part));
         let ground = |(scope, part)| match self.has_forgotten_use(name, scope, part) {
             Ok(is_used) => is_used.then_some(Ground::Record),
@@ -46,7 +46,7 @@ impl Reader {
             return Ok(false);
         }
         let recall = self.ledger.read().recall(scope, &name.label, part);
-        let stands_in_the_way = |used: FirstUse| part == name.part || used.job != job_mark(&name.job);
+        let stands_in_the_way = |used: FirstUse| part == name.part() || used.job != job_mark(&name.job);
         Ok(recall.record()?.is_none()
             && self.first_use(scope, &name.label, part)?.is_some_and(stands_in_the_way))
     }

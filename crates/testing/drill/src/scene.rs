@@ -61,7 +61,8 @@ impl Scene {
 
     pub fn sign(&self, id: SubmissionId, transfers: Vec<Transfer>) -> Submission {
         let key = self.test.key(TestKey::Account(transfers[0].from));
-        let content = Content { id, name: None, action: Action::Transfers(transfers) };
+        let content =
+            Content { id, terms: self.client.terms(), name: None, action: Action::Transfers(transfers) };
         Submission::sign(self.client.network_id(), &key, content)
     }
 

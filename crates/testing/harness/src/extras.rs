@@ -96,7 +96,7 @@ async fn pay_file(
     sleep_until(due).await;
     let (key, job) = (test.key(TestKey::Account(payer)), rand::random());
     let sign = |(part, transfers): (u32, &[Transfer])| {
-        let name = Name { label: format!("bench-{:x}", u128::from_le_bytes(job)), part, job };
+        let name = Name { label: format!("bench-{:x}", u128::from_le_bytes(job)), cut: Cut::Part(part), job };
         client.sign(&key, Some(name), Action::Transfers(transfers.to_vec()))
     };
     let parts: Vec<_> = (0..).zip(lines.chunks(SUBMISSION_TRANSFERS_MAX)).map(sign).collect();

@@ -47,7 +47,7 @@ impl Signer {
         let payer = planned.transfers[0].from;
         let action = Action::Transfers(planned.transfers);
         let name = self.is_named.then(|| Name::of_job(id.to_string(), &action));
-        let content = Content { id, name, action };
+        let content = Content { id, terms: Terms::of(Generation(self.network)), name, action };
         let derive = || self.test.key(TestKey::Account(payer));
         let slot = &self.keys[payer.0 as usize % self.keys.len()];
         let network = if planned.forged { &Digest::ZERO } else { &self.network };

@@ -117,7 +117,11 @@ impl Pen {
     /// A batch of one truly signed submission.
     pub fn batch(&mut self, key: &SecretKey, action: Action) -> Batch {
         let id = SubmissionId::new(self.network_time, &self.dice.bytes());
-        let submission = Submission::sign(&self.network, key, Content { id, name: None, action });
+        let submission = Submission::sign(
+            &self.network,
+            key,
+            Content { id, terms: Terms::of(Generation(self.network)), name: None, action },
+        );
         Batch::of(&[submission]).expect("a batch holds the largest submission")
     }
 

@@ -59,7 +59,9 @@ fn an_entry_has_one_hash_however_it_is_computed() {
     let entry =
         Entry { submission: network().payment(1), index: 7, outcomes: vec![Outcome::Opened(AccountId(3))] };
     let (mut leaves, count) = (Leaves::default(), 70);
-    (0..count).for_each(|_| leaves.push(&encode(&entry.submission), entry.index, &entry.outcomes));
+    (0..count).for_each(|_| {
+        leaves.push(&entry.submission, &encode(&entry.submission), entry.index, &entry.outcomes)
+    });
     assert_eq!(leaves.count(), count);
     assert_eq!(leaves.into_tree(), MerkleTree::new(vec![entry.hash(); count as usize]));
 }

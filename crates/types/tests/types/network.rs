@@ -25,8 +25,13 @@ impl Network {
     }
 
     pub fn submission(&self, serial: u8, action: Action) -> Submission {
-        let name = Some(Name { label: "wages".into(), part: serial.into(), job: [1; 16] });
-        let content = Content { id: SubmissionId::new(self.genesis.time, &[serial; 10]), name, action };
+        let name = Some(Name { label: "wages".into(), cut: Cut::Part(serial.into()), job: [1; 16] });
+        let content = Content {
+            id: SubmissionId::new(self.genesis.time, &[serial; 10]),
+            terms: Terms::VERSION_2,
+            name,
+            action,
+        };
         Submission::sign(&self.genesis.id(), &KEYS.key(TestKey::Account(AccountId(0))), content)
     }
 

@@ -92,7 +92,7 @@ impl Job {
     pub async fn claim(&self, keys: &Arc<Keys>) -> Result<(), Failure> {
         let (mut payers, began): (Vec<_>, _) = (self.claimants().collect(), Instant::now());
         payers.sort_by_cached_key(|payer| CLAIM.hash_value(&(self.label(), payer)).0);
-        let place = |place| Name { label: claim_label(self.label(), place), ..self.name };
+        let place = |place| Name { label: claim_label(self.label(), place), ..self.name.clone() };
         let (mut is_contested, mut out_of_names) = (false, Vec::new());
         // Most rivals share the first payer, so it goes alone, and the loser then has no more to send.
         let (first, rest) = payers.split_at(1);
@@ -142,7 +142,7 @@ impl Job {
             let present = (self.client.id_time() - Timestamp(0)).div_duration_f64(ID_PERIOD) as u32;
             for period in [present - 1, present] {
                 let id = SubmissionId::new(Timestamp(0) + ID_PERIOD * period, &label);
-                let content = Content { id, name: None, action: claim(payer) };
+                let content = Content { id, terms: self.client.terms(), name: None, action: claim(payer) };
                 let submission = Submission::sign(self.client.network_id(), &keys.of(payer), content);
                 match self.client.submit(&submission, None).await {
                     Ok(_) => {}

@@ -163,7 +163,7 @@ impl Job {
             None => vec![Verdict::Used; lines.len()],
         };
         let action = Action::Transfers(lines.iter().map(|line| self.transfers[*line].clone()).collect());
-        let mark = contents_mark(&Name { part: part as u32, ..self.name.clone() }, &action);
+        let mark = contents_mark(&Name { cut: Cut::Part(part as u32), ..self.name.clone() }, &action);
         (verdicts.len() == lines.len() && !found.has_other_contents(place, mark)).then_some(verdicts)
     }
 

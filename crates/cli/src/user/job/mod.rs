@@ -278,14 +278,18 @@ impl Job {
         }
         let (key, serial) = (&keys.of(self.account(paid.payer)), rand::random::<u32>());
         let sign = |(lines, part): (&[usize], u32)| {
-            let name = Name { part, ..self.name.clone() };
+            let name = Name { cut: Cut::Part(part), ..self.name.clone() };
             let transfers = lines.iter().map(|line| self.transfers[*line].clone()).collect();
             let id = match self.is_bound {
                 true => SubmissionId::tied(self.client.id_time(), self.era(), serial.wrapping_add(part)),
                 false => SubmissionId::new(self.client.id_time(), &rand::random()),
             };
             let action = Action::Transfers(transfers);
-            Submission::sign(self.client.network_id(), key, Content { id, name: Some(name), action })
+            Submission::sign(
+                self.client.network_id(),
+                key,
+                Content { id, terms: Terms::VERSION_2, name: Some(name), action },
+            )
         };
         self.parts_of(paid.payer).zip(0..).skip(paid.next_part()).map(sign).collect()
     }

@@ -105,7 +105,11 @@ impl Core {
             let random = self.config.nonce.to_le_bytes();
             let id =
                 SubmissionId::new(self.peers.network_time(self.now), random.first_chunk().expect("16 bytes"));
-            self.broadcast_batch(self.guard.sign_rejoin(id, self.config.nonce));
+            self.broadcast_batch(self.guard.sign_rejoin(
+                id,
+                self.chain.epochs.current().config.terms(),
+                self.config.nonce,
+            ));
         }
     }
 

@@ -14,7 +14,7 @@ impl Core {
         if is_wanted && self.may_sign() && !self.is_behind() {
             self.timers.upgrade = self.now + UPGRADE_REPEAT;
             let id = SubmissionId::new(self.peers.network_time(self.now), &[0; 10]);
-            self.broadcast_batch(self.guard.sign_upgrade(id));
+            self.broadcast_batch(self.guard.sign_upgrade(id, self.chain.epochs.current().config.terms()));
         }
     }
 

@@ -91,16 +91,17 @@ impl Guard {
         Context::new(Purpose::Mark, &self.network)
     }
 
-    pub fn sign_rejoin(&self, id: SubmissionId, nonce: u128) -> Verified<Batch> {
-        self.sign_action(id, Action::Rejoin(Rejoin { validator: self.me, nonce }))
+    pub fn sign_rejoin(&self, id: SubmissionId, terms: Terms, nonce: u128) -> Verified<Batch> {
+        self.sign_action(id, terms, Action::Rejoin(Rejoin { validator: self.me, nonce }))
     }
 
-    pub fn sign_upgrade(&self, id: SubmissionId) -> Verified<Batch> {
-        self.sign_action(id, Action::Upgrade { validator: self.me, version: FormatVersion::NEWEST })
+    pub fn sign_upgrade(&self, id: SubmissionId, terms: Terms) -> Verified<Batch> {
+        self.sign_action(id, terms, Action::Upgrade { validator: self.me, version: FormatVersion::NEWEST })
     }
 
-    fn sign_action(&self, id: SubmissionId, action: Action) -> Verified<Batch> {
-        let submission = Submission::sign(&self.network, &self.key, Content { id, name: None, action });
+    fn sign_action(&self, id: SubmissionId, terms: Terms, action: Action) -> Verified<Batch> {
+        let submission =
+            Submission::sign(&self.network, &self.key, Content { id, terms, name: None, action });
         let batch = Batch::of(&[submission]).expect("a validator's action is small");
         batch.check(&self.network).expect("it was signed just now")
     }

@@ -85,6 +85,8 @@ impl World {
             rejoined: Vec::new(),
             operators: Vec::new(),
             era: None,
+            generation: None,
+            extensions: Default::default(),
         };
         let epoch = Epoch::new(Digest([7; 32]), config, Height(1));
         let core = |key| {

@@ -72,12 +72,16 @@ pub(super) fn answer_excluded(
     let refusal = match fate {
         Fate::Included => unreachable!("an included submission has a proof"),
         Fate::Duplicate { first } => return retries.duplicate(context, ticket, first),
-        Fate::Late => return retries.late(context, ticket, certified),
+        Fate::Late | Fate::OtherGeneration | Fate::Fenced => return retries.late(context, ticket, certified),
         Fate::Conflict { first } => conflict(first),
         Fate::Early => refusal(Cause::Early, "the time in its id is ahead of the network's: check the clock"),
         Fate::UnknownPayer => refusal(Cause::UnknownPayer, "an account that it debits does not exist"),
         Fate::Unauthorised => refusal(Cause::Unauthorised, "its key does not own all that it acts on"),
         Fate::OutOfOrder => refusal(Cause::OutOfOrder, "the part before it is not in a block"),
+        Fate::Overtaken => refusal(Cause::Overtaken, "other submissions have taken its job further"),
+        Fate::HistoryUnknown => {
+            refusal(Cause::HistoryUnknown, "the members have not imported the names of earlier versions")
+        }
         Fate::Full => refusal(Cause::Full, "there is no room for its id or its name just now"),
         Fate::Crowded => refusal(Cause::Conflict, "another member's validator is getting a new key"),
         Fate::OutOfNames => {

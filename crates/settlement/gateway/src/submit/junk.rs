@@ -101,12 +101,12 @@ fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Resu
         let recall = reader.ledger().read().recall(scope, &name.label, part);
         recall.record()
     };
-    let before = name.part.checked_sub(1);
+    let before = name.part().checked_sub(1);
     let previous = before.map(in_ledger).transpose()?.flatten();
     let goes_on = previous.as_ref().is_some_and(|previous| previous.first.job == job_mark(&name.job))
-        && in_ledger(name.part)?.is_none();
+        && in_ledger(name.part())?.is_none();
     let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
-    if !goes_on && let Some(used) = reader.name_record(scope, &name.label, name.part, is_repeated)? {
+    if !goes_on && let Some(used) = reader.name_record(scope, &name.label, name.part(), is_repeated)? {
         let first = used.first.height;
         return Ok(Some(if is_repeated(&used) {
             Fate::Duplicate { first }
@@ -116,7 +116,7 @@ fn fate_by_name(context: &Context, submission: &Submission, name: &Name) -> Resu
     }
     for (payer, part) in submission.content.further_parts() {
         let used = reader.first_use(Scope::Account(payer), &name.label, part)?;
-        if let Some(used) = used.filter(|used| part == name.part || used.job != job_mark(&name.job)) {
+        if let Some(used) = used.filter(|used| part == name.part() || used.job != job_mark(&name.job)) {
             return Ok(Some(Fate::Conflict { first: used.height }));
         }
     }
@@ -130,7 +130,7 @@ pub(super) fn is_suspect(context: &Context, submission: &Submission) -> bool {
     let (reader, content) = (&context.sources.reader, &submission.content);
     let is_old = |name: &Name| {
         let may_be_old = |(scope, part)| reader.old_uses(scope, &name.label, part) != Ok(OldUses::default());
-        let own = (name.part.saturating_sub(1)..=name.part).map(|part| (content.scope(), part));
+        let own = (name.part().saturating_sub(1)..=name.part()).map(|part| (content.scope(), part));
         let further = content.further_parts().into_iter().map(|(payer, part)| (Scope::Account(payer), part));
         own.chain(further).any(may_be_old) && fate_by_name(context, submission, name) != Ok(None)
     };

@@ -158,7 +158,8 @@ impl Finder {
 
     /// Names are never pruned, so a named submission is in a block only if its name has these contents.
     fn find_by_name(&self, submission: &Submission) -> Search {
-        let Some(Name { label, part, .. }) = &submission.content.name else { return Search::Unsure };
+        let Some(name @ Name { label, .. }) = &submission.content.name else { return Search::Unsure };
+        let part = &name.part();
         let is_repeated = |used: &NameRecord| used.is_repeated_by(submission);
         match self.context.sources.reader.name_record(submission.content.scope(), label, *part, is_repeated) {
             Ok(used) => {

@@ -26,7 +26,7 @@ pub fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
 }
 
 pub fn name(label: &str) -> Option<Name> {
-    Some(Name { label: label.into(), part: 0, job: [0; 16] })
+    Some(Name { label: label.into(), cut: Cut::Part(0), job: [0; 16] })
 }
 
 pub fn account_key(account: u32) -> SecretKey {
@@ -71,7 +71,7 @@ impl Chain {
     pub fn content(&mut self, name: Option<Name>, action: Action) -> Content {
         self.ids += 1;
         let random = u128::from(self.ids).to_be_bytes()[6..].try_into().unwrap();
-        Content { id: SubmissionId::new(self.now, &random), name, action }
+        Content { id: SubmissionId::new(self.now, &random), terms: Terms::VERSION_2, name, action }
     }
 
     pub fn sign(&self, key: &SecretKey, content: Content) -> Submission {

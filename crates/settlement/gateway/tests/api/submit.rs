@@ -127,7 +127,7 @@ async fn the_ledgers_other_refusals_name_their_cause() {
     let chain = &mut validator.chain;
     let content = chain.pay(1, 2, 5).content;
     let id = SubmissionId::new(START + Duration::from_secs(60), &[0; 10]);
-    let second_part = Some(Name { part: 1, ..name("file").unwrap() });
+    let second_part = Some(Name { cut: Cut::Part(1), ..name("file").unwrap() });
     for (submission, expected) in [
         (chain.sign(&account_key(2), content.clone()), Cause::Unauthorised),
         (chain.sign(&account_key(1), Content { id, ..content }), Cause::Early),
@@ -295,7 +295,7 @@ async fn an_engine_without_room_is_given_nothing() {
 #[tokio::test]
 async fn the_parts_of_a_large_job_keep_their_order() {
     let mut validator = Validator::new();
-    let part = |part| Some(Name { part, ..name("file").unwrap() });
+    let part = |part| Some(Name { cut: Cut::Part(part), ..name("file").unwrap() });
     let parts: Vec<_> =
         (0..40).map(|n| validator.chain.pay_all(part(n), vec![transfer(1, 2, 1); 500])).collect();
     let mut stream = validator.stream().await;

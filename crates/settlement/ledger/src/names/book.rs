@@ -80,7 +80,8 @@ impl Shelved {
         }
         let mut keys = Vec::new();
         for (Submission { content, .. }, _) in batches.iter().flat_map(Batch::submissions) {
-            if let Some(Name { label, part, .. }) = &content.name {
+            if let Some(name @ Name { label, .. }) = &content.name {
+                let part = &name.part();
                 keys.extend(
                     (part.saturating_sub(1)..=*part).map(|part| name_key(content.scope(), label, part)),
                 );

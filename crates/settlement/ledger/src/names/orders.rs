@@ -15,9 +15,13 @@ const PURPOSES: usize = 3;
 fn purpose_of(order: &MemberOrder) -> usize {
     use MemberOrder::*;
     match order {
-        OpenAccount { .. } | FreezeAccount { frozen: false, .. } => 0,
+        OpenAccount { .. } | OpenAccounts { .. } | FreezeAccount { frozen: false, .. } => 0,
         FreezeAccount { frozen: true, .. } | RekeyAccount { .. } => 1,
-        RekeyValidator { .. } | RekeyValidatorAlone { .. } | Switch(_) | ChangeOperator(_) => 2,
+        RekeyValidator { .. }
+        | RekeyValidatorAlone { .. }
+        | Switch(_)
+        | ChangeOperator(_)
+        | SetCurrency(_) => 2,
     }
 }
 

@@ -45,7 +45,8 @@ impl State {
 
     /// For a name that has not been used in the submission's own scope.
     pub fn admit_name(&self, content: &Content, memo: &NameMemo, now: Timestamp) -> Result<(), Fate> {
-        let Name { label, part, .. } = content.name.as_ref().expect("it has a name's memo");
+        let name @ Name { label, .. } = content.name.as_ref().expect("it has a name's memo");
+        let part = &name.part();
         let mut new_payers = Vec::new();
         for (payer, its_part, key) in self.further_keys(content) {
             match self.name_in_force(&key, &content.id) {
@@ -78,7 +79,7 @@ impl State {
                 revised.orders.has_room(*member, order, day, limits)
             }
             // A validator's key must not spend its operator's names, and needs none.
-            (Action::Rejoin(_) | Action::Upgrade { .. }, Some(_)) => false,
+            (_, Some(_)) => false,
         };
         // A submission that is still valid tomorrow may be included then, so its refusal is not final.
         let lives_on = day_of(content.id.time() + ID_LATE_MAX) != day;

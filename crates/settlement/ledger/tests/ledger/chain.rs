@@ -44,7 +44,7 @@ pub fn transfer(from: u32, to: u32, amount: u64) -> Transfer {
 }
 
 pub fn named(mut submission: Submission, label: &str, part: u32, job: u8) -> Submission {
-    submission.content.name = Some(Name { label: label.into(), part, job: [job; 16] });
+    submission.content.name = Some(Name { label: label.into(), cut: Cut::Part(part), job: [job; 16] });
     submission
 }
 
@@ -126,7 +126,8 @@ impl Chain {
     pub fn submission(&mut self, key: PublicKey, action: Action) -> Submission {
         self.serial += 1;
         let random = std::array::from_fn(|i| u128::from(self.serial).to_be_bytes()[i + 6]);
-        let content = Content { id: SubmissionId::new(self.now, &random), name: None, action };
+        let content =
+            Content { id: SubmissionId::new(self.now, &random), terms: Terms::VERSION_2, name: None, action };
         Submission { key, signature: Signature([0; 64]), content }
     }
 

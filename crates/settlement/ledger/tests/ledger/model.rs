@@ -236,6 +236,7 @@ impl Model {
             }
         }
         let (member, keys) = match &submission.content.action {
+            Action::Lines(_) | Action::Account { .. } => unreachable!(),
             Action::Transfers(transfers) => return Ok(self.accounts[transfers[0].from.0 as usize].member),
             Action::Member { member, .. } => (*member, &self.operators),
             Action::Rejoin(rejoin) => (rejoin.validator, &self.epoch.validators),
@@ -249,7 +250,7 @@ impl Model {
         let (scope, born) = (content.scope(), content.id.time().0);
         let part = |back: u32| {
             let name = content.name.as_ref()?;
-            let lookup = Lookup::Name { label: name.label.clone(), part: name.part.checked_sub(back)? };
+            let lookup = Lookup::Name { label: name.label.clone(), part: name.part().checked_sub(back)? };
             self.names.newest.get(&(scope, lookup))
         };
         let earlier = self.ids.newest.get(&(scope, Lookup::Id(content.id))).or(part(0));
@@ -265,7 +266,7 @@ impl Model {
         let job = |content: &Content| content.name.as_ref().map(|name| name.job);
         let payers = named_payers(content);
         let taken = payers.iter().skip(1).find_map(|payer| {
-            let Name { label, part, .. } = content.name.clone()?;
+            let Name { label, cut: Cut::Part(part), .. } = content.name.clone()? else { return None };
             let used = |part| {
                 self.names.newest.get(&(Scope::Account(*payer), Lookup::Name { label: label.clone(), part }))
             };
@@ -274,7 +275,7 @@ impl Model {
         if let Some(used) = earlier.or(taken).or(part(1).filter(|used| job(&used.content) != job(content))) {
             return Err(Fate::Conflict { first: used.height });
         }
-        if content.name.as_ref().is_some_and(|name| name.part > 0) && part(1).is_none() {
+        if content.name.as_ref().is_some_and(|name| name.part() > 0) && part(1).is_none() {
             return Err(Fate::OutOfOrder);
         }
         if !payers
@@ -334,7 +335,7 @@ impl Model {
         let (height, time) = (self.header.height, self.header.time.0);
         let used = |lookup| Use { key: (content.scope(), lookup), content: content.clone(), height, time };
         self.ids.add(used(Lookup::Id(content.id)));
-        if let Some(Name { label, part, .. }) = content.name.clone() {
+        if let Some(Name { label, cut: Cut::Part(part), .. }) = content.name.clone() {
             self.names.add(used(Lookup::Name { label: label.clone(), part }));
             for payer in named_payers(content).into_iter().skip(1) {
                 for part in [0, part] {
@@ -348,6 +349,7 @@ impl Model {
         self.header.entries += 1;
         self.header.transfers += content.weight() as u32;
         match &content.action {
+            Action::Lines(_) | Action::Account { .. } => unreachable!(),
             Action::Transfers(transfers) => transfers.iter().map(|transfer| self.pay(transfer)).collect(),
             Action::Member { order, .. } => vec![self.obey(member, order).err().unwrap_or(Outcome::Settled)],
             Action::Upgrade { .. } => vec![Outcome::Lapsed],
@@ -388,6 +390,9 @@ impl Model {
     fn obey(&mut self, member: ValidatorId, order: &MemberOrder) -> Result<(), Outcome> {
         use MemberOrder::*;
         match *order {
+            MemberOrder::OpenAccounts { .. } | MemberOrder::SetCurrency(_) => {
+                return Err(Outcome::UnknownCurrency);
+            }
             OpenAccount { key } | RekeyAccount { key, .. } | RekeyValidator { key, .. }
                 if key == WEAK_KEY =>
             {

@@ -141,7 +141,7 @@ impl Run {
 
     fn look_up(&mut self) {
         for Submission { content, .. } in self.workload.sent.sample(&mut self.workload.random, 20) {
-            let name = content.name.clone().map(|Name { label, part, .. }| Lookup::Name { label, part });
+            let name = content.name.clone().map(|name| Lookup::Name { part: name.part(), label: name.label });
             for lookup in name.into_iter().chain([Lookup::Id(content.id)]) {
                 let scope = content.scope();
                 let found = match &lookup {

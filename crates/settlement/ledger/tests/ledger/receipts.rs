@@ -31,7 +31,11 @@ fn a_proposal_of_lapsed_motions_executes_within_a_view_timeout() {
         let mut sign = || {
             serial += 1;
             let id = SubmissionId::new(genesis.time, serial.to_be_bytes().last_chunk().unwrap());
-            Submission::sign(&network, &key, Content { id, name: None, action: action.clone() })
+            Submission::sign(
+                &network,
+                &key,
+                Content { id, terms: Terms::VERSION_2, name: None, action: action.clone() },
+            )
         };
         let each = BATCH_BYTES_MAX / encode(&sign()).len();
         let batches: Vec<_> =
@@ -78,7 +82,12 @@ impl Certified {
     }
 
     fn sign(&self, key: TestKey, action: Action) -> Submission {
-        let content = Content { id: SubmissionId::new(self.now, &[0; 10]), name: None, action };
+        let content = Content {
+            id: SubmissionId::new(self.now, &[0; 10]),
+            terms: Terms::VERSION_2,
+            name: None,
+            action,
+        };
         Submission::sign(self.epochs.network(), &KEYS.key(key), content)
     }
 

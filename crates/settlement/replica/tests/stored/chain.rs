@@ -111,7 +111,11 @@ impl Chain {
         let sign = |payers: &&[u32]| {
             let action = Action::Transfers(payers.iter().map(line).collect());
             let (id, name) = (SubmissionId::new(self.time, &[1; 10]), Some(Name::of_job(label, &action)));
-            Submission::sign(self.epochs.network(), &key, Content { id, name, action })
+            Submission::sign(
+                self.epochs.network(),
+                &key,
+                Content { id, terms: Terms::VERSION_2, name, action },
+            )
         };
         let submissions: Vec<_> = lists.iter().map(sign).collect();
         while self.ledger.recall(submissions[0].content.scope(), label, 0).record().unwrap().is_none() {
@@ -207,7 +211,12 @@ impl Chain {
     }
 
     fn begin_era(&mut self, key: TestKey, action: Action) {
-        let content = Content { id: SubmissionId::new(self.time, &[0; 10]), name: None, action };
+        let content = Content {
+            id: SubmissionId::new(self.time, &[0; 10]),
+            terms: Terms::VERSION_2,
+            name: None,
+            action,
+        };
         let submission = Submission::sign(self.epochs.network(), &self.test.key(key), content);
         let era = self.epochs.current().config.era;
         for _ in 0..100 {
@@ -371,8 +380,13 @@ impl Chain {
         let [from, to] = [number, number / PAYERS].map(|account| AccountId(account % PAYERS));
         let action =
             Action::Transfers(vec![Transfer { from, to, amount: self.amount, reference: String::new() }]);
-        let name = Some(Name { label: number.to_string(), part: 0, job: [0; 16] });
-        let content = Content { id: SubmissionId::new(self.time, &self.random.random()), name, action };
+        let name = Some(Name { label: number.to_string(), cut: Cut::Part(0), job: [0; 16] });
+        let content = Content {
+            id: SubmissionId::new(self.time, &self.random.random()),
+            terms: Terms::VERSION_2,
+            name,
+            action,
+        };
         Submission::sign(self.epochs.network(), &self.test.key(TestKey::Account(from)), content)
     }
 
@@ -394,7 +408,11 @@ impl Chain {
         let age = self.random.random_range(0..60_000_000) >> self.random.random_range(0..12);
         let id = SubmissionId::new(Timestamp(self.time.0 + 3_000_000 - age), &self.random.random());
         let is_named = matches!(action, Action::Transfers(_)) && self.random.random_ratio(1, 10);
-        let name = is_named.then(|| Name { label: id.to_string(), part: 0, job: [0; 16] });
-        Submission::sign(self.epochs.network(), &self.test.key(key), Content { id, name, action })
+        let name = is_named.then(|| Name { label: id.to_string(), cut: Cut::Part(0), job: [0; 16] });
+        Submission::sign(
+            self.epochs.network(),
+            &self.test.key(key),
+            Content { id, terms: Terms::VERSION_2, name, action },
+        )
     }
 }

@@ -27,7 +27,12 @@ fn is_bound(process: &Process, label: &str) -> bool {
     let id = SubmissionId::new(process.chain.tip.header.time, &[2; 10]);
     let is_used = reader.first_use(Scope::Account(from), label, 0).unwrap().is_some();
     assert_eq!(
-        reader.may_pay_again(&Content { id, name: Some(Name::of_job(label, &action)), action }),
+        reader.may_pay_again(&Content {
+            id,
+            terms: Terms::VERSION_2,
+            name: Some(Name::of_job(label, &action)),
+            action
+        }),
         is_used
     );
     is_used

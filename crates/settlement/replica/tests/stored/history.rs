@@ -46,8 +46,8 @@ fn every_submission_is_found_and_absence_is_claimed_only_past_the_window() {
     let (_machine, process) = Machine::at_tip(&chain, SETTINGS);
     let (history, stranger) = (process.history(), Scope::Account(AccountId(99)));
     for Block { header, entries } in chain.blocks() {
-        for Content { id, name, action } in entries.into_iter().map(|entry| entry.submission.content) {
-            let scope = Content { id, name: None, action }.scope();
+        for Content { id, name, action, .. } in entries.into_iter().map(|entry| entry.submission.content) {
+            let scope = action.scope();
             assert_eq!(history.find(scope, id).unwrap(), Search::Found(header.height));
             let is_past = chain.tip.header.time > id.time() + ID_LATE_MAX;
             assert_eq!(

@@ -141,9 +141,10 @@ fn new_name(process: &Process) -> Result<Option<FirstUse>, NameError> {
 /// A payment from each of the `payers`, under a job that is not version 1's.
 fn payment(label: &str, part: u32, payers: &[AccountId]) -> Content {
     let line = |&from| Transfer { from, to: AccountId(0), amount: 1, reference: String::new() };
-    let name = Some(Name { label: label.into(), part, job: [9; 16] });
+    let name = Some(Name { label: label.into(), cut: Cut::Part(part), job: [9; 16] });
     Content {
         id: SubmissionId::new(CHAIN.tip.header.time, &[9; 10]),
+        terms: Terms::VERSION_2,
         name,
         action: Action::Transfers(payers.iter().map(line).collect()),
     }

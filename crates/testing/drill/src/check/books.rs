@@ -138,7 +138,10 @@ mod tests {
         let is_excused = |to, reference: String| {
             let transfer = Transfer { from: AccountId(2), to: AccountId(to), amount: 0, reference };
             let action = Action::Transfers(vec![transfer]);
-            is_junk_of(ValidatorId(2), &Content { id: SubmissionId([0; 16]), name: None, action })
+            is_junk_of(
+                ValidatorId(2),
+                &Content { id: SubmissionId([0; 16]), terms: Terms::VERSION_2, name: None, action },
+            )
         };
         assert!(is_excused(1, "x".repeat(35)));
         assert!(!is_excused(3, "x".repeat(35)) && !is_excused(1, String::new()));

@@ -232,7 +232,7 @@ impl Cluster {
 
     fn sign(&mut self, key: &SecretKey, action: Action) -> Submission {
         let id = SubmissionId::new(self.true_wall_clock(), &self.dice.bytes());
-        let content = Content { id, name: None, action };
+        let content = Content { id, terms: self.epoch().config.terms(), name: None, action };
         self.clients.bytes_signed += encode(&content).len();
         Submission::sign(&self.network_id, key, content)
     }

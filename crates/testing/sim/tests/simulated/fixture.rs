@@ -160,7 +160,12 @@ pub fn seed() -> u64 {
 pub fn junk(cluster: &mut Cluster, transfers: usize) -> Submission {
     let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount: 1, reference: "j".repeat(35) };
     let id = SubmissionId::new(cluster.true_wall_clock(), &cluster.dice.bytes());
-    let content = Content { id, name: None, action: Action::Transfers(vec![transfer; transfers]) };
+    let content = Content {
+        id,
+        terms: cluster.epoch().config.terms(),
+        name: None,
+        action: Action::Transfers(vec![transfer; transfers]),
+    };
     Submission::sign(&cluster.genesis.id(), &SecretKey::from_seed(&[66; 32]), content)
 }
 

@@ -18,7 +18,12 @@ fn steps(amounts: &[u64]) -> Vec<Step> {
     let step = |&amount: &u64| {
         let transfer = Transfer { from: AccountId(0), to: AccountId(1), amount, reference: String::new() };
         let id = SubmissionId::new(genesis.time, &[amount as u8; 10]);
-        let content = Content { id, name: None, action: Action::Transfers(vec![transfer]) };
+        let content = Content {
+            id,
+            terms: Terms::of(Generation(genesis.id())),
+            name: None,
+            action: Action::Transfers(vec![transfer]),
+        };
         let payment = Submission::sign(&genesis.id(), &TEST.key(TestKey::Account(AccountId(0))), content);
         let batches = Vec::from_iter((amount > 0).then(|| Batch::of(&[payment]).unwrap()));
         let proposal = Proposal::new(ProposalContent {

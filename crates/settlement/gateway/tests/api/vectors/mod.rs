@@ -47,7 +47,7 @@ fn transfers_case(about: &Value, genesis: &Genesis, content: Content) -> Value {
     let seed = genesis.test.unwrap().key_seed(TestKey::Account(content.transfers()[0].from));
     let transfer =
         |t: &Transfer| json!({"from": t.from, "to": t.to, "amount": t.amount, "reference": t.reference});
-    let name = |name: &Name| json!({"label": name.label, "part": name.part, "job": hex::encode(name.job)});
+    let name = |name: &Name| json!({"label": name.label, "part": name.part(), "job": hex::encode(name.job)});
     json!({
         "about": about,
         "seed": hex::encode(seed),

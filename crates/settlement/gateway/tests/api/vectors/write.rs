@@ -39,7 +39,7 @@ fn hex_of(value: &impl borsh::BorshSerialize) -> String {
 }
 
 fn submissions(chain: &mut Chain) -> Value {
-    let part = Some(Name { label: "payroll März".into(), part: 3, job: [0xab; 16] });
+    let part = Some(Name { label: "payroll März".into(), cut: Cut::Part(3), job: [0xab; 16] });
     let referenced = Transfer { reference: "Rechnung Nr. 17 €".into(), ..transfer(70, 3, (1 << 53) - 1) };
     let transfers = [
         ("one transfer", chain.pay(1, 2, 250)),
@@ -68,7 +68,7 @@ fn submissions(chain: &mut Chain) -> Value {
     let id = orders[orders.len() - 1].1.content.id;
     let sign = |(about, order)| {
         let (member, name) = (ValidatorId(0), None);
-        let content = Content { id, name, action: Action::Member { member, order } };
+        let content = Content { id, terms: Terms::VERSION_2, name, action: Action::Member { member, order } };
         (about, chain.sign(&TEST.key(TestKey::Operator(member)), content))
     };
     let newer =

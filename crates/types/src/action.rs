@@ -1,0 +1,163 @@
+//! What a submission asks the ledger to do.
+
+use std::collections::HashMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_crypto::{Context, Purpose};
+
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    /// Plain payments, signed by the key that owns every debited account.
+    Transfers(Vec<Transfer>),
+    /// Signed by the member's operator key.
+    Member { member: ValidatorId, order: MemberOrder },
+    /// Signed by the validator's key: it has forgotten its votes and asks for a new epoch.
+    Rejoin(Rejoin),
+    /// Signed by the validator's key: it ends an epoch of an older version, and the next has `version`.
+    Upgrade { validator: ValidatorId, version: FormatVersion },
+    /// Any operations on money, signed by the key that owns every line's [actor](LineRef::actor).
+    Lines(Vec<Line>),
+    /// Signed by the account's key.
+    Account { account: AccountId, order: AccountOrder },
+}
+
+impl Action {
+    /// Plain lines become [`Self::Transfers`], so that a list has one digest however it was put together.
+    pub fn of_lines(lines: Vec<Line>) -> Self {
+        match lines.iter().all(|line| line.as_ref().is_plain()) {
+            true => Self::Transfers(lines.into_iter().map(|line| line.transfer).collect()),
+            false => Self::Lines(lines),
+        }
+    }
+
+    /// An order has none.
+    pub fn lines(&self) -> impl DoubleEndedIterator<Item = LineRef<'_>> + Clone {
+        let (transfers, lines): (&[_], &[_]) = match self {
+            Self::Transfers(transfers) => (transfers, &[]),
+            Self::Lines(lines) => (&[], lines),
+            _ => (&[], &[]),
+        };
+        transfers.iter().map(LineRef::from).chain(lines.iter().map(Line::as_ref))
+    }
+
+    /// The places that it takes in a block, and the outcomes that it gets: one for each line, or one for an order.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Transfers(transfers) => transfers.len(),
+            Self::Lines(lines) => lines.len(),
+            _ => 1,
+        }
+    }
+
+    /// The scope of its submission's id. Panics on an empty list.
+    pub fn scope(&self) -> Scope {
+        match self {
+            Self::Transfers(transfers) => Scope::Account(transfers[0].from),
+            Self::Lines(lines) => Scope::Account(lines[0].as_ref().actor()),
+            Self::Account { account, .. } => Scope::Account(*account),
+            Self::Member { member, .. } => Scope::Member(*member),
+            Self::Rejoin(rejoin) => Scope::Member(rejoin.validator),
+            Self::Upgrade { validator, .. } => Scope::Member(*validator),
+        }
+    }
+
+    /// Each scope in which a name counts it, in the order of first appearance, with the number of its lines.
+    /// An order counts as one line.
+    pub fn actors(&self) -> Vec<(Scope, u32)> {
+        if self.weight() == 1 {
+            return vec![(self.scope(), 1)];
+        }
+        let (mut actors, mut places) = (Vec::new(), HashMap::new());
+        for actor in self.lines().map(LineRef::actor) {
+            let place = *places.entry(actor).or_insert_with(|| {
+                actors.push((Scope::Account(actor), 0));
+                actors.len() - 1
+            });
+            actors[place].1 += 1;
+        }
+        actors
+    }
+
+    /// Whether versions 1 and 2 had this kind of action.
+    pub(crate) fn is_of_version_2(&self) -> bool {
+        use MemberOrder::*;
+        match self {
+            Self::Transfers(_) | Self::Rejoin(_) | Self::Upgrade { .. } => true,
+            Self::Member { order, .. } => !matches!(order, OpenAccounts { .. } | SetCurrency(_)),
+            Self::Lines(_) | Self::Account { .. } => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AccountOrder {
+    /// Sets the fence of the account's key to a higher `number`, for all of the key's accounts.
+    RaiseFence { number: u64 },
+    /// The issuer's account lets its currency move again after an accepted loss.
+    ResumeCurrency,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MemberOrder {
+    OpenAccount {
+        key: PublicKey,
+    },
+    FreezeAccount {
+        account: AccountId,
+        frozen: bool,
+    },
+    RekeyAccount {
+        account: AccountId,
+        key: PublicKey,
+    },
+    /// Takes effect with a new epoch.
+    RekeyValidator {
+        key: PublicKey,
+        /// The new key's signature of the member's number. No two validators may share a key, so without it a
+        /// liar could claim each new key of another member's before that member does.
+        possession: Signature,
+    },
+    /// Any member may submit it: its authority is in the approvals.
+    Switch(Box<ApprovedMotion>),
+    /// Any member may submit this too.
+    ChangeOperator(Box<Approved<OperatorChange>>),
+    /// As `RekeyValidator`, for a sender that has seen enough others vote. It is [`Fate::Crowded`] if another
+    /// member's new key may have changed that since.
+    RekeyValidatorAlone {
+        key: PublicKey,
+        possession: Signature,
+    },
+    /// Opens `count` accounts with consecutive numbers under one key. The outcome names the first.
+    OpenAccounts {
+        key: PublicKey,
+        currency: CurrencyId,
+        count: u32,
+    },
+    /// Any member may submit it.
+    SetCurrency(Box<Approved<CurrencyMotion>>),
+}
+
+impl MemberOrder {
+    pub fn rekey_validator(network: &NetworkId, member: ValidatorId, key: &SecretKey) -> Self {
+        let possession = key.sign(&Context::new(Purpose::Possession, network), &encode(&member));
+        Self::RekeyValidator { key: key.public_key(), possession }
+    }
+
+    /// The other of the two orders that give a validator this key.
+    pub fn twin(&self) -> Option<Self> {
+        match *self {
+            Self::RekeyValidator { key, possession } => Some(Self::RekeyValidatorAlone { key, possession }),
+            Self::RekeyValidatorAlone { key, possession } => Some(Self::RekeyValidator { key, possession }),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rejoin {
+    pub validator: ValidatorId,
+    /// Drawn afresh at each start of the validator.
+    pub nonce: u128,
+}

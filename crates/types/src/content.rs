@@ -1,0 +1,225 @@
+//! The signed part of a submission, in the bytes of version 3 and in those of earlier versions.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use switchyard_crypto::HashDomain;
+
+use crate::limits::*;
+use crate::optional::{flags_of, read_flags, read_if, write_if};
+use crate::*;
+
+const JOB: HashDomain = HashDomain::new("switchyard 1 job");
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Content {
+    pub id: SubmissionId,
+    pub terms: Terms,
+    pub name: Option<Name>,
+    pub action: Action,
+}
+
+/// The conditions under which a block may include a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// No block of another generation includes it. The bytes of versions 1 and 2 have none, and no other term.
+    pub generation: Option<GenerationMark>,
+    pub after: Option<After>,
+    /// No block with a later time includes it.
+    pub not_after: Option<Timestamp>,
+    /// No block includes it once the fence of its key is higher.
+    pub fence: Option<u64>,
+}
+
+impl Terms {
+    /// Those of the submissions in stored blocks of versions 1 and 2.
+    pub const VERSION_2: Self = Self { generation: None, after: None, not_after: None, fence: None };
+
+    pub fn of(generation: Generation) -> Self {
+        Self { generation: Some(generation.mark()), ..Self::VERSION_2 }
+    }
+}
+
+/// A submission that must have been included first, whatever its outcomes were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct After {
+    pub scope: Scope,
+    pub id: SubmissionId,
+}
+
+/// A payer's own name for a job: its idempotency key. Under one name, each line of the job is included at most once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Name {
+    pub label: String,
+    /// Stands for the whole job's contents, so that a changed job conflicts even in its unchanged lines.
+    pub job: [u8; 16],
+    pub cut: Cut,
+}
+
+/// Where a submission lies within its job.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Cut {
+    /// One for each of the submission's [actors](Action::actors).
+    Offsets(Vec<Offset>),
+    /// Versions 1 and 2 counted a payer's submissions, and not its lines.
+    Part(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offset {
+    /// How many of the actor's lines come before this submission's in the job.
+    pub first: u32,
+    /// How many lines the actor has in the whole job.
+    pub total: u32,
+}
+
+impl Name {
+    /// The name of a job that is all of `action`.
+    pub fn of_job(label: impl Into<String>, action: &Action) -> Self {
+        let job = *JOB.hash_value(action).0.first_chunk().expect("a digest has 32 bytes");
+        let offsets = action.actors().into_iter().map(|(_, total)| Offset { first: 0, total }).collect();
+        Self { label: label.into(), job, cut: Cut::Offsets(offsets) }
+    }
+
+    /// The number of its [`Cut::Part`], or else 0.
+    pub fn part(&self) -> u32 {
+        if let Cut::Part(part) = self.cut { part } else { 0 }
+    }
+}
+
+impl BorshSerialize for Name {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match &self.cut {
+            Cut::Offsets(offsets) => (&self.label, self.job, offsets).serialize(writer),
+            Cut::Part(part) => (&self.label, part, self.job).serialize(writer),
+        }
+    }
+}
+
+impl BorshSerialize for Content {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, terms: Terms { generation, after, not_after, fence }, name, action } = self;
+        id.serialize(writer)?;
+        write_if(&generation.map(|generation| (FormatVersion::V3, generation)), writer)?;
+        flags_of([name.is_some(), after.is_some(), not_after.is_some(), fence.is_some()])
+            .serialize(writer)?;
+        write_if(name, writer)?;
+        write_if(after, writer)?;
+        write_if(not_after, writer)?;
+        write_if(fence, writer)?;
+        action.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Content {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let id = SubmissionId::deserialize_reader(reader)?;
+        // Where version 3 has its number, the earlier versions say whether there is a name.
+        let (terms, name) = match u8::deserialize_reader(reader)? {
+            has_name @ (0 | 1) => {
+                let name = |(label, part, job)| Name { label, job, cut: Cut::Part(part) };
+                (Terms::VERSION_2, read_if(has_name == 1, reader)?.map(name))
+            }
+            2 => return Err(io::Error::other("version 2 does not announce itself")),
+            3 => {
+                let generation = Some(GenerationMark::deserialize_reader(reader)?);
+                let [has_name, has_after, has_deadline, has_fence] = read_flags(reader)?;
+                let name = |(label, job, offsets)| Name { label, job, cut: Cut::Offsets(offsets) };
+                let name = read_if(has_name, reader)?.map(name);
+                let (after, not_after) = (read_if(has_after, reader)?, read_if(has_deadline, reader)?);
+                (Terms { generation, after, not_after, fence: read_if(has_fence, reader)? }, name)
+            }
+            _ => return Err(NewerFormat.into()),
+        };
+        Ok(Self { id, terms, name, action: Action::deserialize_reader(reader)? })
+    }
+}
+
+impl Content {
+    pub fn check_limits(&self) -> Result<(), SubmissionError> {
+        if let Some(name) = &self.name
+            && !(1..=NAME_BYTES_MAX).contains(&name.label.len())
+        {
+            return Err(SubmissionError::NameLength { bytes: name.label.len() });
+        }
+        if !(1..=SUBMISSION_TRANSFERS_MAX).contains(&self.weight()) {
+            return Err(SubmissionError::TransferCount { count: self.weight() });
+        }
+        let mut references = self.lines().map(|line| line.transfer.reference.len());
+        if let Some(bytes) = references.find(|bytes| *bytes > REFERENCE_BYTES_MAX) {
+            return Err(SubmissionError::ReferenceLength { bytes });
+        }
+        self.flaw().map_or(Ok(()), |reason| Err(SubmissionError::Inconsistent { reason }))
+    }
+
+    fn flaw(&self) -> Option<&'static str> {
+        let cut = self.name.as_ref().map(|name| &name.cut);
+        if self.terms.generation.is_none() {
+            let is_old = self.terms == Terms::VERSION_2 && !matches!(cut, Some(Cut::Offsets(_)));
+            return (!is_old || !self.action.is_of_version_2())
+                .then_some("the submission must sign a generation");
+        }
+        match cut {
+            Some(Cut::Part(_)) => {
+                return Some("a name gives the offsets of its lines, and not the number of a part");
+            }
+            Some(Cut::Offsets(offsets)) if !self.fits(offsets) => {
+                return Some("a name needs one offset for each account that acts, with room for its lines");
+            }
+            _ => {}
+        }
+        match &self.action {
+            Action::Lines(lines) if lines.last().is_some_and(|last| last.detail.linked) => {
+                Some("the submission ends inside a linked group")
+            }
+            Action::Lines(_) => self.lines().find_map(|line| line.flaw(self.name.is_some())),
+            Action::Member { order: MemberOrder::OpenAccounts { count, .. }, .. } => {
+                (!(1..=OPENED_AT_ONCE_MAX).contains(count)).then_some("one order opens 1 to 65,536 accounts")
+            }
+            _ => None,
+        }
+    }
+
+    fn fits(&self, offsets: &[Offset]) -> bool {
+        let actors = self.action.actors();
+        let has_room = |(offset, (_, lines)): (&Offset, &(Scope, u32))| {
+            offset.first.checked_add(*lines).is_some_and(|end| end <= offset.total)
+        };
+        actors.len() == offsets.len() && offsets.iter().zip(&actors).all(has_room)
+    }
+
+    /// Panics on a content that fails [`Self::check_limits`].
+    pub fn scope(&self) -> Scope {
+        self.action.scope()
+    }
+
+    /// The latest time of a block that can include it.
+    pub fn last_time(&self) -> Timestamp {
+        (self.id.time() + ID_LATE_MAX).min(self.terms.not_after.unwrap_or(Timestamp(u64::MAX)))
+    }
+
+    /// The parts of its name that it takes beyond its [scope](Self::scope). Each further payer gives the same part, and
+    /// part 0, where any other job would begin.
+    pub fn further_parts(&self) -> BTreeSet<(AccountId, u32)> {
+        let (Some(name), [first, rest @ ..]) = (&self.name, self.transfers()) else { return BTreeSet::new() };
+        let payers = rest.iter().map(|transfer| transfer.from).filter(|payer| *payer != first.from);
+        payers.flat_map(|payer| [(payer, 0), (payer, name.part())]).collect()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.action.weight()
+    }
+
+    pub fn lines(&self) -> impl DoubleEndedIterator<Item = LineRef<'_>> + Clone {
+        self.action.lines()
+    }
+
+    /// Those of [`Action::Transfers`] only. [`Self::lines`] covers every operation.
+    pub fn transfers(&self) -> &[Transfer] {
+        match &self.action {
+            Action::Transfers(transfers) => transfers,
+            _ => &[],
+        }
+    }
+}

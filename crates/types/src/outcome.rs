@@ -1,0 +1,111 @@
+//! What an included line or order has done.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::AccountId;
+
+/// The ledger's final word on one line or order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Settled,
+    InsufficientFunds,
+    UnknownAccount,
+    Frozen,
+    ZeroAmount,
+    Opened(AccountId),
+    /// The key is of small order, or is already a validator's.
+    WeakKey,
+    /// The account is another member's.
+    NotHeld,
+    /// No more accounts can be opened.
+    LedgerFull,
+    /// A Byzantine quorum has not approved the motion.
+    NotApproved,
+    /// The motion's number has been used.
+    Lapsed,
+    /// The protocol is unknown or is running, or has another fault model.
+    UnsuitableProtocol,
+    /// The switch's height is not far enough ahead.
+    HeightPassed,
+    SwitchPending,
+    NoSuchSwitch,
+    /// This validator ended an epoch too recently.
+    TooSoon,
+    /// The amount is reserved: a hold is placed, or a party has joined a deal that waits for others.
+    Held,
+    /// A hold or a deal has ended without a payment.
+    Released,
+    /// Another line of its linked group has failed.
+    LinkedFailed,
+    /// The payer and the payee have different currencies.
+    WrongCurrency,
+    UnknownCurrency,
+    /// No hold with this id, payer, payee and amount is open or remembered. It may have ended in any way.
+    UnknownHold,
+    /// An earlier submission with the same id has placed a hold with this line's id.
+    DuplicateHold,
+    AlreadyAccepted,
+    AlreadyRejected,
+    /// The deadline of the hold or the deal is before the time of the block.
+    DeadlinePassed,
+    /// The deadline is further ahead than a hold or a deal may last.
+    DeadlineTooFar,
+    /// The member has had its share of holds and deals.
+    TooManyHolds,
+    AlreadyJoined,
+    AlreadySettled,
+    AlreadyCancelled,
+    /// A deal's amounts do not add up to zero in each currency.
+    Unbalanced,
+    NotIssuer,
+    /// The currency's supply would not fit 64 bits.
+    SupplyFull,
+    /// A loss has been accepted, and the issuer has not resumed the currency.
+    Paused,
+}
+
+impl Outcome {
+    pub fn is_success(self) -> bool {
+        matches!(self, Self::Settled | Self::Opened(_) | Self::Held | Self::Released)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Settled | Self::Opened(_) => "settled",
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::UnknownAccount => "unknown_account",
+            Self::Frozen => "frozen",
+            Self::ZeroAmount => "zero_amount",
+            Self::WeakKey => "weak_key",
+            Self::NotHeld => "not_held",
+            Self::LedgerFull => "ledger_full",
+            Self::NotApproved => "not_approved",
+            Self::Lapsed => "lapsed",
+            Self::UnsuitableProtocol => "unsuitable_protocol",
+            Self::HeightPassed => "height_passed",
+            Self::SwitchPending => "switch_pending",
+            Self::NoSuchSwitch => "no_such_switch",
+            Self::TooSoon => "too_soon",
+            Self::Held => "held",
+            Self::Released => "released",
+            Self::LinkedFailed => "linked_failed",
+            Self::WrongCurrency => "wrong_currency",
+            Self::UnknownCurrency => "unknown_currency",
+            Self::UnknownHold => "unknown_hold",
+            Self::DuplicateHold => "duplicate_hold",
+            Self::AlreadyAccepted => "already_accepted",
+            Self::AlreadyRejected => "already_rejected",
+            Self::DeadlinePassed => "deadline_passed",
+            Self::DeadlineTooFar => "deadline_too_far",
+            Self::TooManyHolds => "too_many_holds",
+            Self::AlreadyJoined => "already_joined",
+            Self::AlreadySettled => "already_settled",
+            Self::AlreadyCancelled => "already_cancelled",
+            Self::Unbalanced => "unbalanced",
+            Self::NotIssuer => "not_issuer",
+            Self::SupplyFull => "supply_full",
+            Self::Paused => "paused",
+        }
+    }
+}
