@@ -32,7 +32,7 @@ fn wages() -> impl Iterator<Item = (u32, u32, u64)> {
 #[test]
 fn nine_days_later_on_a_network_that_prunes_nothing_pays_twice_and_a_killed_job_finishes() {
     const PAID: u64 = PAYERS as u64 + 400_000 - 400;
-    let mut calendar = Calendar::start(Some(600));
+    let mut calendar = Calendar::start(Some(1));
     let key = crate::new_key(&calendar.net.folder, "new.key");
     let commands = [
         "transfer --from 1 --to 2 --amount 1050 --name invoice-17".into(),

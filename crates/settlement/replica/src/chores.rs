@@ -13,6 +13,7 @@ use crate::archive::{Keeper, OldNames, Repair};
 use crate::download::{Download, DownloadInput, Reply, Requests};
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::snapshot::{Catalog, Taker};
+use crate::tenure::Tenure;
 
 pub(crate) const STEP_INTERVAL: Duration = Duration::from_millis(50);
 /// How far the mark file may lag behind the log.
@@ -32,6 +33,7 @@ pub struct Chores {
     pub(crate) mender: Mender,
     pub(crate) anchorer: Anchorer,
     pub(crate) scrub: Scrub,
+    pub(crate) tenure: Tenure,
     pub(crate) mark_due: Time,
 }
 
@@ -41,6 +43,7 @@ impl Chores {
         if now >= self.mark_due {
             self.mark_due = now + MARK_INTERVAL;
             self.upkeep.raise_mark()?;
+            self.tenure.note(now, self.history.tip().height)?;
         }
         if !self.mender.stands_still() {
             self.keep_up(now)?;
@@ -58,7 +61,9 @@ impl Chores {
         self.old_names.step(now, &self.ledger, &mut self.download.requests)?;
         if let Some(snapshot) = self.taker.step(STEP_INTERVAL, &self.history, &self.keeper.archive)? {
             tracing::debug!(height = %snapshot.height, "wrote a snapshot");
-            if let Some(base) = self.catalog.add(snapshot, self.history.oldest(), &self.settings)? {
+            if let Some(base) =
+                self.catalog.add(snapshot, self.history.oldest(), &self.settings, &self.tenure)?
+            {
                 self.upkeep.prune(base)?;
             }
         }

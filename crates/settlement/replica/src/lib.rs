@@ -21,6 +21,7 @@ mod settings;
 mod slots;
 mod snapshot;
 mod sorted;
+mod tenure;
 mod verdicts;
 mod writer;
 

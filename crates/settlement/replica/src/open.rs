@@ -19,6 +19,7 @@ use crate::download::Download;
 use crate::mend::{Anchorer, Mender, Scrub};
 use crate::origin::{Origin, Origins};
 use crate::snapshot::{Catalog, Listed, SnapshotFile, Trigger, take_expired};
+use crate::tenure::Tenure;
 use crate::{Activity, Chores, Executor, FoundingFile, Reader, Settings, Writer};
 
 /// A replay that meets damaged names drops them and is tried again, and each try may meet more.
@@ -160,6 +161,7 @@ fn start<Accounts: Iterator<Item = Account>>(
         mender,
         anchorer,
         scrub,
+        tenure: Tenure::open(&disks.data, &origins.network)?,
         mark_due: Time(0),
     };
     Ok(Replica { recovered, executor, writer, reader, chores })
@@ -204,7 +206,8 @@ fn prune(
     if is_upgrading && has_room(disks, settings.segment_bytes) {
         return Ok(());
     }
-    let (expired, oldest) = take_expired(listed, settings);
+    let tenure = Tenure::open(&disks.data, network)?;
+    let (expired, oldest) = take_expired(listed, settings, &tenure);
     expired.iter().try_for_each(|old| disks.data.remove(&SnapshotFile::name(old.height)))?;
     if let Some(oldest) = oldest {
         prune_before_start(disks, network, |reach| reach.point < oldest.point)?;
@@ -214,7 +217,9 @@ fn prune(
         && !has_room(disks, settings.segment_bytes)
     {
         let base = listed[listed.len().saturating_sub(2)].point;
-        prune_before_start(disks, network, |reach| reach.point < base && newest.time - reach.time >= retain)?;
+        prune_before_start(disks, network, |reach| {
+            reach.point < base && (newest.time - reach.time).min(tenure.age_of(reach.height)) >= retain
+        })?;
     }
     Ok(())
 }

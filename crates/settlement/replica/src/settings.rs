@@ -16,7 +16,7 @@ pub struct Settings {
     pub name_pages_per_run: u64,
     /// How many pairs of an account and a block are indexed in memory before they go to disk.
     pub activity_marks_per_run: usize,
-    /// How much history to keep, in block time. None keeps all.
+    /// How much history to keep, both in block time and in running time. None keeps all.
     pub retain: Option<Duration>,
     /// A name of version 1 that no validator has a record of counts as unused.
     pub accept_lost_names: bool,

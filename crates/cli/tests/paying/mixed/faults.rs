@@ -156,11 +156,8 @@ impl Run {
     /// Turns pruning on, and goes on until no validator holds any block that there was before.
     fn prune(&mut self) {
         for config in ALL.map(|validator| self.home(validator).join("config.toml")) {
-            fs::write(
-                &config,
-                format!("prune_after_seconds = 3600\n{}", fs::read_to_string(&config).unwrap()),
-            )
-            .unwrap();
+            fs::write(&config, format!("prune_after_seconds = 1\n{}", fs::read_to_string(&config).unwrap()))
+                .unwrap();
         }
         let newest = self.model.height();
         eventually(|| {

@@ -8,6 +8,7 @@ use switchyard_types::*;
 
 use super::{Manifest, SnapshotFile};
 use crate::Settings;
+use crate::tenure::Tenure;
 
 /// The newest may turn out damaged, and a peer may still be downloading the one before.
 const NEWEST_KEPT: usize = 2;
@@ -52,9 +53,15 @@ impl Listed {
 
 /// Takes the snapshots that are older than history need be out of `listed`, which is oldest first. Returns
 /// them, and the one from which history is then kept.
-pub(crate) fn take_expired(listed: &mut Vec<Listed>, settings: &Settings) -> (Vec<Listed>, Option<Listed>) {
+pub(crate) fn take_expired(
+    listed: &mut Vec<Listed>,
+    settings: &Settings,
+    tenure: &Tenure,
+) -> (Vec<Listed>, Option<Listed>) {
     let now = listed.last().map(|newest| newest.time).unwrap_or_default();
-    let is_past = |old: &Listed| settings.retain.is_some_and(|retain| now - old.time >= retain);
+    let is_past = |old: &Listed| {
+        settings.retain.is_some_and(|retain| (now - old.time).min(tenure.age_of(old.height)) >= retain)
+    };
     match listed[..listed.len().saturating_sub(NEWEST_KEPT - 1)].iter().rposition(is_past) {
         Some(oldest) => (listed.drain(..oldest).collect(), Some(listed[0])),
         None => (Vec::new(), None),
@@ -115,10 +122,11 @@ impl Catalog {
         new: Listed,
         held_from: Height,
         settings: &Settings,
+        tenure: &Tenure,
     ) -> Result<Option<Point>, StoreError> {
         let mut listed = self.listed.lock();
         listed.push(new);
-        let (_, oldest) = take_expired(&mut listed, settings);
+        let (_, oldest) = take_expired(&mut listed, settings, tenure);
         if let Some(third) = listed.len().checked_sub(NEWEST_KEPT + 1) {
             let Listed { height, transfers, downloaded, .. } = listed[third];
             let before = listed[..third].last().map_or(0, |before| before.transfers);

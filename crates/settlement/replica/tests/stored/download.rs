@@ -104,9 +104,10 @@ impl Peers {
     /// Whether the process holds a snapshot within so many simulated seconds.
     fn serve(&mut self, process: &mut Process, seconds: u64) -> Result<bool, StoreError> {
         let (end, peers) = (process.now + Duration::from_secs(seconds), Committee::new(self.peers.len()));
+        let began = process.now;
         while process.now < end && !process.replica.chores.must_reopen() {
             let (now, chores) = (process.now, &mut process.replica.chores);
-            if now.0 % 2_000_000 == 0 {
+            if (now.0 - began.0) % 2_000_000 == 0 {
                 chores.download(now, DownloadInput::Wanted { peers: peers.validators().collect() })?;
             }
             for (_, peer, bytes) in self.in_flight.extract_if(.., |(due, ..)| *due <= now) {

@@ -47,6 +47,8 @@ pub struct Process<'a> {
     pub chain: &'a Chain,
     pub next_turn: usize,
     pub now: Time,
+    /// Commits come at once, whatever their times say.
+    pub is_block_time_leaping: bool,
 }
 
 impl<'a> Machine<'a> {
@@ -190,7 +192,7 @@ impl<'a> Process<'a> {
             assert_eq!(held, *epochs.handoffs());
         }
         let height = tip.header.height;
-        let mut process = Self { replica, chain, next_turn, now: Time(0) };
+        let mut process = Self { replica, chain, next_turn, now: Time(0), is_block_time_leaping: false };
         process.check_accounts(height).unwrap();
         if settings.retain.is_none()
             && chain.commits.first().is_some_and(|first| first.steps[0].proposal.is_revised())
@@ -223,7 +225,7 @@ impl<'a> Process<'a> {
 
     /// Returns the turn's number if it ended in a sync. Like an engine, it never lowers its checkpoint.
     pub fn take_turn(&mut self) -> Result<Option<usize>, StoreError> {
-        let Replica { executor, writer, recovered, .. } = &mut self.replica;
+        let Replica { executor, writer, recovered, reader, .. } = &mut self.replica;
         match self.chain.turns[self.next_turn].clone() {
             Turn::Vote { epoch, step: Step { proposal, batches, .. }, checkpoint } => {
                 let job = LedgerJob::Execute { proposal: proposal.clone(), batches: batches.clone() };
@@ -234,6 +236,10 @@ impl<'a> Process<'a> {
                 writer.append(&records, Some(self.next_turn as u64))?;
             }
             Turn::Commit(commit) => {
+                let (before, newest) = (reader.history().tip().time, commit.headers().next_back());
+                let elapsed =
+                    newest.map(|newest| newest.time - before).filter(|_| !self.is_block_time_leaping);
+                self.now = self.now + elapsed.unwrap_or_default();
                 executor.run(LedgerJob::Commit(commit.clone()));
                 writer.append(&[Record::Commit(commit)], None)?;
             }

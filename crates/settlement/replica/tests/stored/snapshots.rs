@@ -186,3 +186,21 @@ fn validators_of_one_group_take_the_same_snapshots_and_others_do_not() {
     assert_eq!(snapshots(1), snapshots(5));
     assert_ne!(snapshots(1), snapshots(3));
 }
+
+#[test]
+fn history_that_only_block_time_calls_old_is_kept_until_the_validator_has_run_that_long() {
+    let chain = Chain::new(3, 120);
+    let settings = Settings { retain: Some((chain.tip.header.time - chain.genesis.time) / 2), ..SETTINGS };
+    let mut machine = Machine::new(&chain, settings);
+    let mut process = machine.start().unwrap();
+    process.is_block_time_leaping = true;
+    machine.follow(&mut process, usize::MAX).unwrap();
+    assert_eq!(process.history().oldest(), Height(1));
+
+    let mut process = machine.start().unwrap();
+    assert_eq!(process.history().oldest(), Height(1));
+    process.do_chores().unwrap();
+    process.now = process.now + settings.retain.unwrap();
+    process.do_chores().unwrap();
+    assert!(machine.start().unwrap().history().oldest() > Height(1));
+}
