@@ -44,8 +44,10 @@ pub async fn run(args: Args, json: bool) -> Result<Report, Failure> {
 async fn follow(args: Args, json: bool) -> Result<(), Failure> {
     let client = args.net.connect()?;
     let holder = args.holder.holder(&client.network().genesis)?;
-    if let Holder::Member(member) = holder {
-        client.confirm_founding_accounts(member).await?;
+    match holder {
+        Holder::Member(member) => client.confirm_founding_accounts(member).await?,
+        Holder::Account(account) if account.0 < client.network().genesis.account_count() => {}
+        Holder::Account(account) => client.account(account, None).await.map(drop)?,
     }
     let mut payees = Payees { client: &client, holder, members: HashMap::new() };
     let mut follower = match args.last_block.clone() {

@@ -19,6 +19,9 @@ fn a_chain_is_valid_across_switches_and_a_dead_validator_is_not_compared() {
     let audit = folder.run("audit").done();
     assert_eq!((&audit["height"], &audit["epochs"]), (&height, &json!(3)));
     assert_eq!((&audit["agreeing"], &audit["not_compared"]), (&json!([0, 1, 3]), &json!([2])));
+    let Ran { exit, json } = folder.run("audit --validator 0");
+    assert_eq!((exit, &json["valid"], &json["height"]), (0, &json!(true), &height), "{json}");
+    assert_eq!(json["agreeing"], json!([0, 1, 3]));
 }
 
 /// The validators take their accounts' keys from a file. The audit derives them from the genesis.

@@ -58,8 +58,9 @@ impl Audit {
 }
 
 pub async fn run(args: Args) -> Result<Report, Failure> {
-    let client = args.net.connect()?;
-    let audit = audit(&client, args.net.validator, args.net.timeout).await?;
+    let NetOptions { validator: source, timeout, .. } = args.net;
+    let client = NetOptions { validator: None, ..args.net }.connect()?;
+    let audit = audit(&client, source, timeout).await?;
     let Audit { height, epochs, totals: Totals { transfers, certificates, largest_block, .. }, .. } = audit;
     let mut text = format!(
         "{}: {height} blocks, {transfers} transfers (at most {largest_block} in a block), {certificates} \
@@ -85,35 +86,38 @@ pub async fn run(args: Args) -> Result<Report, Failure> {
     Ok(Report::new(text, audit).exit(exit))
 }
 
-pub async fn audit(client: &Client, only: Option<ValidatorId>, patience: Duration) -> Result<Audit, Failure> {
+/// With a `source`, the chain is fetched from that validator alone. The others must still agree with it, since one
+/// validator's word does not show that its chain is the network's.
+pub async fn audit(
+    client: &Client,
+    source: Option<ValidatorId>,
+    patience: Duration,
+) -> Result<Audit, Failure> {
     let genesis = client.whole_genesis().await?;
     crate::protocols::check_genesis(&genesis)?;
+    source.map(|source| client.api(source)).transpose()?;
+    let sources = &source.map_or_else(|| client.clone(), |source| client.only(source));
     let hasty = &client.with_timeout(patience.min(PATIENCE_MAX));
-    let views = async {
-        Ok::<Vec<_>, Error>(match only {
-            Some(validator) => vec![View::of(client, validator).await?],
-            None => survey(client, patience.min(PATIENCE_MAX)).await.into_iter().flatten().collect(),
-        })
-    };
+    let views = survey(client, patience.min(PATIENCE_MAX));
     // Without a quorum, nothing else would tell the client which chain stands.
     let recoveries = join_all(client.validators().map(|validator| hasty.knows_last_recovery(validator)));
-    let views = tokio::join!(views, recoveries).0?;
+    let views: Vec<_> = tokio::join!(views, recoveries).0.into_iter().flatten().collect();
     if views.is_empty() {
         return Err(Failure::not_now("unavailable", "no validator answers"));
     }
     // Without a quorum, nobody can say how far the chain reaches.
-    let latest = once_caught_up(async || client.latest_header().await).await.ok();
+    let latest = once_caught_up(async || sources.latest_header().await).await.ok();
     let epochs = client.epochs();
     let recovery = epochs.newest_recovery();
     let handoffs = epochs.handoffs().iter().map(|handoff| &handoff.header);
     let mut auditor = Auditor::new(&genesis, handoffs.chain(&latest));
     drop(genesis);
     let target = latest.map(|latest| latest.height);
-    let ends = replay_from_all(client, patience, &views, target, &mut auditor).await;
+    let ends = replay_from_all(sources, patience, &views, target, &mut auditor).await;
     let reached = auditor.newest().height;
     require_no_recovery_since(client, recovery)?;
     if !ends.is_flawed && target.is_some_and(|target| reached < target) {
-        return Err(unserved(client, reached.next(), ends).await);
+        return Err(unserved(sources, reached.next(), ends).await);
     }
     let end = target.map_or(reached, |target| target.min(reached));
     let Comparison { agreeing, forks: mut problems, mut lies, stale } =

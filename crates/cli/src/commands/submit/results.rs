@@ -172,8 +172,7 @@ fn save(destination: Destination, table: &str, used: usize) -> Result<(), Failur
 }
 
 fn table(job: &Job, lines: &[Line]) -> String {
-    let mut table =
-        Table::new(&["line", "from", "to", "amount", "reference", "status", "height", "index", "id", "name"]);
+    let mut table = Table::new(&crate::user::payment_file::RESULT_COLUMNS);
     for (Transfer { from, to, amount, reference }, Line { line, status, height, index, id }) in
         job.transfers().iter().zip(lines)
     {

@@ -30,7 +30,7 @@ pub struct Checks {
     /// Do nothing unless the file's amounts add up to this, in minor units
     #[arg(long, value_name = "AMOUNT")]
     pub expect_total: Option<u128>,
-    /// Its job has been begun, so the reading that a quotation mark after a space had then must stand.
+    /// Its job has been begun, so the reading that the file had then must stand, although it would now raise a doubt.
     #[arg(skip)]
     pub is_begun: bool,
 }
@@ -60,6 +60,11 @@ pub trait Layout {
 
     /// The record and its amount, or None for a row that is passed over.
     fn take_row(&mut self, columns: &Columns, row: &Row) -> Result<Option<(Self::Record, u64)>, String>;
+
+    /// Why the rows, now that all have been taken, may be another kind of file.
+    fn doubt(&self) -> Option<String> {
+        None
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -104,6 +109,8 @@ pub fn parse<L: Layout>(
             body.problems.push(at(row.line)(cause));
         }
     }
+    body.doubts
+        .extend(sheet.unended_line().filter(|_| !checks.is_begun).map(|line| at(line)(CUT_SHORT.into())));
     body.finish(checks)
 }
 
@@ -139,16 +146,13 @@ impl<L: Layout> Body<'_, L> {
         Ok(())
     }
 
-    /// A last row without a line break may have lost cells, or the last digits of a number.
-    fn check_end(&mut self, row: &Row) -> Result<(), String> {
+    /// A last row without a line break may have lost cells, or the last digits of an account. No total would show that.
+    fn check_end(&self, row: &Row) -> Result<(), String> {
         let last = row.cells.len() - 1;
         let is_short = row.cells.len() < self.widest.unwrap_or(usize::MAX).min(self.columns.named_width());
-        let may_lack_digits = row.ends_in_a_number() && self.columns.required().any(|column| column == last);
-        if is_short || may_lack_digits && last != self.columns.amount() {
-            return Err(CUT_SHORT.into());
-        }
-        self.doubts.extend(may_lack_digits.then(|| at(row.line)(CUT_SHORT.into())));
-        Ok(())
+        let is_account =
+            last != self.columns.amount() && self.columns.required().any(|column| column == last);
+        if is_short || is_account && row.ends_in_a_number() { Err(CUT_SHORT.into()) } else { Ok(()) }
     }
 
     fn finish(self, checks: &Checks) -> Result<Records<L::Record>, Vec<Problem>> {
@@ -160,6 +164,7 @@ impl<L: Layout> Body<'_, L> {
         }
         if problems.is_empty() {
             let causes = [
+                layout.doubt().filter(|_| count > 0 && !checks.is_begun),
                 (count == 0).then(|| format!("there are no {kind} below the header")),
                 checks
                     .expect_count

@@ -53,6 +53,11 @@ impl Sheet {
         Ok(Self { text, delimiter, titles, is_unended })
     }
 
+    /// The last line, if the file does not end with a line break.
+    pub fn unended_line(&self) -> Option<usize> {
+        self.is_unended.then(|| line_breaks(&self.text))
+    }
+
     /// Whether the file ends within this row.
     pub fn ends_in(&self, row: &Row) -> bool {
         self.is_unended && row.end == self.text.len()

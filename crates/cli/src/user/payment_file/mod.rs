@@ -13,8 +13,11 @@ use crate::user::values;
 
 /// No run of its job can pay a line with one of these results, so it is safe to send under another name.
 const REFUSED_FOR_GOOD: [&str; 3] = ["insufficient_funds", "unknown_account", "frozen"];
-/// That of the ids which the command makes.
-const UUID_VERSION: u8 = 7;
+/// The header of a job's results.
+pub const RESULT_COLUMNS: [&str; 10] =
+    ["line", "from", "to", "amount", "reference", "status", "height", "index", "id", "name"];
+/// Those that a payment file does not need.
+const RESULTS_OWN_COLUMNS: [&str; 6] = ["line", "status", "height", "index", "id", "name"];
 /// A payer's own file may well have so many of the columns of results.
 const OWN_COLUMNS_MAX: usize = 3;
 const RESULTS: &str = "these are the results of a job or a statement, whose settled lines would be paid again: to send \
@@ -33,8 +36,12 @@ pub struct PaymentFile {
     /// Those of all its lines of results, the settled ones too.
     pub payers: BTreeSet<AccountId>,
     records: usize,
-    /// How many columns it has of those that only results need.
-    result_columns: usize,
+    /// Its columns among those that only results need.
+    result_columns: Vec<&'static str>,
+    /// So far, deleting columns and rows from a job's results could have made this file.
+    may_be_trimmed_results: bool,
+    /// What the first row has under `name`.
+    first_name: Option<String>,
     has_places: bool,
 }
 
@@ -78,13 +85,19 @@ impl PaymentFile {
     /// but no line that says `settled` is paid.
     fn is_a_result(&self, columns: &Columns, row: &Row) -> bool {
         let [status, id] = ["status", "id"].map(|name| match columns.unread(row, name) {
-            (cell, true) if self.result_columns <= OWN_COLUMNS_MAX && cell != "settled" => "",
+            (cell, true) if self.result_columns.len() <= OWN_COLUMNS_MAX && cell != "settled" => "",
             (cell, _) => cell,
         });
-        let is_a_submission = id.parse::<SubmissionId>().is_ok_and(|id| id.0[6] >> 4 == UUID_VERSION);
+        let is_a_submission = id.parse::<SubmissionId>().is_ok();
         REFUSED_FOR_GOOD.contains(&status)
             || ["settled", "not_sent"].contains(&status)
             || self.has_places && (is_a_submission || ["unknown", "used"].contains(&status))
+    }
+
+    /// Whether a job could have written this row. It writes one name in every row, and no payment is on line 1.
+    fn fits_results(&mut self, columns: &Columns, row: &Row) -> bool {
+        let [line, name] = ["line", "name"].map(|column| columns.unread(row, column).0);
+        !["0", "1"].contains(&line) && self.first_name.get_or_insert_with(|| name.into()) == name
     }
 }
 
@@ -109,8 +122,11 @@ impl Layout for PaymentFile {
 
     fn take_header(&mut self, header: &Row) -> Result<&'static [&'static str], String> {
         let has = |name| header.places(name).next().is_some();
-        self.result_columns =
-            ["line", "status", "height", "index", "id", "name"].into_iter().filter(|name| has(name)).count();
+        self.result_columns = RESULTS_OWN_COLUMNS.into_iter().filter(|name| has(name)).collect();
+        let named = (0..header.cells.len()).filter(|place| !header.cell(*place).is_empty());
+        self.may_be_trimmed_results = !self.only_refused
+            && !self.result_columns.is_empty()
+            && RESULT_COLUMNS.iter().flat_map(|name| header.places(name)).eq(named);
         self.has_places = has("line") || has("height") || has("index");
         match self.only_refused {
             false if has("height") && (has("status") || has("index")) => Err(RESULTS.into()),
@@ -131,10 +147,22 @@ impl Layout for PaymentFile {
         !self.only_refused || header.places("status").next() < header.places("amount").next()
     }
 
+    fn doubt(&self) -> Option<String> {
+        self.may_be_trimmed_results.then(|| {
+            format!(
+                "these may be a job's results with some columns deleted, whose settled lines would be paid again. To send \
+                 a job's refused lines, give its whole results and --only-refused. If this is a new file, rename or \
+                 delete its column(s) {}, as to `payee name` or `line no`",
+                self.result_columns.join(", ")
+            )
+        })
+    }
+
     fn take_row(&mut self, columns: &Columns, row: &Row) -> Result<Option<(Transfer, u64)>, String> {
         if !self.only_refused && self.is_a_result(columns, row) {
             return Err(RESULTS.into());
         }
+        self.may_be_trimmed_results = self.may_be_trimmed_results && self.fits_results(columns, row);
         if self.only_refused && !self.is_refused(columns, row)? {
             return Ok(None);
         }

@@ -36,7 +36,7 @@ fn files_as_spreadsheets_save_them_read_alike() {
         .collect();
     for (file, lines) in [
         ("from,to,amount,reference\n1,2,30,\"ré, nt\"\n4,5,6\n".as_bytes(), [2, 3]),
-        ("from,to,amount,reference\n1,2,30,\"ré, nt\"\n4,5,6,".as_bytes(), [2, 3]),
+        ("from,to,amount,reference\n1,2,30,\"ré, nt\"\n4,5,6,\n".as_bytes(), [2, 3]),
         ("\u{feff}From , TO,Amount,Reference\r\n\r\n 1, 2 ,30,\"ré, nt\"\r\n,,,\r\n4,5,6,\r\n".as_bytes(), [3, 5]),
         ("Payroll of 5 January 2027 at 12:30;2027-01-05;\n\nnote;amount;to;from;reference\n\"a\nb\";30;2;1;ré, nt\n;6;5;4;\n".as_bytes(), [4, 6]),
         ("from,to,amount,reference\r1,2,30,\"ré, nt\",\r4,5,6,,\r".as_bytes(), [2, 3]),
@@ -207,7 +207,7 @@ fn references_that_cannot_be_part_of_an_amount_pay() {
         "0,1,250,12e45678\n0,2,10,1234567e-89ab-4cde\n",
         "0,1,250,13th salary\n0,2,10,1st\n",
         "0,1,250\n0,2,10\n",
-        "0,1,250\n0,2,\"10\"",
+        "0,1,250\n0,2,\"10\"\n",
     ] {
         assert_eq!(amounts(&format!("{HEADER}{rows}"), &Checks::default()), [250, 10]);
     }
@@ -247,18 +247,23 @@ fn a_last_row_that_was_cut_short_is_refused() {
 }
 
 #[test]
-fn a_file_that_is_cut_anywhere_is_refused_or_pays_only_lines_of_the_whole() {
+fn a_file_that_is_cut_anywhere_but_at_the_end_of_a_line_is_refused() {
     for whole in [
         "from,to,amount\n10,200,1000\n10,210,250000\n",
         "amount;from;to\r\n1000;10;200\r\n250000;10;210\r\n",
         "from,to,note,amount\n10,200,\"Acme\nQuay Street\",250000\n",
         "amount,note,from,to\n500,\"Acme\r\nQuay Street\",10,200\r\n",
+        "from,to,amount,reference\n1,20,250,Invoice 4711\n1,21,250,\"Invoice 4712\"\n",
+        "note,from,to,amount\n,1,20,250\n,1,21,250\n",
         "to,amount,from,note\n200,1000,10\n210,250000,10\n",
     ] {
         let meant = parse(whole.as_bytes(), &Checks::default()).unwrap().records;
         for cut in (0..whole.len()).map(|end| &whole[..end]) {
             let read = parse(cut.as_bytes(), &Checks::default());
-            assert!(read.ok().is_none_or(|read| meant.starts_with(&read.records)), "{cut}");
+            assert!(
+                read.ok().is_none_or(|read| cut.ends_with(['\r', '\n']) && meant.starts_with(&read.records)),
+                "{cut}"
+            );
         }
     }
     let total = Checks { expect_total: Some(500), ..Checks::default() };
@@ -295,23 +300,24 @@ fn a_space_before_a_quotation_mark_is_refused() {
 fn results_are_known_for_what_they_are_whichever_columns_they_have_lost() {
     let columns: Vec<_> =
         RESULTS.trim().split(',').zip("2,1,2,30,x,settled,5,0,ID,wages".split(',')).collect();
-    for kept in 0..1 << 5 {
-        let is_kept = |place: usize| place < 5 || kept >> (place - 5) & 1 == 1;
+    for kept in 1..1 << 6 {
+        let is_kept = |place: usize| (1..5).contains(&place) || kept >> place.saturating_sub(4) & 1 == 1;
         let (header, row): (Vec<_>, Vec<_>) =
             (0..10).filter(|place| is_kept(*place)).map(|place| columns[place]).unzip();
-        let row = row.join(",").replace("ID", ID);
-        let file = format!("{}\n{row}\n", header.join(","));
-        let ignoring = Checks { ignored: vec!["status".into(), "height".into()], ..Checks::default() };
-        let shows_results = is_kept(5) || is_kept(8) || is_kept(6) && is_kept(7);
-        if shows_results {
-            for checks in [&Checks::default(), &ignoring] {
-                let problems = parse(file.as_bytes(), checks).unwrap_err();
-                assert!(
-                    problems.iter().all(|problem| problem.cause.contains("--only-refused")),
-                    "{file}{problems:?}"
-                );
-            }
+        let ignoring = Checks { ignored: RESULTS_OWN_COLUMNS.map(String::from).into(), ..Checks::default() };
+        for (id, checks) in [ID, "any id"].into_iter().flat_map(|id| [(id, None), (id, Some(&ignoring))]) {
+            let file = format!("{}\n{}\n", header.join(","), row.join(",").replace("ID", id));
+            let problems = parse(file.as_bytes(), checks.unwrap_or(&Checks::default())).unwrap_err();
+            let is_named = problems.iter().any(|problem| problem.cause.contains("--only-refused"));
+            assert!(is_named || checks.is_none(), "{file}{problems:?}");
         }
+    }
+}
+
+#[test]
+fn columns_with_the_names_of_results_are_harmless_if_no_job_could_have_filled_them() {
+    for file in ["from,to,amount,name\n1,2,30,Al\n1,3,40,Bo\n", "line,from,to,amount\n1,1,2,30\n2,1,3,40\n"] {
+        assert_eq!(amounts(file, &Checks::default()), [30, 40]);
     }
 }
 
