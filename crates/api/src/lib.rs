@@ -32,3 +32,5 @@ pub const READ_PROOFS_MAX: usize = 1_000;
 pub const READ_NAMES_MAX: usize = 4096;
 /// A [`NamesReply`] ends with the first use that takes it to this size.
 pub const REPLY_NAMES_BYTES: usize = 512 << 10;
+/// The most cuts or parts in the state of one name.
+pub const REPLY_CUTS_MAX: usize = 64;

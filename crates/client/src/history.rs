@@ -173,14 +173,7 @@ pub(crate) async fn check_receipt(link: &Link, reply: ReceiptReply) -> Result<Co
 async fn receipt(link: Arc<Link>, scope: Scope, lookup: Lookup) -> Result<Confirmation, Setback> {
     let reply = link.witness(Call::GetReceipt(receipt_request(scope, &lookup))).await?;
     let confirmation = check_receipt(&link, reply).await?;
-    let content = &confirmation.entry().submission.content;
-    let matches = match &lookup {
-        Lookup::Id(id) => content.id == *id,
-        Lookup::Name { label, part } => {
-            content.name.as_ref().is_some_and(|name| name.label == *label && name.part() == *part)
-        }
-    };
-    if !matches || content.scope() != scope {
+    if !confirmation.entry().submission.content.is_found_by(scope, &lookup) {
         return Err(Setback::lie("the receipt is that of another submission"));
     }
     Ok(confirmation)
@@ -192,9 +185,10 @@ fn receipt_request(scope: Scope, lookup: &Lookup) -> ReceiptRequest {
         Scope::Account(account) => receipt_request::Scope::Account(account.0),
         Scope::Member(member) => receipt_request::Scope::Member(member.0.into()),
     };
-    let (lookup, part) = match lookup {
-        Lookup::Id(id) => (receipt_request::Lookup::Id(Bytes::copy_from_slice(&id.0)), 0),
-        Lookup::Name { label, part } => (receipt_request::Lookup::Name(label.clone()), *part),
+    let (lookup, part, line) = match lookup {
+        Lookup::Id(id) => (receipt_request::Lookup::Id(Bytes::copy_from_slice(&id.0)), 0, 0),
+        Lookup::Name { label, part } => (receipt_request::Lookup::Name(label.clone()), *part, 0),
+        Lookup::Line { label, line } => (receipt_request::Lookup::Name(label.clone()), 0, *line),
     };
-    ReceiptRequest { scope: Some(scope), lookup: Some(lookup), part, known_epoch: u64::MAX }
+    ReceiptRequest { scope: Some(scope), lookup: Some(lookup), part, line, known_epoch: u64::MAX }
 }

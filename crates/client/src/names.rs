@@ -101,7 +101,8 @@ impl Client {
         job: &[u8; 16],
         parts: &[(Scope, u32)],
     ) -> Result<FirstUses, Error> {
-        let name = &NamesRequest { name: label.into(), job: Bytes::copy_from_slice(job), parts: Vec::new() };
+        let name =
+            &NamesRequest { name: label.into(), job: Bytes::copy_from_slice(job), ..Default::default() };
         let prefer = parts.first().and_then(|(scope, _)| self.validator_for(*scope));
         let plan = Plan { kind: Kind::Read, prefer, width: self.witnesses(), queues: false };
         let client = if parts.len() >= BULK_PARTS_MIN { &self.for_bulk() } else { self };

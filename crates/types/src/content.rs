@@ -82,6 +82,13 @@ impl Name {
         Self { label: label.into(), job, cut: Cut::Offsets(offsets) }
     }
 
+    /// The name that versions 1 and 2 gave the same submission, if it begins its job.
+    pub fn as_first_part(&self) -> Option<Self> {
+        let begins =
+            matches!(&self.cut, Cut::Offsets(offsets) if offsets.iter().all(|offset| offset.first == 0));
+        begins.then(|| Self { label: self.label.clone(), job: self.job, cut: Cut::Part(0) })
+    }
+
     /// The number of its [`Cut::Part`], or else 0.
     pub fn part(&self) -> u32 {
         if let Cut::Part(part) = self.cut { part } else { 0 }
@@ -192,6 +199,40 @@ impl Content {
     /// Panics on a content that fails [`Self::check_limits`].
     pub fn scope(&self) -> Scope {
         self.action.scope()
+    }
+
+    /// Whether a look-up in `scope` may be answered with this submission.
+    pub fn is_found_by(&self, scope: Scope, lookup: &Lookup) -> bool {
+        let label = match lookup {
+            Lookup::Id(id) => return (self.scope(), self.id) == (scope, *id),
+            Lookup::Name { label, .. } | Lookup::Line { label, .. } => label,
+        };
+        let Some(name) = self.name.as_ref().filter(|name| name.label == *label) else { return false };
+        let actors = self.action.actors();
+        let Some(place) = actors.iter().position(|(actor, _)| *actor == scope) else { return false };
+        let holds = |offsets: &[Offset], line: u32| {
+            offsets
+                .get(place)
+                .and_then(|offset| line.checked_sub(offset.first))
+                .is_some_and(|nth| nth < actors[place].1)
+        };
+        match (&name.cut, lookup) {
+            (Cut::Offsets(offsets), Lookup::Line { line, .. }) => holds(offsets, *line),
+            (Cut::Offsets(offsets), Lookup::Name { part: 0, .. }) => holds(offsets, 0),
+            // A payer that did not lead a submission could have its first line in any part.
+            (Cut::Part(its), Lookup::Name { part: 0, .. } | Lookup::Line { line: 0, .. }) => {
+                *its == 0 || place > 0
+            }
+            (Cut::Part(its), Lookup::Name { part, .. }) => its == part,
+            _ => false,
+        }
+    }
+
+    /// Whether it asks for just what `first` did, so that the receipt of that one answers it. Ids and terms play no part.
+    pub fn repeats(&self, first: &Self) -> bool {
+        let is_same_name = self.name == first.name
+            || first.name.is_some() && self.name.as_ref().and_then(Name::as_first_part) == first.name;
+        is_same_name && self.action == first.action
     }
 
     /// The latest time of a block that can include it.

@@ -26,7 +26,16 @@ pub enum Scope {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Lookup {
     Id(SubmissionId),
-    Name { label: String, part: u32 },
+    /// With `part` 0, the first submission under the name. Only versions 1 and 2 had further parts.
+    Name {
+        label: String,
+        part: u32,
+    },
+    /// The submission that holds the scope's line with this offset in the job, whichever actor leads it.
+    Line {
+        label: String,
+        line: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

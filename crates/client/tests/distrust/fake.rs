@@ -368,7 +368,12 @@ impl Validator for Service {
         };
         let use_of = |part| if is_used(part) { first.clone() } else { Bytes::new() };
         let first_uses = request.get_ref().parts.iter().map(use_of).collect();
-        Ok(Response::new(NamesReply { first_uses, oldest_height: 1, upgrade_height: 2, used_by: vec![] }))
+        Ok(Response::new(NamesReply {
+            first_uses,
+            oldest_height: 1,
+            upgrade_height: 2,
+            ..Default::default()
+        }))
     }
 
     /// A name is old unless it begins with `new`.

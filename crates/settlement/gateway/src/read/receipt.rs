@@ -30,7 +30,7 @@ pub async fn receipt(
         let lookup = lookup.clone();
         context.read(Source::Disk, move |context| match &lookup {
             Lookup::Id(id) => locate_id(context, scope, *id, needed),
-            Lookup::Name { label, part } => {
+            Lookup::Name { label, part } | Lookup::Line { label, line: part } => {
                 let first =
                     first_uses(context, label, None, &[(scope, *part)], needed)?.next().transpose()?;
                 Ok(first.flatten().map(|(first, _)| first.height))

@@ -95,7 +95,8 @@ async fn no_number_in_a_request_makes_a_validator_panic() {
             let id = receipt_request::Lookup::Id([number.to_be_bytes(); 2].concat().into());
             for lookup in [id, receipt_request::Lookup::Name("x".repeat(small as usize % 1000))] {
                 let (scope, lookup) = (Some(receipt_request::Scope::Member(small)), Some(lookup));
-                let request = ReceiptRequest { scope, lookup, part: small, known_epoch: number };
+                let request =
+                    ReceiptRequest { scope, lookup, part: small % 2, line: small, known_epoch: number };
                 assert_orderly(api.get_receipt(request).await, number);
             }
             let parts = vec![NamePart { scope: Some(name_part::Scope::Account(small)), part: small }];
@@ -103,7 +104,10 @@ async fn no_number_in_a_request_makes_a_validator_panic() {
                 vec![OldName { name: "x".repeat(small as usize % 1000), part: parts.first().copied() }];
             assert_orderly(api.get_old_names(OldNamesRequest { names }).await, number);
             let job = vec![0; small as usize % 17].into();
-            assert_orderly(api.get_names(NamesRequest { name: "x".into(), parts, job }).await, number);
+            assert_orderly(
+                api.get_names(NamesRequest { name: "x".into(), parts, job, queries: vec![] }).await,
+                number,
+            );
             for until in [0, number.min(tip), tip] {
                 let span = Span { from_height: number, until_height: Some(until), ..Span::default() };
                 let blocks = async { api.follow_blocks(span.clone()).await?.into_inner().message().await };

@@ -92,6 +92,7 @@ pub fn by_id(submission: &Submission) -> ReceiptRequest {
         scope: Some(receipt_request::Scope::Account(1)),
         lookup: Some(lookup),
         part: 0,
+        line: 0,
         known_epoch: 0,
     }
 }
@@ -126,7 +127,7 @@ async fn a_read_of_names_is_bounded_in_its_question_and_in_its_answer() {
     let payment = validator.chain.pay_all(name("rent"), alternating);
     validator.submit(&payment).await.unwrap();
     let part = |part| NamePart { scope: Some(name_part::Scope::Account(1)), part };
-    let ask = |parts| NamesRequest { name: "rent".into(), parts, job: vec![0; 16].into() };
+    let ask = |parts| NamesRequest { name: "rent".into(), parts, job: vec![0; 16].into(), queries: vec![] };
 
     let request = ask((0..READ_NAMES_MAX as u32).map(|place| part(place % 2)).collect());
     let uses = validator.run(validator.api().get_names(request)).await.unwrap().into_inner().first_uses;
@@ -144,7 +145,7 @@ async fn release_0_4_can_look_up_a_first_result_but_no_name_that_one_of_its_paye
     validator.submit(&payment).await.unwrap();
     let ask = |name: &str, payers: &[u32]| {
         let part = |payer: &u32| NamePart { scope: Some(name_part::Scope::Account(*payer)), part: 0 };
-        NamesRequest { name: name.into(), parts: payers.iter().map(part).collect(), job: Default::default() }
+        NamesRequest { name: name.into(), parts: payers.iter().map(part).collect(), ..Default::default() }
     };
     for request in [ask("retry", &[1]), ask("rent", &[2]), ask("rent", &[1, 2])] {
         assert_eq!(cause(validator.run(validator.api().get_names(request)).await), Cause::Malformed);

@@ -146,7 +146,7 @@ impl Run {
                 let scope = content.scope();
                 let found = match &lookup {
                     Lookup::Id(id) => self.chain.ledger.find_id(scope, id),
-                    Lookup::Name { label, part } => self
+                    Lookup::Name { label, part } | Lookup::Line { label, line: part } => self
                         .chain
                         .ledger
                         .recall(scope, label, *part)

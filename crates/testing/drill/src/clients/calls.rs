@@ -86,7 +86,8 @@ impl Scene {
             }
             Question::Receipt { payer, id } => {
                 let (scope, lookup) = (Some(Scope::Account(payer.0)), Some(Lookup::Id(id.0.to_vec().into())));
-                let call = api.get_receipt(ReceiptRequest { scope, lookup, part: 0, known_epoch: 0 });
+                let call =
+                    api.get_receipt(ReceiptRequest { scope, lookup, part: 0, line: 0, known_epoch: 0 });
                 answer_to(call, |reply| self.receipt(reply, *id)).await
             }
         };
