@@ -39,16 +39,19 @@ pub struct Inclusion {
 
 impl Inclusion {
     pub fn check(&self, finality: &Verified<Finality>) -> Result<(), ProofError> {
-        let root = |header: &Header| {
-            MerkleTree::root_from(self.entry.hash(), self.position, header.entries, &self.path)
-        };
-        // Keys that have retired can then vouch for no later submission, even in a block of their own time.
-        let is_timely =
-            |header: &Header| self.entry.submission.content.id.time() <= header.time + ID_EARLY_MAX;
-        match finality.header(self.height) {
-            Some(header) if root(header) == Some(header.entries_root) && is_timely(header) => Ok(()),
-            _ => Err(ProofError::NotIncluded { height: self.height }),
-        }
+        let Self { height, position, entry, path } = self;
+        check_leaf(finality, *height, entry.submission.content.id, entry.hash(), *position, path)
+    }
+}
+
+/// Checks that the block at `height` holds the `leaf` of the submission with this `id`.
+pub(crate) fn check_leaf(finality: &Verified<Finality>, height: Height, id: SubmissionId, leaf: Digest, position: u32, path: &[Digest]) -> Result<(), ProofError> {
+    let root = |header: &Header| MerkleTree::root_from(leaf, position, header.entries, path);
+    // Keys that have retired can then vouch for no later submission, even in a block of their own time.
+    let is_timely = |header: &Header| id.time() <= header.time + ID_EARLY_MAX;
+    match finality.header(height) {
+        Some(header) if root(header) == Some(header.entries_root) && is_timely(header) => Ok(()),
+        _ => Err(ProofError::NotIncluded { height }),
     }
 }
 
@@ -76,13 +79,17 @@ impl Receipt {
     }
 
     /// Takes what the checker knows already, such as a checkpoint.
-    pub fn check_from(&self, mut epochs: EpochChain) -> Result<Provenance, ProofError> {
-        self.handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
-        let finality = self.finality.clone().check(&epochs)?;
-        self.inclusion.check(&finality)?;
-        let header = &finality.headers[0];
-        let (signers, crash_epochs) =
-            (epochs.signers(header.epoch)?, epochs.crash_epochs_before(header.epoch));
-        Ok(Provenance { signers, protocol: epochs.protocol_of(header).into(), crash_epochs })
+    pub fn check_from(&self, epochs: EpochChain) -> Result<Provenance, ProofError> {
+        let (finality, provenance) = prove_final(epochs, &self.handoffs, &self.finality)?;
+        self.inclusion.check(&finality).map(|()| provenance)
     }
+}
+
+pub(crate) fn prove_final(mut epochs: EpochChain, handoffs: &[Handoff], finality: &Finality) -> Result<(Verified<Finality>, Provenance), ProofError> {
+    handoffs.iter().try_for_each(|handoff| epochs.extend(handoff))?;
+    let finality = finality.clone().check(&epochs)?;
+    let header = &finality.headers[0];
+    let (signers, crash_epochs) = (epochs.signers(header.epoch)?, epochs.crash_epochs_before(header.epoch));
+    let provenance = Provenance { signers, protocol: epochs.protocol_of(header).into(), crash_epochs };
+    Ok((finality, provenance))
 }

@@ -1,0 +1,54 @@
+//! The receipt of one line of a submission, as a file and as people read it.
+
+use serde::{Deserialize, Serialize};
+use switchyard_client::{Client, Confirmation};
+use switchyard_types::*;
+
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::user::destination::Destination;
+use crate::user::document::Document;
+use crate::user::receipts::Summary;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LineReceiptFile {
+    /// A [`LineReceipt`], encoded, in hexadecimal.
+    pub receipt: String,
+}
+
+impl Document for LineReceiptFile {
+    const FORMAT: &str = "switchyard line receipt";
+    const VERSION: u32 = 1;
+}
+
+/// `receipt` has been checked.
+pub fn summarise(receipt: &LineReceipt) -> Summary {
+    let LineReceipt { finality, head, line, outcome, .. } = receipt;
+    let header = finality.header(receipt.height).expect("the receipt has been checked");
+    let (action, signatures) = (Action::of_lines(vec![line.clone()]), finality.certificate.signatures.len());
+    Summary::proved(None, &action, head.id, &[*outcome], (header, receipt.index()), signatures)
+}
+
+/// Reports the line at `index` in the confirmed block, and saves a receipt that shows no other line.
+pub fn report(client: &Client, confirmation: Confirmation, index: u32, to: Option<Destination>) -> Result<Report, Failure> {
+    let Entry { index: first, ref outcomes, .. } = *confirmation.entry();
+    let last = first + outcomes.len() as u32 - 1;
+    if !(first..=last).contains(&index) {
+        let message = format!("this submission has the indexes {first} to {last}, and not {index}");
+        return Err(Failure::refused("not_found", message));
+    }
+    if first == last {
+        return Ok(Summary::of(confirmation).saved(client, to));
+    }
+    let Some(receipt) = client.export(&confirmation).of_line(index - first) else {
+        let message = "the lines of a submission from before release 0.7.0 can only be proved together: leave out --index";
+        return Err(Failure::refused("not_found", message));
+    };
+    let file = LineReceiptFile { receipt: hex::encode(encode(&receipt)) };
+    let (mut summary, saved) = (summarise(&receipt), to.map(|destination| destination.write(&file.to_text())));
+    if let Some(saved) = &saved {
+        summary.json["receipt_saved"] = saved.is_ok().into();
+    }
+    Ok(summary.report().unless(saved.unwrap_or(Ok(()))))
+}
